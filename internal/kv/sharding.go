@@ -1,0 +1,84 @@
+package kv
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+// SystemKeyPrefix starts the keys that only Plimsoll itself may write. Client
+// scans end before it.
+const SystemKeyPrefix = "\xff\xff"
+
+// IsSystemKey reports whether key is in the reserved range.
+func IsSystemKey(key []byte) bool { return bytes.HasPrefix(key, []byte(SystemKeyPrefix)) }
+
+// findHashTag returns the bytes between the first '{' and the next '}', and the
+// length of the key prefix that ends with that '}'. Without such a pair it
+// returns the whole key and zero.
+func findHashTag(key []byte) (tag []byte, prefixLength int) {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if length := bytes.IndexByte(key[open+1:], '}'); length >= 0 {
+			return key[open+1 : open+1+length], open + length + 2
+		}
+	}
+	return key, 0
+}
+
+// ShardOfKey returns the shard that stores key.
+func ShardOfKey(key []byte, shardCount int) ShardID {
+	tag, _ := findHashTag(key)
+	return ShardID(xxhash.Sum64(tag) % uint64(shardCount))
+}
+
+// Range is the key range [Start, End). An empty End means no upper bound.
+type Range struct{ Start, End []byte }
+
+// Contains reports whether key is in r.
+func (r Range) Contains(key []byte) bool {
+	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
+}
+
+// PrefixRange returns the range of all keys that start with prefix.
+func PrefixRange(prefix []byte) Range {
+	for length := len(prefix); length > 0; length-- {
+		if prefix[length-1] != 0xff {
+			end := bytes.Clone(prefix[:length])
+			end[length-1]++
+			return Range{Start: prefix, End: end}
+		}
+	}
+	return Range{Start: prefix}
+}
+
+// ShardOfRange returns the shard that stores all of r. It returns false if the
+// keys of r do not share a complete hash tag.
+func ShardOfRange(r Range, shardCount int) (ShardID, bool) {
+	_, prefixLength := findHashTag(r.Start)
+	if prefixLength == 0 || len(r.End) == 0 || bytes.Compare(r.End, PrefixRange(r.Start[:prefixLength]).End) > 0 {
+		return 0, false
+	}
+	return ShardOfKey(r.Start, shardCount), true
+}
+
+// ShardList is a packed list of shards, two little-endian bytes each.
+type ShardList []byte
+
+// Append returns list with shard added at the end.
+func (list ShardList) Append(shard ShardID) ShardList {
+	return binary.LittleEndian.AppendUint16(list, uint16(shard))
+}
+
+// Len returns the number of shards in list.
+func (list ShardList) Len() int { return len(list) / 2 }
+
+// All iterates over the shards in list.
+func (list ShardList) All() iter.Seq[ShardID] {
+	return func(yield func(ShardID) bool) {
+		for rest := list; len(rest) >= 2 && yield(ShardID(binary.LittleEndian.Uint16(rest))); {
+			rest = rest[2:]
+		}
+	}
+}

@@ -1,0 +1,14 @@
+#!/usr/bin/env bash
+# Regenerates the Go code of every .proto file with pinned generator versions.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+export GOBIN="${XDG_CACHE_HOME:-$HOME/.cache}/plimsoll-tools"
+export PATH="$GOBIN:$PATH"
+for tool in \
+  github.com/bufbuild/buf/cmd/buf@v1.75.0 \
+  google.golang.org/protobuf/cmd/protoc-gen-go@v1.36.12 \
+  google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2 \
+  github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0; do
+  [ -x "$GOBIN/$(basename "${tool%@*}")" ] || go install "$tool"
+done
+buf generate
