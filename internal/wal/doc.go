@@ -1,0 +1,2 @@
+// Package wal is the write-ahead log that all Raft groups of a node share.
+package wal
