@@ -1,0 +1,87 @@
+package client
+
+import (
+	"encoding/hex"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Limits on keys, values and transactions. Larger input fails with
+// ErrLimitExceeded before anything is sent.
+const (
+	MaxKeyBytes         = kv.MaxKeyBytes
+	MaxValueBytes       = kv.MaxValueBytes
+	MaxTransactionBytes = kv.MaxTransactionBytes
+	MaxTransactionKeys  = kv.MaxTransactionKeys
+)
+
+// Timestamp is a position in the commit order of one timeline. It is not a wall-clock time.
+type Timestamp uint64
+
+// TimelineID identifies the history between two site promotions.
+type TimelineID uint64
+
+// TransactionID identifies one attempt of a transaction.
+type TransactionID [kv.TxnIDBytes]byte
+
+// String returns id in hexadecimal, as the reconciliation log prints it.
+func (id TransactionID) String() string { return hex.EncodeToString(id[:]) }
+
+// Value is the result of reading one key.
+type Value struct {
+	Data  []byte
+	Found bool
+	// Version is the commit timestamp of the last write. It is zero if the key
+	// is absent or was written by the transaction that reads it.
+	Version Timestamp
+}
+
+// Row is one result of a scan.
+type Row struct {
+	Key, Value []byte
+	// Version has the same meaning as Value.Version.
+	Version Timestamp
+}
+
+// Range selects the keys in [Start, End). An empty End means no upper bound.
+type Range struct {
+	Start, End []byte
+	// Limit is the maximum row count. Zero means no limit.
+	Limit int
+
+	shard *uint32
+}
+
+// PrefixRange returns the range of all keys that start with prefix.
+func PrefixRange(prefix []byte) Range {
+	bounds := kv.PrefixRange(prefix)
+	return Range{Start: bounds.Start, End: bounds.End}
+}
+
+// InShard returns r restricted to one shard, in [0, Client.ShardCount()).
+func (r Range) InShard(shard int) Range {
+	r.shard = new(uint32(shard))
+	return r
+}
+
+// ReadPoint identifies the snapshot that a read observed.
+type ReadPoint struct {
+	Timestamp Timestamp
+	Timeline  TimelineID
+	// Age is the approximate age of a standby snapshot. It is zero on the primary.
+	Age time.Duration
+}
+
+// Result describes the last attempt of a transaction. It is also returned with
+// an error, with the fields that are known.
+type Result struct {
+	// CommitTimestamp is zero if nothing was committed.
+	CommitTimestamp Timestamp
+	// ReadTimestamp is zero if the attempt read nothing.
+	ReadTimestamp Timestamp
+	// TransactionID is zero if the attempt sent no commit request.
+	TransactionID TransactionID
+	Timeline      TimelineID
+	AttemptCount  int
+}
