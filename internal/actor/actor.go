@@ -1,0 +1,93 @@
+// Package actor defines the boundary between protocol logic and the outside world.
+//
+// A node is a set of actors: one gateway, one control agent and several shard
+// workers. An actor is a single-threaded state machine. It has no goroutines,
+// clocks, sockets or random source other than its Env, and its behavior must
+// not depend on map iteration order. The server runs each actor on a goroutine;
+// the simulator runs all of them on one, so a seed reproduces a run.
+package actor
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// TickInterval is the nominal time between calls to Actor.Tick.
+const TickInterval = 10 * time.Millisecond
+
+// Actor is a state machine driven by an event loop. The loop delivers a batch
+// of events (messages, ticks and posted functions), calls Flush, and then sends
+// the messages that the batch produced.
+type Actor interface {
+	// Receive handles a message. The actor may retain it but not modify it.
+	Receive(from kv.NodeID, message wire.Message)
+	// Tick is called about every TickInterval. Ticks may be skipped.
+	Tick()
+	// Flush starts the work that was accumulated for batching.
+	Flush()
+}
+
+// Env is an actor's access to the outside world. Only Post may be called from
+// outside the actor's loop.
+type Env interface {
+	// Now returns monotonic time since the process started, sampled once per batch of events.
+	Now() time.Duration
+	// WallTime is advisory: it may jump, and differ between nodes.
+	WallTime() time.Time
+	// Random returns 64 random bits that do not repeat after a restart.
+	Random() uint64
+	// Send never blocks. A message to another node may be lost, delayed,
+	// reordered or duplicated. Messages to the sender's own node arrive once and
+	// in order. The sender must not modify message afterwards.
+	Send(to kv.NodeID, message wire.Message)
+	// Go runs job outside the loop, where it may block on the disk, and then
+	// runs done on the loop. The caller bounds its outstanding jobs.
+	Go(job, done func())
+	// Post runs event on the loop, in call order. It never blocks.
+	Post(event func())
+	// Fail stops the node, because err leaves it unable to continue safely. It does not return.
+	Fail(err error)
+	Logger() *slog.Logger
+}
+
+// ID is the index of an actor within its node.
+type ID int
+
+// The actors of a node. Worker i has the ID FirstWorker+i.
+const (
+	Gateway ID = iota
+	Agent
+	FirstWorker
+)
+
+// WorkerOfShard returns the worker that hosts shard's replica.
+func WorkerOfShard(shard kv.ShardID, workerCount int) ID {
+	// Placement assigns shards to nodes by small moduli. The multiplicative hash
+	// keeps those from lining up with workerCount and leaving workers idle.
+	const goldenRatio = 0x9E3779B9
+	return FirstWorker + ID(uint64(uint32(shard)*goldenRatio)*uint64(workerCount)>>32)
+}
+
+// Route returns the actors that receive message, as the range [first, end).
+func Route(message wire.Message, workerCount int) (first, end ID) {
+	switch message.Kind().Destination() {
+	case wire.ToGateway:
+		return Gateway, Gateway + 1
+	case wire.ToAgent:
+		return Agent, Agent + 1
+	case wire.ToWorkers:
+		return FirstWorker, FirstWorker + ID(workerCount)
+	case wire.ToReplica:
+		shard := wire.GetShard(message)
+		if shard == kv.ControlGroup {
+			return Agent, Agent + 1
+		}
+		worker := WorkerOfShard(shard, workerCount)
+		return worker, worker + 1
+	default:
+		return Gateway, FirstWorker + ID(workerCount)
+	}
+}

@@ -1,0 +1,44 @@
+package wire
+
+import "github.com/jinhai-freight/plimsoll/internal/kv"
+
+// TxnID returns the ID of the transaction.
+func (m *Prepare) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
+
+// TxnID returns the ID of the transaction.
+func (m *Query) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
+
+// TxnID returns the ID of the transaction.
+func (m *Vote) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
+
+// TxnID returns the ID of the transaction.
+func (m *Decide) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
+
+// TxnID returns the ID of the transaction.
+func (m *InDoubt) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
+
+// IsPrimary reports whether role is ROLE_PRIMARY or ROLE_FENCED_PRIMARY.
+func (role Role) IsPrimary() bool {
+	return role == Role_ROLE_PRIMARY || role == Role_ROLE_FENCED_PRIMARY
+}
+
+// IsStandby reports whether role is ROLE_STANDBY or ROLE_FENCED_STANDBY.
+func (role Role) IsStandby() bool {
+	return role == Role_ROLE_STANDBY || role == Role_ROLE_FENCED_STANDBY
+}
+
+// ListLocalNodes returns the members of the state's own site.
+func (state *SiteState) ListLocalNodes() []kv.NodeID { return state.listNodes(true) }
+
+// ListRemoteNodes returns the members of the other site.
+func (state *SiteState) ListRemoteNodes() []kv.NodeID { return state.listNodes(false) }
+
+func (state *SiteState) listNodes(local bool) []kv.NodeID {
+	var nodes []kv.NodeID
+	for _, member := range state.GetMembers() {
+		if (member.Site == state.Site) == local {
+			nodes = append(nodes, kv.NodeID(member.Id))
+		}
+	}
+	return nodes
+}
