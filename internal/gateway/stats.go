@@ -1,0 +1,58 @@
+package gateway
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// Stats holds a gateway's counters and gauges. Any goroutine may read them.
+type Stats struct {
+	// Acknowledged commits, by the number of participants.
+	OneShardCommitCount, CrossShardCommitCount atomic.Uint64
+	// ReadCount counts successful Get and Scan calls.
+	ReadCount atomic.Uint64
+	// ErrorCounts is indexed by pb.Error_Code.
+	ErrorCounts [pb.Error_PERMISSION_DENIED + 1]atomic.Uint64
+	// THROTTLED replies, by cause.
+	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount atomic.Uint64
+	// ResolutionCount counts transactions that were decided for a wire.InDoubt or a Resolve call.
+	ResolutionCount atomic.Uint64
+	// HeldCount counts the commits of HoldCommits that every participant has prepared.
+	HeldCount atomic.Uint64
+
+	// The calls between Submit and their reply, and their request bytes.
+	InFlightCount, InFlightBytes atomic.Int64
+	// LagNanoseconds is the standby's lag on a primary that has a standby, and zero
+	// otherwise. Without a measurement, it counts from the first epoch fetch.
+	LagNanoseconds atomic.Int64
+	// WritesRefused is true while the lag limit refuses every write.
+	WritesRefused atomic.Bool
+	// SlowedShardCount is the number of shards whose backlog limits their write rate.
+	SlowedShardCount atomic.Int64
+
+	// The time from Submit to the reply, for successful calls.
+	CommitLatency, ReadLatency Histogram
+}
+
+// LatencyBounds holds the inclusive upper bounds of a Histogram's buckets.
+var LatencyBounds = [...]time.Duration{
+	250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2500 * time.Microsecond,
+	5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond,
+	100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond,
+}
+
+// Histogram counts latencies.
+type Histogram struct {
+	// Counts is not cumulative. Its last element counts latencies above all of LatencyBounds.
+	Counts         [len(LatencyBounds) + 1]atomic.Uint64
+	SumNanoseconds atomic.Int64
+}
+
+func (histogram *Histogram) recordLatency(latency time.Duration) {
+	index, _ := slices.BinarySearch(LatencyBounds[:], latency)
+	histogram.Counts[index].Add(1)
+	histogram.SumNanoseconds.Add(int64(latency))
+}
