@@ -1,0 +1,55 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func encodeRaftMessage(group kv.ShardID, message *raftpb.Message) *wire.Raft {
+	encoded := &wire.Raft{
+		Shard: uint32(group), Type: uint32(message.GetType()), From: message.GetFrom(), To: message.GetTo(),
+		Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(), Commit: message.GetCommit(),
+		Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.Context,
+		Entries: make([]*wire.RaftEntry, len(message.Entries)),
+	}
+	for i, entry := range message.Entries {
+		encoded.Entries[i] = &wire.RaftEntry{Term: entry.GetTerm(), Type: uint32(entry.GetType()), Data: entry.Data}
+	}
+	return encoded
+}
+
+// decodeRaftMessage returns a message whose pointer fields point into encoded.
+func decodeRaftMessage(encoded *wire.Raft) *raftpb.Message {
+	message := &raftpb.Message{
+		Type: raftpb.MessageType(encoded.Type).Enum(), From: &encoded.From, To: &encoded.To,
+		Term: &encoded.Term, LogTerm: &encoded.LogTerm, Index: &encoded.Index, Commit: &encoded.Commit,
+		Reject: &encoded.Reject, RejectHint: &encoded.RejectHint, Context: encoded.Context,
+		Entries: make([]*raftpb.Entry, len(encoded.Entries)),
+	}
+	for i, entry := range encoded.Entries {
+		message.Entries[i] = newRaftEntry(wal.Entry{Index: encoded.Index + 1 + uint64(i), Term: entry.Term, Type: uint8(entry.Type), Data: entry.Data})
+	}
+	return message
+}
+
+// newRaftEntry allocates an entry and the targets of its pointer fields together.
+func newRaftEntry(source wal.Entry) *raftpb.Entry {
+	block := &struct {
+		entry       raftpb.Entry
+		index, term uint64
+		kind        raftpb.EntryType
+	}{index: source.Index, term: source.Term, kind: raftpb.EntryType(source.Type)}
+	block.entry.Index, block.entry.Term, block.entry.Type, block.entry.Data = &block.index, &block.term, &block.kind, source.Data
+	return &block.entry
+}
+
+func newRaftEntries(source []wal.Entry) []*raftpb.Entry {
+	entries := make([]*raftpb.Entry, len(source))
+	for i, entry := range source {
+		entries[i] = newRaftEntry(entry)
+	}
+	return entries
+}

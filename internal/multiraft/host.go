@@ -1,0 +1,148 @@
+// Package multiraft runs many Raft groups inside one actor, on one shared log.
+//
+// The Raft library does no I/O and, here, keeps no timers: followers are never
+// ticked. The host starts elections itself, from the node-level failure detector
+// and in placement order, which makes failover fast and simulation deterministic.
+//
+// Invariants:
+//   - No response that depends on a log write is sent before that write is durable.
+//   - Only locally durable entries are applied.
+//   - The loop never waits for the disk once OpenReplica has returned.
+//   - Nothing relies on a lease. ConfirmLeadership asks a majority every time.
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Host owns the replicas of one actor. It batches their log writes.
+type Host struct {
+	env  actor.Env
+	log  wal.Log
+	self kv.NodeID
+
+	replicas []*Replica // in the order in which they were opened
+	byGroup  map[kv.ShardID]*Replica
+	dirty    []*Replica // replicas that may have work for Flush
+	liveness *wire.Liveness
+
+	// updates and writers form the log batch that Flush is building.
+	// writers has one element per pendingWrite that the batch completes.
+	updates []wal.Update
+	writers []*Replica
+
+	lastRebalance time.Duration
+	electionCount uint64
+}
+
+// NewHost returns a host without replicas.
+func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
+	return &Host{env: env, log: log, self: self, byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}}
+}
+
+// Receive handles message and returns true if it belongs to the Raft layer.
+func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
+	switch message := message.(type) {
+	case *wire.Raft:
+		if r := h.findAddressee(message.Shard, message.To); r != nil && NodeOfReplica(message.From) == from {
+			r.receiveRaft(message)
+		}
+	case *wire.TermQuery:
+		if r := h.findAddressee(message.Shard, message.To); r != nil {
+			r.answerTermQuery(message)
+		}
+	case *wire.TermConfirmation:
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.receiveTermConfirmation(message)
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// findAddressee returns nil unless this node holds exactly the addressed
+// replica. A replica that lost its disk must not answer under its old ID.
+func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
+	if r := h.byGroup[kv.ShardID(group)]; r != nil && r.id == replicaID {
+		return r
+	}
+	return nil
+}
+
+// Tick drives heartbeats, elections and leader rebalancing.
+func (h *Host) Tick() {
+	for _, r := range h.replicas {
+		if r.isRaftLeader() {
+			r.tickLeader()
+		} else {
+			r.maybeCampaign()
+		}
+	}
+}
+
+// SetLiveness applies a new verdict of the failure detector.
+func (h *Host) SetLiveness(liveness *wire.Liveness) {
+	h.liveness = liveness
+	for _, r := range h.replicas {
+		if r.isRaftLeader() {
+			r.pauseDeadFollowers()
+			r.maybeTransferLeadership()
+		} else {
+			r.maybeCampaign()
+		}
+		r.markDirty()
+	}
+}
+
+// IsDead reports whether the failure detector considers node dead.
+func (h *Host) IsDead(node kv.NodeID) bool { return slices.Contains(h.liveness.Dead, uint32(node)) }
+
+// canLead reports whether node is alive and not draining.
+func (h *Host) canLead(node kv.NodeID) bool {
+	if node == h.self {
+		return !h.liveness.Draining
+	}
+	return !h.IsDead(node) && !slices.Contains(h.liveness.DrainingPeers, uint32(node))
+}
+
+// ElectionCount returns how many elections this host's replicas have won,
+// leadership transfers included.
+func (h *Host) ElectionCount() uint64 { return h.electionCount }
+
+// Flush sends pending messages, applies committed entries and starts one log
+// write for all replicas.
+func (h *Host) Flush() {
+	// Applying entries can make replicas dirty again, so the list may grow.
+	for i := 0; i < len(h.dirty); i++ {
+		h.dirty[i].isDirty = false
+		h.dirty[i].processReady()
+	}
+	h.dirty = h.dirty[:0]
+
+	if len(h.writers) == 0 {
+		return
+	}
+	batch, writers := wal.Batch{Updates: h.updates}, h.writers
+	h.updates, h.writers = nil, nil
+	complete := func() {
+		for _, r := range writers {
+			r.completeWrite()
+		}
+	}
+	h.log.Append(batch, func() { h.env.Post(complete) })
+}
+
+// CloseReplica stops replica. Its log stays on disk.
+func (h *Host) CloseReplica(replica *Replica) {
+	replica.setLeading(false)
+	replica.isClosed = true
+	delete(h.byGroup, replica.group)
+	h.replicas = slices.DeleteFunc(slices.Clone(h.replicas), func(r *Replica) bool { return r == replica })
+}

@@ -1,0 +1,132 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// heartbeatInterval paces the library's heartbeats. They retransmit lost
+	// appends and carry the commit index; they do not detect dead nodes.
+	heartbeatInterval = 100 * time.Millisecond
+	// transferTimeoutTicks is the number of heartbeats after which the library
+	// abandons a leadership transfer and accepts proposals again.
+	transferTimeoutTicks = 4
+	// rebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
+	rebalanceDelay = 2 * time.Second
+	// rebalanceInterval separates a host's voluntary transfers.
+	rebalanceInterval = 50 * time.Millisecond
+)
+
+// leaderState is reset whenever the replica wins an election.
+type leaderState struct {
+	nextHeartbeat time.Duration
+	// previousApplied is the applied index at the previous heartbeat.
+	previousApplied uint64
+	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
+	synchronized []synchronizedFollower
+}
+
+type synchronizedFollower struct {
+	id    uint64
+	since time.Duration
+}
+
+func (r *Replica) tickLeader() {
+	now := r.host.env.Now()
+	if now >= r.leader.nextHeartbeat {
+		r.leader.nextHeartbeat = now + heartbeatInterval
+		r.election.lastLeaderTerm, r.election.isScheduled = r.Term(), false
+		r.raft.Tick()
+		r.refreshStatus()
+		r.updateSynchronized()
+		r.retryConfirmation()
+	}
+	r.maybeTransferLeadership()
+}
+
+func (r *Replica) updateSynchronized() {
+	previous := r.leader.synchronized
+	r.leader.synchronized = nil
+	followerCount := 0
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == r.id {
+			return
+		}
+		followerCount++
+		if progress.State != tracker.StateReplicate || progress.Match < r.leader.previousApplied || r.host.IsDead(NodeOfReplica(id)) {
+			return
+		}
+		follower := synchronizedFollower{id: id, since: r.host.env.Now()}
+		if i := slices.IndexFunc(previous, func(f synchronizedFollower) bool { return f.id == id }); i >= 0 {
+			follower = previous[i]
+		}
+		r.leader.synchronized = append(r.leader.synchronized, follower)
+	})
+	r.leader.previousApplied = r.applied.Index
+	if len(r.leader.synchronized) == followerCount {
+		r.log.loaded = nil
+	}
+}
+
+// IsSynchronized reports whether a leading replica considers replicaID's log current.
+func (r *Replica) IsSynchronized(replicaID uint64) bool {
+	return replicaID == r.id ||
+		slices.ContainsFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == replicaID })
+}
+
+// maybeTransferLeadership hands over to the most preferred follower that has
+// kept up, if it is preferred to this replica or this node is draining.
+func (r *Replica) maybeTransferLeadership() {
+	now, isDraining := r.host.env.Now(), !r.host.canLead(r.host.self)
+	if r.status.LeadTransferee != raft.None || !isDraining && now-r.host.lastRebalance < rebalanceInterval {
+		return
+	}
+	target := raft.None
+	for _, follower := range r.leader.synchronized {
+		isEligible := slices.Contains(r.applied.Voters, follower.id) && r.host.canLead(NodeOfReplica(follower.id)) &&
+			(isDraining || now-follower.since >= rebalanceDelay && r.getPlacementRank(follower.id) < r.getPlacementRank(r.id))
+		if isEligible && (target == raft.None || r.isPreferred(follower.id, target)) {
+			target = follower.id
+		}
+	}
+	if target == raft.None {
+		return
+	}
+	r.host.lastRebalance = now
+	// If the transfer fails, the target has to qualify again.
+	r.leader.synchronized = slices.DeleteFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == target })
+	r.raft.TransferLeader(target)
+	r.refreshStatus()
+}
+
+// pauseDeadFollowers stops streaming entries to nodes that are down.
+func (r *Replica) pauseDeadFollowers() {
+	for _, id := range slices.Concat(r.applied.Voters, r.applied.Learners) {
+		if r.host.IsDead(NodeOfReplica(id)) {
+			r.raft.ReportUnreachable(id)
+		}
+	}
+}
+
+// resumeFollowersAt makes the library retry the followers whose next entry is index.
+func (r *Replica) resumeFollowersAt(index uint64) {
+	if !r.isRaftLeader() {
+		return
+	}
+	var waiting []uint64
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != r.id && progress.Next == index {
+			waiting = append(waiting, id)
+		}
+	})
+	for _, id := range waiting {
+		r.step(&wire.Raft{Type: uint32(raftpb.MsgHeartbeatResp), From: id, To: r.id, Term: r.Term()})
+	}
+}

@@ -1,0 +1,164 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// pendingWrite is a log write that is not durable yet.
+type pendingWrite struct {
+	entries []*raftpb.Entry
+	// responses are delivered once the write is durable.
+	responses []*raftpb.Message
+}
+
+// processReady performs all work that the library has pending.
+func (r *Replica) processReady() {
+	if r.isClosed {
+		return
+	}
+	for r.raft.HasReady() {
+		for _, message := range r.raft.Ready().Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				r.startWrite(message)
+			case raftpb.MsgStorageApply:
+				r.applyEntries(message.Entries)
+				r.deliverResponses(message.Responses)
+			default:
+				r.sendRaft(message)
+			}
+		}
+	}
+	r.mustSendProbes = false
+	r.maybeLoadEntries()
+	r.updateLeading()
+	r.maybeStartConfirmation()
+}
+
+// startWrite adds a MsgStorageAppend to the host's log batch. A change of the
+// commit index alone is not written: it goes with the next entries.
+func (r *Replica) startWrite(request *raftpb.Message) {
+	state := r.loggedState
+	if request.Term != nil {
+		state = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
+	}
+	mustWrite := len(request.Entries) > 0 || state.Term != r.loggedState.Term || state.Vote != r.loggedState.Vote
+	r.loggedState = state
+	if !mustWrite {
+		if len(r.writes) == 0 {
+			r.deliverResponses(request.Responses)
+			return
+		}
+		last := &r.writes[len(r.writes)-1]
+		last.responses = append(last.responses, request.Responses...)
+		return
+	}
+	update := wal.Update{Group: r.group, HardState: &state, Entries: make([]wal.Entry, len(request.Entries))}
+	for i, entry := range request.Entries {
+		update.Entries[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data}
+		r.lastIndex, r.lastTerm = entry.GetIndex(), entry.GetTerm()
+	}
+	r.host.updates = append(r.host.updates, update)
+	r.host.writers = append(r.host.writers, r)
+	r.writes = append(r.writes, pendingWrite{entries: request.Entries, responses: request.Responses})
+}
+
+// completeWrite is called when the oldest pending write has become durable.
+func (r *Replica) completeWrite() {
+	if r.isClosed {
+		return
+	}
+	write := r.writes[0]
+	r.writes[0] = pendingWrite{}
+	r.writes = r.writes[1:]
+	r.log.appendDurable(write.entries)
+	r.deliverResponses(write.responses)
+}
+
+func (r *Replica) deliverResponses(responses []*raftpb.Message) {
+	for _, response := range responses {
+		if response.GetTo() != r.id {
+			r.sendRaft(response)
+			continue
+		}
+		// The only error is for a replica that has been removed from its group.
+		_ = r.raft.Step(response)
+		if kind := response.GetType(); kind == raftpb.MsgVoteResp || kind == raftpb.MsgPreVoteResp {
+			r.refreshStatus()
+		}
+	}
+	r.markDirty()
+}
+
+func (r *Replica) applyEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
+		r.applied.Index, r.applied.Term = entry.GetIndex(), entry.GetTerm()
+		switch {
+		case entry.GetType() == raftpb.EntryConfChange:
+			r.applyMembershipChange(entry)
+		case len(entry.Data) > 0:
+			r.machine.Apply(entry.GetIndex(), entry.Data)
+		}
+	}
+	r.log.evictApplied(r.applied.Index)
+}
+
+func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		r.host.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
+	}
+	membership := r.raft.ApplyConfChange(change)
+	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
+	r.refreshStatus()
+}
+
+// receiveRaft passes a peer's message to the library.
+func (r *Replica) receiveRaft(message *wire.Raft) {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgPreVote:
+		r.receivePreVote(message)
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		r.step(message)
+		if r.status.Lead == message.From {
+			r.recordLeaderContact()
+		}
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		r.mustSendProbes = r.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
+		r.step(message)
+	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
+		r.step(message)
+	default:
+		r.host.env.Logger().Warn("dropped a Raft message of an unexpected type", "group", r.group, "type", message.Type)
+	}
+}
+
+func (r *Replica) step(message *wire.Raft) {
+	// The only error is for a response from a replica that has been removed.
+	_ = r.raft.Step(decodeRaftMessage(message))
+	kind := raftpb.MessageType(message.Type)
+	isRoutine := message.Term == r.Term() &&
+		(kind == raftpb.MsgAppResp || kind == raftpb.MsgApp && message.From == r.status.Lead)
+	if isRoutine {
+		r.markDirty()
+	} else {
+		r.refreshStatus()
+	}
+}
+
+func (r *Replica) sendRaft(message *raftpb.Message) {
+	// A shard's followers learn the commit index from the next entry or
+	// heartbeat. Announcing it separately would double the number of messages.
+	isCommitNotice := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.mustSendProbes
+	if isCommitNotice && r.group != kv.ControlGroup {
+		return
+	}
+	r.host.env.Send(NodeOfReplica(message.GetTo()), encodeRaftMessage(r.group, message))
+}

@@ -1,0 +1,248 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Flow control per follower.
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflightCount = 64
+	maxInflightBytes = 4 << 20
+)
+
+// ErrLogGap reports a log that starts after the state machine's snapshot.
+var ErrLogGap = errors.New("log starts after the snapshot")
+
+// StateMachine consumes a group's committed entries. Host.Flush and
+// Host.CloseReplica call it; it may call the Replica but not Host.Flush.
+type StateMachine interface {
+	// Apply is called once per committed proposal, in log order. data is immutable.
+	Apply(index uint64, data []byte)
+	// SetLeading(true) is called when the replica is the leader and has applied
+	// its entire log. After SetLeading(false), a proposal that was not applied
+	// may still commit.
+	SetLeading(leading bool)
+}
+
+// Replica is this node's member of one Raft group.
+type Replica struct {
+	host    *Host
+	group   kv.ShardID
+	id      uint64
+	machine StateMachine
+	raft    *raft.RawNode
+	log     *logCache
+
+	// status is the library's state as of the last call to refreshStatus.
+	status raft.BasicStatus
+	// applied is the position of the last applied entry. Its slices are immutable.
+	applied *wire.LogPosition
+	// lastIndex and lastTerm include entries that are not durable yet.
+	lastIndex, lastTerm uint64
+	// loggedState is the last HardState handed to the log.
+	loggedState wal.HardState
+	writes      []pendingWrite
+
+	placement []uint32
+	// leadingIndex is the entry that must be applied before the state machine
+	// may lead in leadingTerm. leadingTerm is zero if it may not lead.
+	leadingIndex, leadingTerm uint64
+	isLeading                 bool
+
+	election     electionState
+	leader       leaderState
+	confirmation confirmationState
+
+	// mustSendProbes is set when the library may have produced an empty append
+	// for a reason other than announcing the commit index.
+	mustSendProbes bool
+	isDirty        bool
+	isClosed       bool
+}
+
+// OpenReplica starts the replica that the log holds for group. applied is the
+// position of machine's snapshot, or nil if it has none. The next Flush replays
+// the committed entries after it. OpenReplica reads those entries from disk.
+func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine StateMachine) (*Replica, error) {
+	state, ok := h.log.GetGroup(group)
+	if !ok {
+		return nil, fmt.Errorf("the log has no replica of group %d", group)
+	}
+	if applied == nil {
+		var err error
+		if applied, err = loadInitialPosition(h.log, group); err != nil {
+			return nil, err
+		}
+	}
+	if state.FirstIndex > applied.Index+1 {
+		return nil, fmt.Errorf("group %d: first index %d, snapshot index %d: %w", group, state.FirstIndex, applied.Index, ErrLogGap)
+	}
+	state = h.alignLog(state, applied)
+	cache, err := loadLogCache(h.log, state, applied)
+	if err != nil {
+		return nil, fmt.Errorf("read the log of group %d: %w", group, err)
+	}
+	r := &Replica{
+		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,
+		applied:   applied.CloneVT(),
+		lastIndex: state.LastIndex, lastTerm: findTerm(state.Terms, state.LastIndex),
+		loggedState: state.HardState,
+	}
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        r.id,
+		HeartbeatTick:             1,
+		ElectionTick:              transferTimeoutTicks,
+		Storage:                   cache,
+		Applied:                   applied.Index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             maxMessageBytes,
+		MaxCommittedSizePerReady:  math.MaxUint64,
+		MaxInflightMsgs:           maxInflightCount,
+		MaxInflightBytes:          maxInflightBytes,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    raftLogger{h.env, group},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("start group %d: %w", group, err)
+	}
+	r.status = r.raft.BasicStatus()
+	h.replicas = append(h.replicas, r)
+	h.byGroup[group] = r
+	r.markDirty()
+	return r, nil
+}
+
+// alignLog returns state adjusted to continue from the snapshot at applied. The
+// commit index is logged lazily, and an installed snapshot replaces the log.
+func (h *Host) alignLog(state wal.GroupState, applied *wire.LogPosition) wal.GroupState {
+	if state.HardState.Term < applied.Term {
+		state.HardState = wal.HardState{Term: applied.Term}
+	}
+	if applied.Index <= state.LastIndex && findTerm(state.Terms, applied.Index) == applied.Term {
+		state.HardState.Commit = max(state.HardState.Commit, applied.Index)
+		return state
+	}
+	state.FirstIndex, state.LastIndex = applied.Index+1, applied.Index
+	state.Terms = []wal.TermStart{{Index: applied.Index, Term: applied.Term}}
+	state.HardState.Commit = applied.Index
+	hardState := state.HardState
+	h.log.Append(wal.Batch{Updates: []wal.Update{{
+		Group:     state.Group,
+		Reset:     &wal.Reset{ReplicaID: state.ReplicaID, Index: applied.Index, Term: applied.Term},
+		HardState: &hardState,
+	}}}, nil)
+	return state
+}
+
+// ID returns the replica's Raft ID.
+func (r *Replica) ID() uint64 { return r.id }
+
+// Term returns the highest term that the replica has seen.
+func (r *Replica) Term() uint64 { return r.status.GetTerm() }
+
+// Leader returns the node that the replica takes for the leader, or zero.
+func (r *Replica) Leader() kv.NodeID { return NodeOfReplica(r.status.Lead) }
+
+// IsLeading reports whether the state machine leads in the current term. It
+// turns false as soon as a higher term is seen, before SetLeading(false).
+func (r *Replica) IsLeading() bool {
+	return r.isLeading && r.isRaftLeader() && r.Term() == r.leadingTerm
+}
+
+func (r *Replica) isRaftLeader() bool { return r.status.RaftState == raft.StateLeader }
+
+// AppliedPosition returns the position of the last applied entry. During
+// StateMachine.Apply, that is the entry being applied.
+func (r *Replica) AppliedPosition() *wire.LogPosition {
+	return &wire.LogPosition{Index: r.applied.Index, Term: r.applied.Term, Voters: r.applied.Voters, Learners: r.applied.Learners}
+}
+
+// UnappliedCount returns the number of log entries that are not applied yet.
+func (r *Replica) UnappliedCount() int { return int(r.lastIndex - r.applied.Index) }
+
+// SetPlacement sets the order in which nodes are preferred as the leader.
+func (r *Replica) SetPlacement(nodes []uint32) { r.placement = nodes }
+
+// ReleaseLog allows the log to delete the entries up to index, which a durable
+// snapshot covers.
+func (r *Replica) ReleaseLog(index uint64) { r.host.log.Release(r.group, index) }
+
+// Propose appends data to the log. It returns false if nothing was appended,
+// because the replica is not leading or is handing over. True promises nothing.
+func (r *Replica) Propose(data []byte) bool {
+	if !r.CanPropose() || r.raft.Propose(data) != nil {
+		return false
+	}
+	r.lastIndex++
+	r.markDirty()
+	return true
+}
+
+// CanPropose reports whether the replica is leading and not handing over.
+func (r *Replica) CanPropose() bool { return r.IsLeading() && r.status.LeadTransferee == raft.None }
+
+func (r *Replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.host.dirty = append(r.host.dirty, r)
+	}
+}
+
+// refreshStatus must follow every call that can change the term or the role.
+func (r *Replica) refreshStatus() {
+	previous := r.status
+	r.status = r.raft.BasicStatus()
+	if r.Term() != previous.GetTerm() {
+		r.deferCampaign()
+	}
+	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
+		r.host.electionCount++
+		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval}
+		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
+	}
+	r.markDirty()
+}
+
+// updateLeading tells the state machine whether it may lead. The library has no
+// entries that processReady has not seen, so lastIndex is exact.
+func (r *Replica) updateLeading() {
+	if !r.isRaftLeader() || !r.hasLiveQuorum() {
+		r.leadingTerm = 0
+		r.setLeading(false)
+		return
+	}
+	if r.leadingTerm != r.Term() {
+		r.leadingTerm, r.leadingIndex = r.Term(), r.lastIndex
+		r.setLeading(false)
+	}
+	r.setLeading(r.applied.Index >= r.leadingIndex)
+}
+
+func (r *Replica) setLeading(leading bool) {
+	if r.isLeading != leading {
+		r.isLeading = leading
+		r.confirmation.abandon()
+		r.machine.SetLeading(leading)
+	}
+}
+
+func (r *Replica) hasLiveQuorum() bool {
+	liveCount := 0
+	for _, voter := range r.applied.Voters {
+		if !r.host.IsDead(NodeOfReplica(voter)) {
+			liveCount++
+		}
+	}
+	return liveCount > len(r.applied.Voters)/2
+}
