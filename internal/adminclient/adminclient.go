@@ -1,0 +1,174 @@
+// Package adminclient connects operator tools to the Admin service. Unlike the
+// data client, it addresses a chosen node or site and works without a quorum.
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// statusTimeout bounds connecting to a node and reading its status.
+const statusTimeout = 2 * time.Second
+
+// Connection is a gRPC connection to one node.
+type Connection struct {
+	plimsollv1.AdminClient
+	// ClientConn serves the node's other gRPC services.
+	*grpc.ClientConn
+	// Status is the reply that made ConnectToSite choose this node. It is nil after Dial.
+	Status *plimsollv1.SiteStatus
+}
+
+// Dial returns a connection to endpoint with the credentials in config. It does no I/O.
+func Dial(config client.Config, endpoint string) (*Connection, error) {
+	transport := insecure.NewCredentials()
+	if config.TLS != nil {
+		transport = credentials.NewTLS(config.TLS)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(kv.MaxMessageBytes)),
+	}
+	if config.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+	}
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, options...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
+	}
+	return &Connection{AdminClient: plimsollv1.NewAdminClient(connection), ClientConn: connection}, nil
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }
+
+// Reply is one endpoint's status, or the reason for its absence.
+type Reply struct {
+	Endpoint string
+	Status   *plimsollv1.SiteStatus
+	Err      error
+}
+
+// FetchStatus asks one endpoint for its status, and gives up after statusTimeout.
+func FetchStatus(ctx context.Context, config client.Config, endpoint string) Reply {
+	connection, err := Dial(config, endpoint)
+	if err != nil {
+		return Reply{Endpoint: endpoint, Err: err}
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	siteStatus, err := connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
+	if err != nil {
+		err = errors.New(status.Convert(err).Message())
+	}
+	return Reply{Endpoint: endpoint, Status: siteStatus, Err: err}
+}
+
+// FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.
+func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
+	replies := make([]Reply, len(config.Endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range config.Endpoints {
+		group.Go(func() { replies[index] = FetchStatus(ctx, config, endpoint) })
+	}
+	group.Wait()
+	return replies
+}
+
+// RankStatus orders one site's replies by how current they are likely to be.
+func RankStatus(siteStatus *plimsollv1.SiteStatus) int {
+	rank := 0
+	if siteStatus.GetAvailable() {
+		rank += 4
+	}
+	if leader := siteStatus.GetControlLeader(); leader != 0 {
+		rank++
+		if leader == siteStatus.GetNodeId() {
+			rank++
+		}
+	}
+	return rank
+}
+
+// SiteSelector chooses a site. Zero fields match every site.
+type SiteSelector struct {
+	Name string
+	// Role is the site's current role.
+	Role plimsollv1.SiteRole
+}
+
+func (s SiteSelector) matches(siteStatus *plimsollv1.SiteStatus) bool {
+	return (s.Name == "" || s.Name == siteStatus.GetSite()) && (s.Role == 0 || s.Role == siteStatus.GetRole())
+}
+
+func (s SiteSelector) String() string {
+	text := "site"
+	if s.Name != "" {
+		text += fmt.Sprintf(" %q", s.Name)
+	}
+	if s.Role != 0 {
+		text += " with role " + FormatRole(s.Role)
+	}
+	return text
+}
+
+// ConnectToSite connects to a node of the selected site. It takes the first
+// available node that replies, so unreachable nodes add no delay; if there is
+// none, it takes the node with the best RankStatus.
+func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelector) (*Connection, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan Reply, len(config.Endpoints))
+	for _, endpoint := range config.Endpoints {
+		go func() { replies <- FetchStatus(ctx, config, endpoint) }()
+	}
+	var best Reply
+	var rejections []error
+	for range config.Endpoints {
+		switch reply := <-replies; {
+		case reply.Err != nil:
+			rejections = append(rejections, fmt.Errorf("  %s: %w", reply.Endpoint, reply.Err))
+		case !selector.matches(reply.Status):
+			rejections = append(rejections, fmt.Errorf("  %s: is in site %q with role %s",
+				reply.Endpoint, reply.Status.GetSite(), FormatRole(reply.Status.GetRole())))
+		case best.Status == nil || RankStatus(reply.Status) > RankStatus(best.Status):
+			best = reply
+		}
+		if best.Status.GetAvailable() {
+			break
+		}
+	}
+	if best.Status == nil {
+		return nil, fmt.Errorf("no node of a %v replied:\n%w", selector, errors.Join(rejections...))
+	}
+	connection, err := Dial(config, best.Endpoint)
+	if err == nil {
+		connection.Status = best.Status
+	}
+	return connection, err
+}
+
+// FormatRole returns a role's name as operators see it, such as "primary".
+func FormatRole(role plimsollv1.SiteRole) string {
+	return strings.ToLower(strings.TrimPrefix(role.String(), "SITE_ROLE_"))
+}

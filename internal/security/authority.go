@@ -1,0 +1,225 @@
+package security
+
+import (
+	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+const (
+	// DefaultValidity is the lifetime of node and client certificates.
+	DefaultValidity   = 2 * 365 * 24 * time.Hour
+	authorityValidity = 10 * 365 * 24 * time.Hour
+	// clockSkewAllowance backdates certificates, for machines whose clocks are behind.
+	clockSkewAllowance = 24 * time.Hour
+)
+
+// Authority signs a deployment's certificates and writes them to its TLS directory.
+type Authority struct {
+	directory    Directory
+	deploymentID string
+	signer       *tls.Certificate
+}
+
+// CreateCertificates fills the TLS directory of cfg with a new authority, a
+// certificate for each node and one for the admin client. It refuses to replace an authority.
+func CreateCertificates(cfg *config.Config) error {
+	a := &Authority{directory: Directory(cfg.Security.TLSDirectory), deploymentID: cfg.DeploymentID}
+	for _, path := range []string{a.directory.CABundlePath(), a.directory.AuthorityPath()} {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s already exists", path))
+		}
+	}
+	if err := os.MkdirAll(string(a.directory), 0o700); err != nil {
+		return err
+	}
+	if err := a.replaceSigner(nil); err != nil {
+		return err
+	}
+	for _, node := range cfg.Nodes {
+		if err := a.IssueNodeCertificate(node, DefaultValidity); err != nil {
+			return err
+		}
+	}
+	return a.IssueClientCertificate(AdminClientName, RoleAdmin, DefaultValidity)
+}
+
+// LoadAuthority reads the signing key from the TLS directory of cfg.
+func LoadAuthority(cfg *config.Config) (*Authority, error) {
+	directory := Directory(cfg.Security.TLSDirectory)
+	signer, err := readKeyPair(directory.AuthorityPath())
+	if err != nil {
+		return nil, fmt.Errorf("load the CA key: %w", err)
+	}
+	return &Authority{directory: directory, deploymentID: cfg.DeploymentID, signer: signer}, nil
+}
+
+// IssueNodeCertificate writes a new key and a certificate that is valid for the
+// hosts of node's addresses and for loopback.
+func (a *Authority) IssueNodeCertificate(node config.Node, validity time.Duration) error {
+	hosts := []string{"localhost", "127.0.0.1", "::1"}
+	for _, address := range []string{node.PeerAddress, node.ClientAddress, node.HTTPAddress} {
+		if host, _, err := net.SplitHostPort(address); err == nil && !slices.Contains(hosts, host) {
+			hosts = append(hosts, host)
+		}
+	}
+	template := a.newLeafTemplate(newNodeIdentity(node.ID), validity)
+	template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	return a.issue(template, a.directory.NodePath(node.ID))
+}
+
+// IssueClientCertificate writes a new key and a certificate that grants role.
+func (a *Authority) IssueClientCertificate(name string, role Role, validity time.Duration) error {
+	identity, err := newClientIdentity(name, role)
+	if err != nil {
+		return err
+	}
+	return a.issue(a.newLeafTemplate(identity, validity), a.directory.ClientPath(name))
+}
+
+// Rotate makes a new authority the signer and adds it to the CA bundle. Earlier
+// certificates stay valid until RetirePrevious.
+func (a *Authority) Rotate() error {
+	bundle, err := os.ReadFile(a.directory.CABundlePath())
+	if err != nil {
+		return err
+	}
+	return a.replaceSigner(bundle)
+}
+
+// RetirePrevious removes every authority but the signer from the CA bundle. It
+// refuses while a certificate in the directory depends on a removed one.
+func (a *Authority) RetirePrevious() error {
+	certificates, err := a.directory.ListCertificates(a.deploymentID)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		if certificate.leaf.CheckSignatureFrom(a.signer.Leaf) != nil {
+			return fmt.Errorf("%s is signed by a previous authority; renew or delete it first", certificate.Path)
+		}
+	}
+	return renameio.WriteFile(a.directory.CABundlePath(), encodeCertificate(a.signer.Leaf.Raw), 0o644)
+}
+
+// replaceSigner writes the bundle before the key, so that after a crash the signer is still trusted.
+func (a *Authority) replaceSigner(previousBundle []byte) error {
+	// The random suffix keeps the subjects of successive authorities distinct.
+	template := newTemplate(fmt.Sprintf("Plimsoll CA %s %.8s", a.deploymentID, rand.Text()), authorityValidity)
+	template.KeyUsage = x509.KeyUsageCertSign
+	template.IsCA = true
+	template.MaxPathLenZero = true
+	certificate, key, err := createKeyPair(template, nil)
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(a.directory.CABundlePath(), slices.Concat(certificate, previousBundle), 0o644); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(a.directory.AuthorityPath(), slices.Concat(certificate, key), 0o600); err != nil {
+		return err
+	}
+	a.signer, err = readKeyPair(a.directory.AuthorityPath())
+	return err
+}
+
+func (a *Authority) issue(template *x509.Certificate, path string) error {
+	certificate, key, err := createKeyPair(template, a.signer)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, slices.Concat(certificate, key), 0o600)
+}
+
+func (a *Authority) newLeafTemplate(identity Identity, validity time.Duration) *x509.Certificate {
+	template := newTemplate(identity.Name, validity)
+	template.KeyUsage = x509.KeyUsageDigitalSignature
+	template.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
+	template.URIs = []*url.URL{identity.formatURI(a.deploymentID)}
+	return template
+}
+
+func newTemplate(commonName string, validity time.Duration) *x509.Certificate {
+	now := time.Now()
+	return &x509.Certificate{
+		Subject:               pkix.Name{CommonName: commonName},
+		NotBefore:             now.Add(-clockSkewAllowance),
+		NotAfter:              now.Add(validity),
+		BasicConstraintsValid: true,
+	}
+}
+
+// createKeyPair returns a certificate and its new key in PEM. A nil signer makes it self-signed.
+func createKeyPair(template *x509.Certificate, signer *tls.Certificate) (certificate, key []byte, err error) {
+	privateKey, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if signer == nil {
+		signer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
+	}
+	certificateDER, err := x509.CreateCertificate(rand.Reader, template, signer.Leaf, privateKey.Public(), signer.PrivateKey)
+	if err != nil {
+		return nil, nil, err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(privateKey)
+	return encodeCertificate(certificateDER), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), err
+}
+
+// CertificateInfo describes a node's or client's certificate file.
+type CertificateInfo struct {
+	Path     string
+	Identity Identity
+	Expiry   time.Time
+	leaf     *x509.Certificate
+}
+
+// ListCertificates describes the node and client certificates in d.
+func (d Directory) ListCertificates(deploymentID string) ([]CertificateInfo, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return nil, err
+	}
+	var certificates []CertificateInfo
+	for _, entry := range entries {
+		path := filepath.Join(string(d), entry.Name())
+		if filepath.Ext(path) != ".pem" || path == d.AuthorityPath() {
+			continue
+		}
+		pair, err := readKeyPair(path)
+		if err != nil {
+			return nil, err
+		}
+		identity, err := extractIdentity(pair.Leaf, deploymentID)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		certificates = append(certificates, CertificateInfo{Path: path, Identity: identity, Expiry: pair.Leaf.NotAfter, leaf: pair.Leaf})
+	}
+	return certificates, nil
+}
