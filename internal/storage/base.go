@@ -1,0 +1,113 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Errors that a Base returns.
+var (
+	// ErrClosed reports the use of a View or Batch after its Base was closed.
+	ErrClosed = errors.New("storage: base is closed")
+	// ErrNoKeyHistory reports that the changed-key lists do not reach back to
+	// the requested timestamp.
+	ErrNoKeyHistory = errors.New("storage: changed-key lists do not cover the requested timestamp")
+)
+
+// Engine holds the bases of one node. Its methods block.
+type Engine interface {
+	// OpenBase opens the base of shard, and creates an empty one if there is none.
+	OpenBase(shard kv.ShardID) (Base, error)
+	// DestroyBase deletes the base of shard, if there is one.
+	DestroyBase(shard kv.ShardID) error
+}
+
+// Base is the durable, single-version table of one replica. It is safe for
+// concurrent use. Any method of it, its views and its batches may block, except
+// View.Timestamp and View.Close.
+type Base interface {
+	// NewView returns the state after the last committed Batch.
+	NewView() (View, error)
+	// NewBatch starts a write. With recordKeys, the keys of the batch become a
+	// changed-key list; without, committing it discards all earlier lists.
+	NewBatch(recordKeys bool) (Batch, error)
+	// Close releases the base. Its open views and batches then return ErrClosed.
+	Close() error
+}
+
+// View is an immutable state of a Base. It is safe for concurrent use. Slices
+// passed to a visit function are valid only during that call.
+type View interface {
+	// Timestamp returns the checkpoint timestamp of the view.
+	Timestamp() kv.Timestamp
+	// ReadMeta returns all metadata, ascending by Key.
+	ReadMeta() ([]Meta, error)
+	// Get visits each of the ascending keys that exists.
+	Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error
+	// Scan visits the rows of r in key order until visit returns false.
+	Scan(r kv.Range, visit func(row kv.Row) bool) error
+	// OpenKeyLists returns lists whose union includes every key with a change in
+	// (since, Timestamp()], or ErrNoKeyHistory.
+	OpenKeyLists(since kv.Timestamp) ([]KeyList, error)
+	Close()
+}
+
+// KeyList reads strictly ascending keys. It holds no resources.
+type KeyList interface {
+	// Next returns the next key, which is valid until the following call, or
+	// false at the end. It returns ErrNoKeyHistory if the list has been discarded.
+	Next() (key []byte, ok bool, err error)
+}
+
+// Batch is one atomic write of any size. It ends with Commit or Abort.
+type Batch interface {
+	// Append copies change into the batch. Keys must be strictly ascending.
+	Append(change Change) error
+	// Commit makes the changes, the checkpoint timestamp and the metadata updates
+	// durable together. After an error the batch is aborted.
+	Commit(timestamp kv.Timestamp, meta []Meta) error
+	// Abort discards the batch. It does nothing after Commit.
+	Abort()
+}
+
+// Meta is opaque protocol state that is written atomically with a checkpoint.
+// In an update, a nil Value deletes the entry.
+type Meta struct {
+	Key   string
+	Value []byte
+}
+
+// Change is the net effect of one or more mutations of a key.
+type Change struct {
+	Kind kv.MutationKind
+	Key  []byte
+	// Value is set for a Put.
+	Value []byte
+	// Amount is set for an Add. Sums wrap around, because a partial sum may
+	// overflow where the total does not.
+	Amount int64
+	// Version is the highest commit timestamp of the mutations.
+	Version kv.Timestamp
+}
+
+// ApplyTo returns the row that results from change, and false if there is none.
+// previous is the earlier value of the key, or nil.
+func (change Change) ApplyTo(previous []byte) (kv.Row, bool) {
+	row := kv.Row{Key: change.Key, Value: change.Value, Version: change.Version}
+	if change.Kind == kv.Add {
+		row.Value = kv.FormatInteger(IntegerOrZero(previous) + change.Amount)
+	}
+	return row, change.Kind != kv.Delete
+}
+
+// IntegerOrZero returns the integer that an Add on value starts from.
+func IntegerOrZero(value []byte) int64 {
+	if len(value) == 0 {
+		return 0
+	}
+	if integer, ok := kv.ParseInteger(value); ok {
+		return integer
+	}
+	return 0
+}

@@ -1,0 +1,162 @@
+package storage
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Segments double in size up to the maximum, so that an idle replica holds little.
+const (
+	minSegmentBytes = 4 << 10
+	maxSegmentBytes = 256 << 10
+)
+
+const commitHeaderBytes = 8 + kv.TxnIDBytes
+
+// location addresses a byte in a sequence of segments. It only increases as data
+// is appended, and is not a pointer, so the garbage collector never scans it.
+type location uint64
+
+func newLocation(segmentNumber, offset int) location {
+	return location(segmentNumber)<<32 | location(offset)
+}
+
+func (l location) segmentNumber() int { return int(l >> 32) }
+func (l location) offset() int        { return int(uint32(l)) }
+
+// segment holds encoded commits in arrival order. Appended bytes never change.
+type segment struct {
+	data         []byte
+	minTimestamp kv.Timestamp
+	maxTimestamp kv.Timestamp
+	keyOrder     *keyOrder
+}
+
+// commitReference places a commit in the commit order.
+type commitReference struct {
+	timestamp kv.Timestamp
+	location  location
+}
+
+// delta holds the commits that are not yet in the base. Its oldest segments may
+// also hold commits that are.
+type delta struct {
+	segments           []segment
+	firstSegmentNumber int
+	// commits is sorted by (timestamp, ID).
+	commits   []commitReference
+	byteCount int
+}
+
+// append copies commit and returns the location of its end, which is also the
+// end of its mutations.
+func (d *delta) append(commit kv.Commit) location {
+	tail := d.reserve(commitHeaderBytes + 2*binary.MaxVarintLen32 + len(commit.Participants) + len(commit.Mutations))
+	tailNumber, start := d.firstSegmentNumber+len(d.segments)-1, len(tail.data)
+	data := commit.ID.Append(binary.LittleEndian.AppendUint64(tail.data, uint64(commit.Timestamp)))
+	tail.data = kv.AppendField(kv.AppendField(data, commit.Participants), commit.Mutations)
+	tail.minTimestamp = min(tail.minTimestamp, commit.Timestamp)
+	tail.maxTimestamp = max(tail.maxTimestamp, commit.Timestamp)
+	d.byteCount += len(tail.data) - start
+
+	reference := commitReference{commit.Timestamp, newLocation(tailNumber, start)}
+	d.commits = slices.Insert(d.commits, d.findInsertionIndex(commit), reference)
+	return newLocation(tailNumber, len(tail.data))
+}
+
+// reserve returns the last segment, with room for byteCount more bytes.
+func (d *delta) reserve(byteCount int) *segment {
+	previousCapacity := 0
+	if len(d.segments) > 0 {
+		tail := &d.segments[len(d.segments)-1]
+		if previousCapacity = cap(tail.data); previousCapacity-len(tail.data) >= byteCount {
+			return tail
+		}
+	}
+	capacity := max(byteCount, min(max(2*previousCapacity, minSegmentBytes), maxSegmentBytes))
+	d.segments = append(d.segments, segment{data: make([]byte, 0, capacity), minTimestamp: kv.MaxTimestamp, keyOrder: new(keyOrder)})
+	return &d.segments[len(d.segments)-1]
+}
+
+// findInsertionIndex searches from the end, where almost every commit belongs.
+func (d *delta) findInsertionIndex(commit kv.Commit) int {
+	follows := func(index int) bool {
+		reference := d.commits[index]
+		if reference.timestamp != commit.Timestamp {
+			return reference.timestamp > commit.Timestamp
+		}
+		id, _ := kv.DecodeTxnID(d.bytesAt(reference.location)[8:commitHeaderBytes])
+		return id.Compare(commit.ID) > 0
+	}
+	low, high := 0, len(d.commits)
+	for step := 1; step <= high; step *= 2 {
+		if !follows(high - step) {
+			low = high - step + 1
+			break
+		}
+		high -= step
+	}
+	return low + sort.Search(high-low, func(index int) bool { return follows(low + index) })
+}
+
+func (d *delta) bytesAt(l location) []byte {
+	return d.segments[l.segmentNumber()-d.firstSegmentNumber].data[l.offset():]
+}
+
+// countCommitsUpTo returns the number of commits at or below timestamp.
+func (d *delta) countCommitsUpTo(timestamp kv.Timestamp) int {
+	return sort.Search(len(d.commits), func(index int) bool { return d.commits[index].timestamp > timestamp })
+}
+
+func (d *delta) commitsBetween(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
+	return func(yield func(kv.Commit) bool) {
+		for _, reference := range d.commits[d.countCommitsUpTo(after):] {
+			if reference.timestamp > upTo {
+				return
+			}
+			if commit, _ := cutCommit(d.bytesAt(reference.location)); !yield(commit) {
+				return
+			}
+		}
+	}
+}
+
+// trim drops the commits at or below timestamp, and the oldest segments that
+// hold no others.
+func (d *delta) trim(timestamp kv.Timestamp) {
+	d.commits = dropPrefix(d.commits, d.countCommitsUpTo(timestamp))
+	count := 0
+	for ; count < len(d.segments) && d.segments[count].maxTimestamp <= timestamp; count++ {
+		d.byteCount -= len(d.segments[count].data)
+	}
+	d.segments = slices.Delete(d.segments, 0, count)
+	d.firstSegmentNumber += count
+}
+
+// dropPrefix removes the first count elements. It keeps the capacity for the next
+// checkpoint interval, unless the last interval used little of it.
+func dropPrefix[Element any](elements []Element, count int) []Element {
+	if len(elements) < cap(elements)/4 {
+		return append([]Element(nil), elements[count:]...)
+	}
+	return elements[:copy(elements, elements[count:])]
+}
+
+// cutCommit decodes the commit at the start of data, which delta.append wrote.
+func cutCommit(data []byte) (commit kv.Commit, rest []byte) {
+	commit.Timestamp = kv.Timestamp(binary.LittleEndian.Uint64(data))
+	commit.ID, _ = kv.DecodeTxnID(data[8:commitHeaderBytes])
+	participants, rest, _ := kv.CutField(data[commitHeaderBytes:])
+	mutations, rest, _ := kv.CutField(rest)
+	if len(participants) > 0 {
+		commit.Participants = participants
+	}
+	if len(mutations) > 0 {
+		commit.Mutations = mutations
+	}
+	return commit, rest
+}

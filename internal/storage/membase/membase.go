@@ -1,0 +1,232 @@
+// Package membase implements storage.Base in memory, for the simulator and for
+// tests. It is deterministic, and every committed batch is "durable": Clone
+// returns what a disk would hold after a crash.
+package membase
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// DefaultKeyListLimit is the number of changed-key lists that a base retains.
+const DefaultKeyListLimit = 64
+
+// Engine implements storage.Engine. It is safe for concurrent use.
+type Engine struct {
+	// KeyListLimit may be changed before the first base is opened.
+	KeyListLimit int
+
+	mutex  sync.Mutex
+	states map[kv.ShardID]*state
+}
+
+// NewEngine returns an engine without any bases.
+func NewEngine() *Engine {
+	return &Engine{KeyListLimit: DefaultKeyListLimit, states: map[kv.ShardID]*state{}}
+}
+
+// Clone returns an independent engine with the committed state of every base.
+func (engine *Engine) Clone() *Engine {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	return &Engine{KeyListLimit: engine.KeyListLimit, states: maps.Clone(engine.states)}
+}
+
+// OpenBase implements storage.Engine.
+func (engine *Engine) OpenBase(shard kv.ShardID) (storage.Base, error) {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	if engine.states[shard] == nil {
+		engine.states[shard] = &state{meta: map[string][]byte{}}
+	}
+	return &base{engine: engine, shard: shard}, nil
+}
+
+// DestroyBase implements storage.Engine.
+func (engine *Engine) DestroyBase(shard kv.ShardID) error {
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	delete(engine.states, shard)
+	return nil
+}
+
+type base struct {
+	engine *Engine
+	shard  kv.ShardID
+	// closed is guarded by the engine's mutex.
+	closed bool
+}
+
+// getState requires the engine's mutex.
+func (b *base) getState() (*state, error) {
+	current := b.engine.states[b.shard]
+	if b.closed || current == nil {
+		return nil, storage.ErrClosed
+	}
+	return current, nil
+}
+
+func (b *base) NewView() (storage.View, error) {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	current, err := b.getState()
+	if err != nil {
+		return nil, err
+	}
+	return current, nil
+}
+
+func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
+	return &batch{base: b, recordKeys: recordKeys}, nil
+}
+
+func (b *base) Close() error {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	b.closed = true
+	return nil
+}
+
+// keyList is the keys of one batch.
+type keyList struct {
+	timestamp kv.Timestamp
+	keys      [][]byte
+}
+
+func (list *keyList) Next() ([]byte, bool, error) {
+	if len(list.keys) == 0 {
+		return nil, false, nil
+	}
+	key := list.keys[0]
+	list.keys = list.keys[1:]
+	return key, true, nil
+}
+
+// state is immutable, so it also serves as a storage.View.
+type state struct {
+	timestamp kv.Timestamp
+	rows      []kv.Row
+	meta      map[string][]byte
+	// keyLists covers every change above historyStart.
+	keyLists     []keyList
+	historyStart kv.Timestamp
+}
+
+func (s *state) Timestamp() kv.Timestamp { return s.timestamp }
+
+func (s *state) ReadMeta() ([]storage.Meta, error) {
+	var meta []storage.Meta
+	for _, key := range slices.Sorted(maps.Keys(s.meta)) {
+		meta = append(meta, storage.Meta{Key: key, Value: bytes.Clone(s.meta[key])})
+	}
+	return meta, nil
+}
+
+func (s *state) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+	for keyIndex, key := range keys {
+		if rowIndex, ok := searchRows(s.rows, key); ok {
+			visit(keyIndex, s.rows[rowIndex])
+		}
+	}
+	return nil
+}
+
+func (s *state) Scan(r kv.Range, visit func(row kv.Row) bool) error {
+	start, _ := searchRows(s.rows, r.Start)
+	for _, row := range s.rows[start:] {
+		if !r.Contains(row.Key) || !visit(row) {
+			break
+		}
+	}
+	return nil
+}
+
+func (s *state) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
+	if since < s.historyStart {
+		return nil, storage.ErrNoKeyHistory
+	}
+	var lists []storage.KeyList
+	for _, list := range s.keyLists {
+		if list.timestamp > since {
+			lists = append(lists, &list)
+		}
+	}
+	return lists, nil
+}
+
+func (s *state) Close() {}
+
+func searchRows(rows []kv.Row, key []byte) (int, bool) {
+	return sort.Find(len(rows), func(index int) int { return bytes.Compare(key, rows[index].Key) })
+}
+
+type batch struct {
+	base       *base
+	recordKeys bool
+	changes    []storage.Change
+	keys       [][]byte
+}
+
+func (b *batch) Append(change storage.Change) error {
+	if count := len(b.keys); count > 0 && bytes.Compare(b.keys[count-1], change.Key) >= 0 {
+		return fmt.Errorf("batch key %q is not above the previous key %q", change.Key, b.keys[count-1])
+	}
+	change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+	b.changes, b.keys = append(b.changes, change), append(b.keys, change.Key)
+	return nil
+}
+
+func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
+	engine := b.base.engine
+	engine.mutex.Lock()
+	defer engine.mutex.Unlock()
+	previous, err := b.base.getState()
+	if err != nil {
+		return err
+	}
+	next := *previous
+	next.timestamp, next.rows, next.meta = timestamp, mergeChanges(previous.rows, b.changes), maps.Clone(previous.meta)
+	for _, entry := range meta {
+		if next.meta[entry.Key] = bytes.Clone(entry.Value); entry.Value == nil {
+			delete(next.meta, entry.Key)
+		}
+	}
+	if !b.recordKeys {
+		next.keyLists, next.historyStart = nil, timestamp
+	} else if len(b.keys) > 0 {
+		next.keyLists = append(slices.Clone(next.keyLists), keyList{timestamp, b.keys})
+	}
+	for len(next.keyLists) > engine.KeyListLimit {
+		next.historyStart, next.keyLists = max(next.historyStart, next.keyLists[0].timestamp), next.keyLists[1:]
+	}
+	engine.states[b.base.shard] = &next
+	return nil
+}
+
+func (b *batch) Abort() {}
+
+func mergeChanges(rows []kv.Row, changes []storage.Change) []kv.Row {
+	if len(changes) == 0 {
+		return rows
+	}
+	merged := make([]kv.Row, 0, len(rows)+len(changes))
+	for _, change := range changes {
+		count, found := searchRows(rows, change.Key)
+		merged, rows = append(merged, rows[:count]...), rows[count:]
+		var previous []byte
+		if found {
+			previous, rows = rows[0].Value, rows[1:]
+		}
+		if row, exists := change.ApplyTo(previous); exists {
+			merged = append(merged, row)
+		}
+	}
+	return append(merged, rows...)
+}

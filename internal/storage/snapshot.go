@@ -1,0 +1,134 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Snapshot is the immutable state of a replica at one timestamp. It is safe for
+// concurrent use, its reads block, and checkpoints do not affect it. It retains
+// the delta as of its creation and the base rows that are overwritten later.
+type Snapshot struct {
+	view      *sharedView
+	delta     frozenDelta
+	closeOnce sync.Once
+}
+
+// Pin returns a Snapshot at a timestamp, or false if that is below the checkpoint
+// timestamp. No commit at or below at may arrive later.
+func (s *Store) Pin(at kv.Timestamp) (*Snapshot, bool) {
+	if at < s.checkpointTimestamp {
+		return nil, false
+	}
+	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(at)}, true
+}
+
+// Timestamp returns the timestamp that the snapshot reads at.
+func (snapshot *Snapshot) Timestamp() kv.Timestamp { return snapshot.delta.upTo }
+
+// Close releases the snapshot without blocking. Later reads may return ErrClosed.
+func (snapshot *Snapshot) Close() { snapshot.closeOnce.Do(snapshot.view.release) }
+
+// Get returns the row of key, and false if there is none.
+func (snapshot *Snapshot) Get(key []byte) (row kv.Row, exists bool, err error) {
+	err = snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) {
+		row, exists = cloneRow(stored), true
+	})
+	if err != nil {
+		return kv.Row{}, false, fmt.Errorf("read at %v: %w", snapshot.Timestamp(), err)
+	}
+	if change, ok := snapshot.delta.newCursor(kv.Range{Start: key, End: getSuccessor(key)}).next(); ok {
+		if row, exists = change.ApplyTo(row.Value); !exists {
+			row = kv.Row{}
+		}
+	}
+	return row, exists, nil
+}
+
+// Scan returns the first rows of r, and whether r has more. It stops at rowLimit
+// rows or once keys and values reach byteLimit; a limit of zero is no limit.
+func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, more bool, err error) {
+	byteCount := 0
+	err = snapshot.visitRows(r, func(row kv.Row) bool {
+		if more = rowLimit > 0 && len(rows) >= rowLimit || byteLimit > 0 && byteCount >= byteLimit; more {
+			return false
+		}
+		rows = append(rows, cloneRow(row))
+		byteCount += len(row.Key) + len(row.Value)
+		return true
+	})
+	if err != nil {
+		return nil, false, err
+	}
+	return rows, more, nil
+}
+
+// visitRows merges the base and the delta within r until visit returns false. A
+// row is valid only during the call.
+func (snapshot *Snapshot) visitRows(r kv.Range, visit func(row kv.Row) bool) error {
+	if len(r.End) > 0 && bytes.Compare(r.Start, r.End) >= 0 {
+		return nil
+	}
+	cursor := snapshot.delta.newCursor(r)
+	change, hasChange := cursor.next()
+	visitChange := func(previous []byte) bool {
+		row, exists := change.ApplyTo(previous)
+		change, hasChange = cursor.next()
+		return !exists || visit(row)
+	}
+	proceed := true
+	err := snapshot.view.Scan(r, func(row kv.Row) bool {
+		for proceed && hasChange && bytes.Compare(change.Key, row.Key) < 0 {
+			proceed = visitChange(nil)
+		}
+		if hasChange && bytes.Equal(change.Key, row.Key) {
+			proceed = proceed && visitChange(row.Value)
+		} else {
+			proceed = proceed && visit(row)
+		}
+		return proceed
+	})
+	if err != nil {
+		return fmt.Errorf("scan at %v: %w", snapshot.Timestamp(), err)
+	}
+	for proceed && hasChange {
+		proceed = visitChange(nil)
+	}
+	return nil
+}
+
+// Scan is a job that reads a key range.
+type Scan struct {
+	snapshot            *Snapshot
+	keyRange            kv.Range
+	rowLimit, byteLimit int
+}
+
+// NewScan prepares a Snapshot.Scan of r at a timestamp, or returns false if that
+// is below the checkpoint timestamp. No commit at or below at that touches r may
+// arrive later. The caller must call Run once.
+func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit, byteLimit int) (*Scan, bool) {
+	snapshot, ok := s.Pin(at)
+	if !ok {
+		return nil, false
+	}
+	return &Scan{snapshot, kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit, byteLimit}, true
+}
+
+// Run reads the rows. It blocks.
+func (scan *Scan) Run() (rows []kv.Row, more bool, err error) {
+	defer scan.snapshot.Close()
+	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.byteLimit)
+}
+
+func cloneRow(row kv.Row) kv.Row {
+	buffer, keyLength := slices.Concat(row.Key, row.Value), len(row.Key)
+	return kv.Row{Key: buffer[:keyLength:keyLength], Value: buffer[keyLength:], Version: row.Version}
+}
+
+// getSuccessor returns the lowest key above key.
+func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }

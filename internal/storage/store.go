@@ -1,0 +1,167 @@
+// Package storage holds the rows of one shard replica. A Store is a
+// multi-version in-memory delta and a row cache over a durable, single-version
+// Base.
+//
+// Two timestamps divide the data. The base holds every commit at or below the
+// base timestamp, and the delta every commit above it. Reads are allowed at or
+// above the checkpoint timestamp. The two are equal except between
+// BeginCheckpoint and FinishCheckpoint.
+//
+// A Store belongs to one event loop and never blocks. Work that needs the base
+// is a job (Load, Scan, Checkpoint) whose Run method is called on any other
+// goroutine. A job holds a View of the base and append-only delta segments, so
+// later writes cannot affect it. The package starts no goroutines, reads no
+// clock, and its results do not depend on hash or map order.
+package storage
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Options configures a Store.
+type Options struct {
+	// RowCacheBytes bounds the rows cached from the base. The memory is allocated
+	// as reads miss, so a replica that serves no reads uses none.
+	RowCacheBytes int
+}
+
+// Store is the storage of one shard replica. It is not safe for concurrent use.
+type Store struct {
+	base    Base
+	options Options
+	// view is the base as of the last finished checkpoint.
+	view                *sharedView
+	checkpointTimestamp kv.Timestamp
+	delta               delta
+	// versions is built by the first point read, and dropped after a checkpoint
+	// interval without one, so followers do not pay for it.
+	versions     *versionIndex
+	versionsUsed bool
+	cache        *rowCache
+}
+
+// Open returns a Store over base and all metadata, ascending by Key. It blocks.
+// On success the Store owns base.
+func Open(base Base, options Options) (*Store, []Meta, error) {
+	view, err := base.NewView()
+	if err != nil {
+		return nil, nil, fmt.Errorf("open base view: %w", err)
+	}
+	meta, err := view.ReadMeta()
+	if err != nil {
+		view.Close()
+		return nil, nil, fmt.Errorf("read checkpoint metadata: %w", err)
+	}
+	return &Store{
+		base:                base,
+		options:             options,
+		view:                newSharedView(view),
+		checkpointTimestamp: view.Timestamp(),
+		cache:               newRowCache(options.RowCacheBytes),
+	}, meta, nil
+}
+
+// Close closes the base. It blocks, and no job may be running. Open snapshots
+// return ErrClosed from then on.
+func (s *Store) Close() error {
+	s.view.release()
+	return s.base.Close()
+}
+
+// CheckpointTimestamp returns the timestamp below which reads are expired.
+func (s *Store) CheckpointTimestamp() kv.Timestamp { return s.checkpointTimestamp }
+
+// DeltaBytes returns the size of the commits held in memory.
+func (s *Store) DeltaBytes() int { return s.delta.byteCount }
+
+// Apply copies commit into the delta, unless it is at or below the checkpoint
+// timestamp. For one key, Adds may arrive in any order among themselves, but a
+// Put or Delete must arrive in timestamp order relative to every mutation.
+func (s *Store) Apply(commit kv.Commit) {
+	if commit.Timestamp <= s.checkpointTimestamp {
+		return
+	}
+	end := s.delta.append(commit)
+	if s.versions != nil {
+		s.versions.addCommit(commit, end)
+	}
+}
+
+// Commits iterates over the commits in (after, upTo] in commit order. after must
+// be at or above the checkpoint timestamp. The slices of a commit are immutable
+// and stay valid; the Store must not be changed during the iteration.
+func (s *Store) Commits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
+	return s.delta.commitsBetween(after, upTo)
+}
+
+// Rollback removes and returns the commits above to, in commit order. to must be
+// at or above the checkpoint timestamp.
+func (s *Store) Rollback(to kv.Timestamp) []kv.Commit {
+	removed := slices.Collect(s.Commits(to, kv.MaxTimestamp))
+	if len(removed) == 0 {
+		return nil
+	}
+	// Jobs may be reading the segments, so the remaining commits are copied.
+	var remaining delta
+	for commit := range s.Commits(s.view.timestamp, to) {
+		remaining.append(commit)
+	}
+	s.delta, s.versions = remaining, nil
+	return removed
+}
+
+// HasChangedSince reports whether key has a version above since, which must be
+// at or above the checkpoint timestamp.
+func (s *Store) HasChangedSince(key []byte, since kv.Timestamp) bool {
+	newest := s.getVersions().findNewest(key)
+	return newest != nil && newest.maxTimestamp > since
+}
+
+// HasRangeChangedSince reports whether a key in r has a version above since,
+// which must be at or above the checkpoint timestamp. Its cost is proportional
+// to the commits above since.
+func (s *Store) HasRangeChangedSince(r kv.Range, since kv.Timestamp) bool {
+	for commit := range s.Commits(since, kv.MaxTimestamp) {
+		for mutation := range commit.Mutations.All() {
+			if r.Contains(mutation.Key) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (s *Store) getVersions() *versionIndex {
+	if s.versions == nil {
+		s.versions = newVersionIndex(&s.delta, s.view.timestamp)
+	}
+	s.versionsUsed = true
+	return s.versions
+}
+
+// sharedView counts the references to a View from the Store and its jobs.
+type sharedView struct {
+	View
+	timestamp      kv.Timestamp
+	referenceCount atomic.Int32
+}
+
+func newSharedView(view View) *sharedView {
+	return (&sharedView{View: view, timestamp: view.Timestamp()}).acquire()
+}
+
+func (view *sharedView) acquire() *sharedView {
+	view.referenceCount.Add(1)
+	return view
+}
+
+func (view *sharedView) release() {
+	if view.referenceCount.Add(-1) == 0 {
+		view.Close()
+	}
+}

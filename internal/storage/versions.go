@@ -1,0 +1,157 @@
+package storage
+
+import (
+	"bytes"
+	"sort"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// version is one mutation in the chain of a key. The chain is in arrival order,
+// newest first, which differs from timestamp order only within a run of Adds.
+type version struct {
+	timestamp kv.Timestamp
+	// maxTimestamp is the highest timestamp of this and all earlier arrivals.
+	maxTimestamp kv.Timestamp
+	location     location
+	previous     uint64
+	// total is the value after this and all earlier arrivals. An Add has it once
+	// the start of its run is known, which makes reading a hot counter O(1).
+	total    int64
+	hasTotal bool
+	kind     kv.MutationKind
+}
+
+// isSelfContained reports whether the value after v is known without the base.
+func (v *version) isSelfContained() bool { return v.kind != kv.Add || v.hasTotal }
+
+// versionIndex finds the versions of a key in the delta.
+type versionIndex struct {
+	delta *delta
+	// versions[i] has the reference newest.floor+i.
+	versions []version
+	newest   *hashIndex
+}
+
+// newVersionIndex indexes the commits of d that are above after.
+func newVersionIndex(d *delta, after kv.Timestamp) *versionIndex {
+	index := &versionIndex{delta: d, versions: make([]version, 0, 2*len(d.commits))}
+	index.newest = newHashIndex(len(d.commits), func(reference uint64, key []byte) bool {
+		return bytes.Equal(index.getMutation(index.getVersion(reference)).Key, key)
+	})
+	for position, segment := range d.segments {
+		for rest := segment.data; len(rest) > 0; {
+			var commit kv.Commit
+			if commit, rest = cutCommit(rest); commit.Timestamp > after {
+				index.addCommit(commit, newLocation(d.firstSegmentNumber+position, len(segment.data)-len(rest)))
+			}
+		}
+	}
+	return index
+}
+
+// addCommit indexes commit, whose copy in the delta ends at end.
+func (index *versionIndex) addCommit(commit kv.Commit, end location) {
+	for rest := commit.Mutations; len(rest) > 0; {
+		added := version{timestamp: commit.Timestamp, maxTimestamp: commit.Timestamp, location: end - location(len(rest))}
+		var mutation kv.Mutation
+		mutation, rest, _ = rest.Cut()
+		added.kind = mutation.Kind
+		added.previous = index.newest.swap(mutation.Key, index.newest.floor+uint64(len(index.versions)))
+		if previous := index.getVersion(added.previous); previous != nil {
+			added.maxTimestamp = max(added.maxTimestamp, previous.maxTimestamp)
+			if added.kind == kv.Add && previous.isSelfContained() {
+				added.total, added.hasTotal = index.getInteger(previous)+mutation.Operand().Amount, true
+			}
+		}
+		index.versions = append(index.versions, added)
+	}
+}
+
+// getVersion returns nil if reference is empty or has been trimmed.
+func (index *versionIndex) getVersion(reference uint64) *version {
+	if reference < index.newest.floor {
+		return nil
+	}
+	return &index.versions[reference-index.newest.floor]
+}
+
+// findNewest returns the version of key that arrived last, or nil.
+func (index *versionIndex) findNewest(key []byte) *version {
+	reference, ok := index.newest.get(key)
+	if !ok {
+		return nil
+	}
+	return index.getVersion(reference)
+}
+
+func (index *versionIndex) getMutation(v *version) kv.Mutation {
+	mutation, _, _ := kv.Mutations(index.delta.bytesAt(v.location)).Cut()
+	return mutation
+}
+
+// getInteger returns the value after the self-contained version v.
+func (index *versionIndex) getInteger(v *version) int64 {
+	switch v.kind {
+	case kv.Add:
+		return v.total
+	case kv.Put:
+		return IntegerOrZero(index.getMutation(v).Payload)
+	default:
+		return 0
+	}
+}
+
+// findAnchor returns the newest self-contained version that, like all before it,
+// is at or below at. It returns nil if the value at that timestamp needs the base.
+func (index *versionIndex) findAnchor(newest *version, at kv.Timestamp) *version {
+	for v := newest; v != nil; v = index.getVersion(v.previous) {
+		if v.maxTimestamp <= at {
+			if v.isSelfContained() {
+				return v
+			}
+			return nil
+		}
+	}
+	return nil
+}
+
+// getState returns the row after the self-contained version v.
+func (index *versionIndex) getState(v *version) rowState {
+	switch v.kind {
+	case kv.Add:
+		return rowState{exists: true, isSum: true, sum: v.total, version: v.maxTimestamp}
+	case kv.Put:
+		return rowState{exists: true, value: index.getMutation(v).Payload, version: v.timestamp}
+	default:
+		return rowState{}
+	}
+}
+
+// foldAdds applies to state the Adds in (after, upTo] from newest back to, and
+// excluding, stop.
+func (index *versionIndex) foldAdds(state rowState, newest, stop *version, after, upTo kv.Timestamp) rowState {
+	for v := newest; v != stop; v = index.getVersion(v.previous) {
+		if v.kind == kv.Add && v.timestamp > after && v.timestamp <= upTo {
+			state.add(index.getMutation(v).Operand().Amount, v.timestamp)
+		}
+	}
+	return state
+}
+
+// setTotals makes a chain of Adds self-contained, given the value after newest.
+func (index *versionIndex) setTotals(newest *version, total int64) {
+	for v := newest; v != nil; v = index.getVersion(v.previous) {
+		v.total, v.hasTotal = total, true
+		total -= index.getMutation(v).Operand().Amount
+	}
+}
+
+// trim drops the versions in segments that the delta has dropped.
+func (index *versionIndex) trim() {
+	count := sort.Search(len(index.versions), func(position int) bool {
+		return index.versions[position].location.segmentNumber() >= index.delta.firstSegmentNumber
+	})
+	index.versions = dropPrefix(index.versions, count)
+	index.newest.floor += uint64(count)
+}
