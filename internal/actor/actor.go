@@ -65,10 +65,7 @@ const (
 
 // WorkerOfShard returns the worker that hosts shard's replica.
 func WorkerOfShard(shard kv.ShardID, workerCount int) ID {
-	// Placement assigns shards to nodes by small moduli. The multiplicative hash
-	// keeps those from lining up with workerCount and leaving workers idle.
-	const goldenRatio = 0x9E3779B9
-	return FirstWorker + ID(uint64(uint32(shard)*goldenRatio)*uint64(workerCount)>>32)
+	return FirstWorker + ID(kv.SpreadShard(shard, workerCount))
 }
 
 // Route returns the actors that receive message, as the range [first, end).

@@ -82,3 +82,11 @@ func (list ShardList) All() iter.Seq[ShardID] {
 		}
 	}
 }
+
+// SpreadShard maps shard evenly to an index below count.
+func SpreadShard(shard ShardID, count int) int {
+	// Placement assigns shards to nodes by small moduli. The multiplicative hash
+	// keeps those from lining up with count and leaving indexes unused.
+	const goldenRatio = 0x9E3779B9
+	return int(uint64(uint32(shard)*goldenRatio) * uint64(count) >> 32)
+}

@@ -1,0 +1,131 @@
+package eventloop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// maxBatchEvents bounds how long a backlog delays the output of its first events.
+const maxBatchEvents = 2048
+
+// Stats counts the work of one loop since it started.
+type Stats struct {
+	BatchCount, EventCount, BusyNanoseconds atomic.Uint64
+}
+
+// Loop runs one actor, and is its actor.Env.
+type Loop struct {
+	Stats Stats
+
+	runtime *Runtime
+	mailbox *mailbox
+
+	// The remaining fields belong to the loop's goroutine.
+	now        time.Duration
+	local      *router
+	remote     Outbox
+	afterFlush []func()
+}
+
+var _ actor.Env = (*Loop)(nil)
+
+func newLoop(r *Runtime) *Loop {
+	return &Loop{runtime: r, mailbox: newMailbox(), local: newRouter(r)}
+}
+
+func (l *Loop) run(target actor.Actor) {
+	var events []event
+	for {
+		var tickDue, open bool
+		if events, tickDue, open = l.mailbox.take(events[:0]); !open {
+			return
+		}
+		remaining := events
+		for len(remaining) > maxBatchEvents {
+			l.runBatch(target, remaining[:maxBatchEvents], false)
+			remaining = remaining[maxBatchEvents:]
+		}
+		l.runBatch(target, remaining, tickDue)
+		clear(events)
+	}
+}
+
+// runBatch ticks after the events, so that a timeout does not fire while the
+// message that prevents it is in the mailbox.
+func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
+	l.now = time.Since(l.runtime.startTime)
+	for index := range events {
+		if event := &events[index]; event.posted != nil {
+			event.posted()
+		} else {
+			target.Receive(event.from, event.message)
+		}
+	}
+	if tickDue {
+		target.Tick()
+	}
+	target.Flush()
+	l.sendOutput()
+	l.Stats.BatchCount.Add(1)
+	l.Stats.EventCount.Add(uint64(len(events)))
+	l.Stats.BusyNanoseconds.Add(uint64(time.Since(l.runtime.startTime) - l.now))
+}
+
+func (l *Loop) sendOutput() {
+	if l.remote != nil {
+		l.remote.Flush()
+	}
+	l.local.flush(acceptOverflow)
+	for _, callback := range l.afterFlush {
+		callback()
+	}
+	clear(l.afterFlush)
+	l.afterFlush = l.afterFlush[:0]
+}
+
+// RunAfterFlush runs callback once, at the end of the current batch. It must be
+// called on the loop, and callback must not use the Env.
+func (l *Loop) RunAfterFlush(callback func()) { l.afterFlush = append(l.afterFlush, callback) }
+
+// Now implements actor.Env.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// WallTime implements actor.Env.
+func (l *Loop) WallTime() time.Time { return time.Now() }
+
+// Random implements actor.Env. The generator is seeded by the operating system.
+func (l *Loop) Random() uint64 { return rand.Uint64() }
+
+// Send implements actor.Env.
+func (l *Loop) Send(to kv.NodeID, message wire.Message) {
+	config := &l.runtime.config
+	if to == config.Node {
+		if state, ok := message.(*wire.SiteState); ok {
+			config.ObserveSiteState(state)
+		}
+		l.local.add(to, message, 0)
+		return
+	}
+	if l.remote == nil {
+		l.remote = config.NewOutbox()
+	}
+	l.remote.Add(to, message)
+}
+
+// Go implements actor.Env.
+func (l *Loop) Go(job, done func()) { l.runtime.jobs.submit(task{job: job, done: done, loop: l}) }
+
+// Post implements actor.Env.
+func (l *Loop) Post(posted func()) { l.mailbox.put(acceptOverflow, 0, event{posted: posted}) }
+
+// Fail implements actor.Env.
+func (l *Loop) Fail(err error) { l.runtime.fail(err) }
+
+// Logger implements actor.Env.
+func (l *Loop) Logger() *slog.Logger { return l.runtime.config.Logger }

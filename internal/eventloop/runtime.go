@@ -1,0 +1,123 @@
+// Package eventloop runs a node's actors, each on one goroutine, and connects
+// them to each other and to the transport.
+//
+// Invariants:
+//   - A loop never waits for another loop, a socket or a job. Local sends and
+//     Post therefore never block, and the loops cannot deadlock.
+//   - Work enters a node from peer connections and client streams only, and it is
+//     bounded there: a connection's reader waits while a mailbox is full.
+//   - One sender's local messages arrive once and in order.
+//   - A batch of events costs one lock acquisition per mailbox and connection
+//     that it sends to, whatever the number of messages.
+package eventloop
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Outbox collects one loop's messages to other nodes.
+type Outbox interface {
+	Add(to kv.NodeID, message wire.Message)
+	Flush()
+}
+
+// Config describes the node.
+type Config struct {
+	Node        kv.NodeID
+	WorkerCount int
+	Logger      *slog.Logger
+	// NewOutbox is called once per loop, when it first sends to another node.
+	NewOutbox func() Outbox
+	// ObserveSiteState runs on the sender's loop for every local wire.SiteState.
+	ObserveSiteState func(state *wire.SiteState)
+}
+
+// ErrStopped is the cause of a Runtime that Stop ended.
+var ErrStopped = errors.New("the node is stopping")
+
+// Runtime holds the loops of one node.
+type Runtime struct {
+	config     Config
+	startTime  time.Time
+	loops      []*Loop
+	jobs       *jobPool
+	lifetime   context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+}
+
+// New creates a loop for each actor. The loops queue events until Start is called.
+func New(config Config) *Runtime {
+	r := &Runtime{config: config, startTime: time.Now()}
+	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
+	r.jobs = newJobPool(r.lifetime)
+	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
+	for id := range r.loops {
+		r.loops[id] = newLoop(r)
+	}
+	return r
+}
+
+// GetLoop returns the Env of an actor.
+func (r *Runtime) GetLoop(id actor.ID) *Loop { return r.loops[id] }
+
+// Start runs actors, which are indexed by actor.ID. What their constructors sent
+// is in the mailboxes before any loop runs.
+func (r *Runtime) Start(actors []actor.Actor) {
+	for _, loop := range r.loops {
+		loop.sendOutput()
+	}
+	for id, loop := range r.loops {
+		r.goroutines.Go(func() { loop.run(actors[id]) })
+	}
+	r.goroutines.Go(r.sendTicks)
+}
+
+// sendTicks ticks all loops from one timer, so that an idle node wakes once per interval.
+func (r *Runtime) sendTicks() {
+	ticker := time.NewTicker(actor.TickInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			for _, loop := range r.loops {
+				loop.mailbox.putTick()
+			}
+		case <-r.lifetime.Done():
+			return
+		}
+	}
+}
+
+// Context ends when the node fails or Stop is called. Its cause is the failure or ErrStopped.
+func (r *Runtime) Context() context.Context { return r.lifetime }
+
+// Abort ends all loops after their current batch, without waiting.
+func (r *Runtime) Abort(cause error) {
+	r.cancel(cause)
+	for _, loop := range r.loops {
+		loop.mailbox.close()
+	}
+}
+
+// Stop ends all loops, and waits for them and for running jobs.
+func (r *Runtime) Stop() {
+	r.Abort(ErrStopped)
+	r.goroutines.Wait()
+	r.jobs.wait()
+}
+
+// fail aborts the node and ends the calling goroutine.
+func (r *Runtime) fail(err error) {
+	r.Abort(err)
+	runtime.Goexit()
+}

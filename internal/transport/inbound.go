@@ -1,0 +1,158 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"golang.org/x/time/rate"
+)
+
+const (
+	acceptRetryDelay = 50 * time.Millisecond
+	readBufferBytes  = 64 << 10
+)
+
+// inboundKey identifies a connection across redials.
+type inboundKey struct {
+	from  kv.NodeID
+	lane  wire.Lane
+	index uint8
+}
+
+// Serve accepts connections in the background. The Transport takes ownership of listener.
+func (t *Transport) Serve(listener net.Listener) {
+	context.AfterFunc(t.lifetime, func() { listener.Close() })
+	t.startGoroutine(func() {
+		warnings := &rate.Sometimes{First: 5, Interval: 5 * time.Second}
+		for {
+			socket, err := listener.Accept()
+			switch {
+			case errors.Is(err, net.ErrClosed):
+				return
+			case err != nil:
+				warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
+				time.Sleep(acceptRetryDelay)
+			case !t.startGoroutine(func() { t.serveSocket(socket, warnings) }):
+				socket.Close()
+			}
+		}
+	})
+}
+
+func (t *Transport) serveSocket(socket net.Conn, warnings *rate.Sometimes) {
+	defer socket.Close()
+	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
+	key, stream, err := t.acceptHandshake(socket)
+	if err != nil {
+		if !errors.Is(err, io.EOF) && t.lifetime.Err() == nil {
+			warnings.Do(func() {
+				t.config.Logger.Warn("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
+			})
+		}
+		return
+	}
+	// A paused node finds abandoned connections in its accept queue. They carry no
+	// frame, and must not replace the live one.
+	reader := bufio.NewReaderSize(stream, readBufferBytes)
+	if _, err := reader.Peek(1); err != nil {
+		return
+	}
+	t.registerInbound(key, socket)
+	if err := t.receiveFrames(key, reader); errors.Is(err, errProtocol) {
+		t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
+	}
+	if t.unregisterInbound(key, socket) {
+		t.reportConnectionLost(key.from, key.lane)
+	}
+}
+
+func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.Reader, error) {
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return inboundKey{}, nil, err
+	}
+	stream := socket
+	if authenticator := t.config.Authenticator; authenticator != nil {
+		buffered := &bufferedSocket{Conn: socket, buffer: bufio.NewReaderSize(socket, readBufferBytes)}
+		stream = tls.Server(buffered, authenticator.PeerServerConfig())
+	}
+	request, err := readHandshake[hello](stream)
+	if err != nil {
+		return inboundKey{}, nil, err
+	}
+	if refusal := errors.Join(request.validate(t.config), t.checkCertificate(stream, request.From)); refusal != nil {
+		// The connection is closed whether or not the peer receives the reason.
+		_ = writeHandshake(stream, helloReply{Refusal: refusal.Error()})
+		return inboundKey{}, nil, refusal
+	}
+	if err := writeHandshake(stream, helloReply{}); err != nil {
+		return inboundKey{}, nil, err
+	}
+	return inboundKey{request.From, request.Lane, request.Index}, stream, socket.SetDeadline(time.Time{})
+}
+
+func (t *Transport) checkCertificate(stream net.Conn, claimed kv.NodeID) error {
+	secured, ok := stream.(*tls.Conn)
+	if !ok {
+		return nil
+	}
+	certified, err := t.config.Authenticator.IdentifyPeer(secured.ConnectionState())
+	if err == nil && certified != claimed {
+		err = fmt.Errorf("the certificate of node %d is not valid for node %d", certified, claimed)
+	}
+	return err
+}
+
+// registerInbound makes socket the current connection for key, and closes its predecessor.
+func (t *Transport) registerInbound(key inboundKey, socket net.Conn) {
+	t.mutex.Lock()
+	replaced := t.inbound[key]
+	t.inbound[key] = socket
+	t.mutex.Unlock()
+	if replaced != nil {
+		replaced.Close()
+	}
+	if peer := t.findPeer(key.from); peer != nil && key.lane == wire.ControlLane {
+		peer.cancelBackoff()
+	}
+}
+
+// unregisterInbound reports whether socket was still the current connection for key.
+func (t *Transport) unregisterInbound(key inboundKey, socket net.Conn) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.inbound[key] != socket {
+		return false
+	}
+	delete(t.inbound, key)
+	return true
+}
+
+// receiveFrames makes one delivery of all frames that are complete in the read buffer.
+func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
+	receive := t.handler.NewReceiver()
+	frames := frameReader{source: reader}
+	delivery := Delivery{From: key.from, Lane: key.lane}
+	for {
+		length, err := frames.readMessages(&delivery)
+		if err != nil {
+			return err
+		}
+		t.stats[key.lane].ReceivedBytes.Add(uint64(length))
+		if isFrameBuffered(reader) {
+			continue
+		}
+		if !t.isDroppingFrom(key.from) {
+			receive(delivery)
+		}
+		clear(delivery.Messages)
+		delivery.Messages, delivery.Sizes = delivery.Messages[:0], delivery.Sizes[:0]
+	}
+}

@@ -1,0 +1,219 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	// A peer that rejects the handshake is misconfigured, and is retried less often.
+	rejectedRedialDelay = time.Second
+)
+
+var errRejected = errors.New("handshake rejected")
+
+// outbound is the queue and the sending goroutine of one connection. It
+// outlives the sockets that it dials.
+type outbound struct {
+	transport *Transport
+	peer      *peer
+	lane      wire.Lane
+	index     uint8
+	stats     *Stats
+	start     sync.Once
+	// queueFilled is notified when the queue stops being empty.
+	queueFilled chan struct{}
+	// peerSeen is notified when the peer connects to this node.
+	peerSeen chan struct{}
+
+	mutex sync.Mutex
+	// queue is a concatenation of frames.
+	queue []byte
+}
+
+func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
+	return &outbound{
+		transport: t, peer: p, lane: lane, index: index, stats: &t.stats[lane],
+		queueFilled: make(chan struct{}, 1), peerSeen: make(chan struct{}, 1),
+	}
+}
+
+// enqueue fills in the header of frame and copies it to the queue. A queue below
+// its limit takes a frame of any valid size.
+func (c *outbound) enqueue(frame []byte) {
+	if c.transport.isDroppingTo(c.peer.node) {
+		return
+	}
+	if len(frame)-frameHeaderBytes > kv.MaxMessageBytes {
+		c.transport.config.Logger.Error("dropping an oversized frame",
+			"peer", c.peer.node, "bytes", len(frame), "limit", kv.MaxMessageBytes)
+		return
+	}
+	finishFrame(frame)
+	c.mutex.Lock()
+	queuedBytes := len(c.queue)
+	if queuedBytes < c.peer.profile.queueBytes[c.lane] {
+		c.queue = append(c.queue, frame...)
+	} else {
+		c.stats.DroppedBytes.Add(uint64(len(frame)))
+	}
+	c.mutex.Unlock()
+	if queuedBytes == 0 {
+		c.start.Do(func() { c.transport.startGoroutine(c.run) })
+		notify(c.queueFilled)
+	}
+}
+
+// swapQueue returns the queued frames and makes empty the new queue.
+func (c *outbound) swapQueue(empty []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	frames := c.queue
+	c.queue = empty
+	return frames
+}
+
+// run dials whenever there is something to send, until the Transport closes.
+func (c *outbound) run() {
+	lifetime := c.transport.lifetime
+	delay := minRedialDelay
+	loggedError := ""
+	for {
+		select {
+		case <-c.queueFilled:
+		case <-lifetime.Done():
+			return
+		}
+		established, err := c.dialAndSend()
+		c.stats.DroppedBytes.Add(uint64(len(c.swapQueue(nil))))
+		if established || errors.Is(err, syscall.ECONNREFUSED) {
+			c.transport.reportConnectionLost(c.peer.node, c.lane)
+		}
+		switch {
+		case established:
+			delay, loggedError = minRedialDelay, ""
+		case errors.Is(err, errRejected):
+			delay = rejectedRedialDelay
+		default:
+			delay = min(2*delay, maxRedialDelay)
+		}
+		if cause := describeCause(err); c.lane == wire.ControlLane && cause != loggedError && lifetime.Err() == nil {
+			loggedError = cause
+			c.transport.config.Logger.Warn("no connection to peer",
+				"peer", c.peer.node, "address", *c.peer.address.Load(), "error", cause)
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.peerSeen:
+		case <-lifetime.Done():
+		}
+	}
+}
+
+// describeCause omits the ephemeral port from err, so that repeated failures compare equal.
+func describeCause(err error) string {
+	if operation, ok := errors.AsType[*net.OpError](err); ok {
+		return operation.Op + ": " + operation.Err.Error()
+	}
+	return err.Error()
+}
+
+// dialAndSend sends on one socket until it fails. The error is never nil.
+func (c *outbound) dialAndSend() (established bool, err error) {
+	dialer := net.Dialer{
+		Timeout: c.peer.profile.connectTimeout,
+		Control: func(_, _ string, socket syscall.RawConn) error {
+			return setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout)
+		},
+	}
+	socket, err := dialer.DialContext(c.transport.lifetime, "tcp", *c.peer.address.Load())
+	if err != nil {
+		return false, err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(c.transport.lifetime, func() { socket.Close() })()
+	stream, err := c.performHandshake(socket)
+	if err != nil {
+		return false, err
+	}
+	c.stats.DialCount.Add(1)
+	return true, c.sendFrames(socket, stream)
+}
+
+func (c *outbound) performHandshake(socket net.Conn) (io.Writer, error) {
+	config := c.transport.config
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	var stream io.ReadWriter = socket
+	if config.Authenticator != nil {
+		secured := newTLSStream(socket, config.Authenticator.PeerClientConfig(c.peer.node))
+		if err := secured.Handshake(); err != nil {
+			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+				err = fmt.Errorf("%w: %w", errRejected, err)
+			}
+			return nil, err
+		}
+		stream = secured
+	}
+	if err := writeHandshake(stream, hello{
+		Version: wire.Version, DeploymentID: config.DeploymentID,
+		From: config.Node, To: c.peer.node, Lane: c.lane, Index: c.index,
+	}); err != nil {
+		return nil, err
+	}
+	reply, err := readHandshake[helloReply](stream)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Refusal != "" {
+		return nil, fmt.Errorf("%w: %s", errRejected, reply.Refusal)
+	}
+	return stream, socket.SetDeadline(time.Time{})
+}
+
+// sendFrames writes everything that is queued with one call, so writes grow with the load.
+func (c *outbound) sendFrames(socket net.Conn, stream io.Writer) error {
+	// The peer sends nothing after the handshake, so this read ends when the socket does.
+	closed := make(chan error, 1)
+	go func() {
+		_, err := io.Copy(io.Discard, socket)
+		if err == nil {
+			err = errors.New("closed by the peer")
+		}
+		closed <- err
+		socket.Close()
+	}()
+	var frames []byte
+	for {
+		if frames = c.swapQueue(frames[:0]); len(frames) == 0 {
+			select {
+			case <-c.queueFilled:
+				continue
+			case err := <-closed:
+				return err
+			}
+		}
+		if _, err := stream.Write(frames); err != nil {
+			c.stats.DroppedBytes.Add(uint64(len(frames)))
+			return err
+		}
+		c.stats.WriteCount.Add(1)
+		c.stats.SentBytes.Add(uint64(len(frames)))
+		if cap(frames) > maxRetainedBufferBytes {
+			frames = nil
+		}
+	}
+}

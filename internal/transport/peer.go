@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// linkProfile holds the settings that depend on the distance to a peer.
+type linkProfile struct {
+	connectionCounts [laneCount]int
+	// queueBytes is the queue length at which a connection drops further frames.
+	queueBytes [laneCount]int
+	// connectTimeout is short so that a dial started during a partition does not
+	// wait for the kernel's SYN backoff after the partition heals.
+	connectTimeout time.Duration
+	// acknowledgeTimeout ends a connection whose sent data stays unacknowledged.
+	// Retransmission backoff would otherwise keep it silent after a partition heals.
+	acknowledgeTimeout time.Duration
+}
+
+var (
+	sameSiteProfile = linkProfile{
+		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 2, wire.BulkLane: 1},
+		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
+		connectTimeout:     500 * time.Millisecond,
+		acknowledgeTimeout: 1500 * time.Millisecond,
+	}
+	// The window of one TCP connection carries about 15 MB/s at a 120 ms round trip.
+	crossSiteProfile = linkProfile{
+		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 16, wire.BulkLane: 4},
+		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 16 << 20, wire.BulkLane: 16 << 20},
+		connectTimeout:     time.Second,
+		acknowledgeTimeout: 4 * time.Second,
+	}
+)
+
+// peer is an entry of the address book, with the connections to that node.
+type peer struct {
+	node        kv.NodeID
+	address     atomic.Pointer[string]
+	profile     *linkProfile
+	connections [laneCount][]*outbound
+}
+
+func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer {
+	p := &peer{node: node, profile: &sameSiteProfile}
+	if crossSite {
+		p.profile = &crossSiteProfile
+	}
+	p.address.Store(&address)
+	for lane, count := range p.profile.connectionCounts {
+		for index := range count {
+			p.connections[lane] = append(p.connections[lane], newOutbound(t, p, wire.Lane(lane), uint8(index)))
+		}
+	}
+	return p
+}
+
+// selectConnection returns the index of the connection of lane that carries message.
+func (p *peer) selectConnection(lane wire.Lane, message wire.Message) int {
+	count := len(p.connections[lane])
+	if count == 1 {
+		return 0
+	}
+	// Workers get their shards from the same function, so the output of one worker
+	// goes to few connections and takes few writes.
+	return kv.SpreadShard(wire.GetShard(message), count)
+}
+
+// cancelBackoff lets connections that wait to redial do so at once.
+func (p *peer) cancelBackoff() {
+	for _, connections := range p.connections {
+		for _, connection := range connections {
+			notify(connection.peerSeen)
+		}
+	}
+}
+
+// notify fills a channel of capacity one, unless it is full.
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,19 @@
+package transport
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// setAcknowledgeTimeout makes the kernel end the connection when sent data stays
+// unacknowledged for timeout.
+func setAcknowledgeTimeout(socket syscall.RawConn, timeout time.Duration) error {
+	var optionErr error
+	controlErr := socket.Control(func(descriptor uintptr) {
+		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, optionErr)
+}

@@ -1,0 +1,12 @@
+//go:build !linux
+
+package transport
+
+import (
+	"syscall"
+	"time"
+)
+
+// setAcknowledgeTimeout does nothing: only Linux has TCP_USER_TIMEOUT. Traffic
+// resumes after a partition at TCP's next retransmission.
+func setAcknowledgeTimeout(syscall.RawConn, time.Duration) error { return nil }
