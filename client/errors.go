@@ -1,8 +1,13 @@
 package client
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -44,8 +49,8 @@ type Error struct {
 	// Cause is the context's error if the context ended the operation.
 	Cause error
 
-	// code is the server's error code. It is zero if the error did not come from a server.
-	code pb.Error_Code
+	// replyLost means that the node may have received the request, but did not answer.
+	replyLost bool
 	// permanent means that no Resolve can determine an unknown outcome.
 	permanent bool
 }
@@ -74,4 +79,56 @@ func (e *Error) Unwrap() []error {
 		return []error{e.Kind}
 	}
 	return []error{e.Kind, e.Cause}
+}
+
+func (e *Error) is(kind error) bool { return errors.Is(e.Kind, kind) }
+
+// asError converts e without creating a non-nil interface that holds a nil pointer.
+func (e *Error) asError() error {
+	if e == nil {
+		return nil
+	}
+	return e
+}
+
+func newError(kind error, format string, arguments ...any) *Error {
+	return &Error{Kind: kind, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newClientClosedError() *Error { return newError(ErrClosed, "the Client was closed") }
+
+func newContextError(ctx context.Context) *Error {
+	return &Error{Kind: ErrUnavailable, Message: "no response", Cause: ctx.Err()}
+}
+
+var kindOfCode = map[pb.Error_Code]error{
+	pb.Error_CONFLICT:          ErrConflict,
+	pb.Error_CONDITION_FAILED:  ErrConditionFailed,
+	pb.Error_THROTTLED:         ErrThrottled,
+	pb.Error_SNAPSHOT_EXPIRED:  ErrSnapshotExpired,
+	pb.Error_LIMIT_EXCEEDED:    ErrLimitExceeded,
+	pb.Error_OUTCOME_UNKNOWN:   ErrOutcomeUnknown,
+	pb.Error_INVALID_ARGUMENT:  ErrInvalidArgument,
+	pb.Error_UNAVAILABLE:       ErrUnavailable,
+	pb.Error_WRONG_SITE:        ErrUnavailable,
+	pb.Error_PERMISSION_DENIED: ErrPermissionDenied,
+}
+
+func convertServerError(failure *pb.Error) *Error {
+	kind, known := kindOfCode[failure.Code]
+	if !known {
+		// An unknown code says nothing about the outcome of a commit.
+		return &Error{Kind: ErrUnavailable, Message: fmt.Sprintf("error code %d: %s", failure.Code, failure.Message), replyLost: true}
+	}
+	return &Error{Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), permanent: failure.Permanent}
+}
+
+// convertStreamError describes the end of the stream to the node at address.
+func convertStreamError(address string, err error) *Error {
+	streamStatus := status.Convert(err)
+	kind := ErrUnavailable
+	if code := streamStatus.Code(); code == codes.Unauthenticated || code == codes.PermissionDenied {
+		kind = ErrPermissionDenied
+	}
+	return newError(kind, "node %s: %s", address, streamStatus.Message())
 }

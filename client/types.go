@@ -1,19 +1,12 @@
 package client
 
 import (
+	"bytes"
 	"encoding/hex"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-)
-
-// Limits on keys, values and transactions. Larger input fails with
-// ErrLimitExceeded before anything is sent.
-const (
-	MaxKeyBytes         = kv.MaxKeyBytes
-	MaxValueBytes       = kv.MaxValueBytes
-	MaxTransactionBytes = kv.MaxTransactionBytes
-	MaxTransactionKeys  = kv.MaxTransactionKeys
 )
 
 // Timestamp is a position in the commit order of one timeline. It is not a wall-clock time.
@@ -37,7 +30,7 @@ type Value struct {
 	Version Timestamp
 }
 
-// Row is one result of a scan.
+// Row is one result of a scan. Retaining its slices retains the page that it was part of.
 type Row struct {
 	Key, Value []byte
 	// Version has the same meaning as Value.Version.
@@ -63,6 +56,12 @@ func PrefixRange(prefix []byte) Range {
 func (r Range) InShard(shard int) Range {
 	r.shard = new(uint32(shard))
 	return r
+}
+
+func (r Range) isEmpty() bool { return len(r.End) > 0 && bytes.Equal(r.Start, r.End) }
+
+func (r Range) toProto() *pb.KeyRange {
+	return &pb.KeyRange{Start: r.Start, End: r.End, Shard: r.shard}
 }
 
 // ReadPoint identifies the snapshot that a read observed.

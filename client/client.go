@@ -1,0 +1,120 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"iter"
+	"net"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const defaultRetryTimeout = 30 * time.Second
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints holds the host:port addresses of one or more nodes of either
+	// site. The other nodes are discovered.
+	Endpoints []string
+	// TLS enables TLS. It may hold a client certificate.
+	TLS *tls.Config
+	// Token is sent as "authorization: Bearer TOKEN".
+	Token string
+	// MaxAttempts bounds the attempts of one transaction or read. Zero means no
+	// bound. The resolution of a lost reply is not an attempt.
+	MaxAttempts int
+	// RetryTimeout bounds the time from an operation's first failure to its last
+	// retry if its context has no deadline. Zero means 30 seconds.
+	RetryTimeout time.Duration
+}
+
+func (config Config) validate() error {
+	if len(config.Endpoints) == 0 {
+		return newError(ErrInvalidArgument, "Config.Endpoints is empty")
+	}
+	for _, endpoint := range config.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return newError(ErrInvalidArgument, "endpoint %q is not host:port", endpoint)
+		}
+	}
+	if config.MaxAttempts < 0 || config.RetryTimeout < 0 {
+		return newError(ErrInvalidArgument, "Config.MaxAttempts (%d) and Config.RetryTimeout (%s) must not be negative",
+			config.MaxAttempts, config.RetryTimeout)
+	}
+	return nil
+}
+
+// Client is a set of connections to both sites of one deployment. It is safe
+// for concurrent use.
+type Client struct {
+	config       Config
+	pool         *pool
+	shardCount   int
+	standbyFloor standbyFloor
+}
+
+// Open connects to a deployment. It returns when one endpoint has answered, and
+// fails when all of them have failed. The context only bounds this call.
+func Open(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	pool := startPool(config)
+	shardCount, err := pool.waitForShardCount(ctx)
+	if err != nil {
+		pool.close()
+		return nil, err
+	}
+	return &Client{config: config, pool: pool, shardCount: shardCount}, nil
+}
+
+// Close closes all connections. Calls in progress fail with ErrClosed, or with
+// ErrOutcomeUnknown if their commit request was sent.
+func (c *Client) Close() error {
+	c.pool.close()
+	return nil
+}
+
+// ShardCount returns the deployment's number of shards, which never changes.
+func (c *Client) ShardCount() int { return c.shardCount }
+
+// ShardOfKey returns the shard that stores key.
+func (c *Client) ShardOfKey(key []byte) int { return int(kv.ShardOfKey(key, c.shardCount)) }
+
+// Get reads the latest value of key.
+func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
+	return firstValue(c.GetMany(ctx, [][]byte{key}))
+}
+
+// GetMany reads the latest values of keys at one read point, in the order of keys.
+func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
+	return (&reader{client: c}).get(ctx, keys, 0)
+}
+
+// Scan iterates over keyRange in ascending key order at one read point. An error
+// is the last element. The read point expires after about 5 seconds: use a
+// Snapshot for longer scans.
+func (c *Client) Scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		limitRows((&reader{client: c}).scan(ctx, keyRange), keyRange.Limit)(yield)
+	}
+}
+
+// Put sets key to value in a transaction of its own.
+func (c *Client) Put(ctx context.Context, key, value []byte) error {
+	var transaction OneShot
+	transaction.Put(key, value)
+	_, err := c.Commit(ctx, &transaction)
+	return err
+}
+
+// Delete removes key in a transaction of its own. An absent key is not an error.
+func (c *Client) Delete(ctx context.Context, key []byte) error {
+	var transaction OneShot
+	transaction.Delete(key)
+	_, err := c.Commit(ctx, &transaction)
+	return err
+}

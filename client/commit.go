@@ -1,0 +1,136 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// maxEpochAge keeps transaction IDs well above the shards' outcome horizon.
+const maxEpochAge = 3 * time.Second
+
+// committer holds what survives between the attempts of one transaction.
+type committer struct {
+	retrier
+	// priority is the first attempt's timestamp, so that a retried transaction
+	// eventually is the oldest and wins its lock conflicts.
+	priority uint64
+	target   destination
+}
+
+// commit runs one attempt to a definite outcome, or to ErrOutcomeUnknown. The
+// point is zero if request has no reads.
+func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point ReadPoint) (Result, *Error) {
+	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
+	c.target.shard = c.client.findCoordinatorShard(request)
+	selected, failure := c.client.pool.selectRoute(ctx, c.target)
+	if failure != nil {
+		return result, failure
+	}
+	idPoint := point
+	if point.Timestamp == 0 {
+		if idPoint, failure = c.getRecentPoint(ctx, selected); failure != nil {
+			c.target.exclude(selected.conn, failure)
+			return result, failure
+		}
+	}
+	c.recordPriority(idPoint.Timestamp)
+	result.Timeline = idPoint.Timeline
+	kv.NewTxnID(kv.Timestamp(idPoint.Timestamp).Epoch(), uint16(rand.Uint32()), rand.Uint64()).Append(result.TransactionID[:0])
+	request.TransactionId = slices.Clone(result.TransactionID[:])
+	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline)}
+	request.Priority = c.priority
+
+	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Commit: request})
+	switch {
+	case failure == nil:
+		result.CommitTimestamp = Timestamp(response.Commit.CommitTimestamp)
+		return result, nil
+	case failure.permanent:
+		failure.TransactionID = result.TransactionID
+	case failure.replyLost || failure.is(ErrOutcomeUnknown):
+		result.CommitTimestamp, failure = c.client.resolve(ctx, request, selected.conn, failure)
+	}
+	if failure != nil {
+		c.target.exclude(selected.conn, failure)
+	}
+	return result, failure
+}
+
+func (c *committer) recordPriority(timestamp Timestamp) {
+	if c.priority == 0 {
+		c.priority = uint64(timestamp)
+	}
+}
+
+// getRecentPoint returns a recent timestamp of the selected node's timeline. It
+// needs a round trip only if the node's epoch is old or has been refused.
+func (c *committer) getRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {
+	epoch := selected.conn.epoch.Load()
+	if epoch.value != 0 && c.expiredCount == 0 && time.Since(epoch.time) < maxEpochAge {
+		return ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}, nil
+	}
+	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: selected.timeline}}
+	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Begin: request})
+	if failure != nil {
+		return ReadPoint{}, failure
+	}
+	return ReadPoint{Timestamp: Timestamp(response.Begin.ReadPoint.GetTimestamp()), Timeline: TimelineID(selected.timeline)}, nil
+}
+
+// findCoordinatorShard returns a shard of request. Its leader saves one hop.
+func (c *Client) findCoordinatorShard(request *pb.CommitRequest) int {
+	if len(request.Mutations) > 0 {
+		return c.ShardOfKey(request.Mutations[0].Key)
+	}
+	return c.ShardOfKey(request.Conditions[0].Key)
+}
+
+// resolve determines the outcome of commit, whose reply was lost on failed for
+// the reason in loss. It returns the commit timestamp, ErrUnavailable if the
+// attempt will never commit, or ErrOutcomeUnknown.
+func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *connection, loss *Error) (Timestamp, *Error) {
+	request := &pb.Request{Resolve: &pb.ResolveRequest{Request: stripValues(commit)}}
+	retries := retrier{client: c, unlimited: true, lastFailure: loss}
+	target := destination{shard: c.findCoordinatorShard(commit), excluded: failed}
+	for {
+		selected, failure := c.pool.selectRoute(ctx, target)
+		var response *pb.Response
+		if failure == nil {
+			response, failure = selected.conn.roundTrip(ctx, request)
+		}
+		switch {
+		case failure == nil && response.Resolve.Committed:
+			return Timestamp(response.Resolve.CommitTimestamp), nil
+		case failure == nil:
+			return 0, newError(ErrUnavailable, "the attempt was aborted after its reply was lost: %s", loss.Message)
+		case failure.is(ErrOutcomeUnknown) && !failure.permanent:
+			failure.Kind = ErrUnavailable
+		}
+		target.exclude(selected.conn, failure)
+		if failure = retries.waitForRetry(ctx, failure); failure != nil {
+			return 0, &Error{Kind: ErrOutcomeUnknown, Message: failure.Message, Cause: ctx.Err(), TransactionID: TransactionID(commit.TransactionId)}
+		}
+	}
+}
+
+// stripValues returns a copy of request with what identifies its participants.
+func stripValues(request *pb.CommitRequest) *pb.CommitRequest {
+	stripped := &pb.CommitRequest{
+		TransactionId: request.TransactionId,
+		ReadPoint:     request.ReadPoint,
+		ReadKeys:      request.ReadKeys,
+		ReadRanges:    request.ReadRanges,
+	}
+	for _, condition := range request.Conditions {
+		stripped.Conditions = append(stripped.Conditions, &pb.Condition{Kind: condition.Kind, Key: condition.Key})
+	}
+	for _, mutation := range request.Mutations {
+		stripped.Mutations = append(stripped.Mutations, &pb.Mutation{Kind: mutation.Kind, Key: mutation.Key})
+	}
+	return stripped
+}

@@ -1,0 +1,301 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+)
+
+const (
+	// maxPendingCalls bounds the unanswered requests of one connection.
+	maxPendingCalls = 1 << 17
+	// probeID is the request ID of get_topology. At most one is outstanding.
+	probeID = 1
+)
+
+// call is one request that waits for its response. Whoever removes it from
+// connection.pending sets response or failure, and signals done.
+type call struct {
+	done     chan struct{}
+	response *pb.Response
+	failure  *Error
+	// startTick is the value of connection.tickCount when the call was queued.
+	startTick uint64
+}
+
+var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
+
+// connection multiplexes calls on one Batch stream to one node. It is not
+// reused after a failure.
+type connection struct {
+	address string
+	ctx     context.Context
+	cancel  context.CancelCauseFunc
+	stream  grpc.BidiStreamingClient[pb.BatchRequest, pb.BatchResponse]
+	// wakeSender signals that the batch became non-empty or ready.
+	wakeSender chan struct{}
+
+	mutex   sync.Mutex
+	batch   batch
+	pending map[uint64]*call
+	// Requests with IDs in (lastSentID, lastID] are still in batch.
+	lastID, lastSentID uint64
+	tickCount          uint64
+	closed             bool
+
+	health
+	epoch atomic.Pointer[observedEpoch]
+}
+
+// observedEpoch is the node's newest epoch and when it first reported it.
+type observedEpoch struct {
+	value uint64
+	time  time.Time
+}
+
+func newConnection(ctx context.Context, address string, cancel context.CancelCauseFunc) *connection {
+	conn := &connection{
+		address:    address,
+		ctx:        ctx,
+		cancel:     cancel,
+		wakeSender: make(chan struct{}, 1),
+		pending:    make(map[uint64]*call),
+		lastID:     probeID,
+		lastSentID: probeID,
+	}
+	conn.epoch.Store(&observedEpoch{})
+	return conn
+}
+
+// roundTrip sends request and waits for its response. It does not retain request.
+func (conn *connection) roundTrip(ctx context.Context, request *pb.Request) (*pb.Response, *Error) {
+	if ctx.Err() != nil {
+		return nil, newContextError(ctx)
+	}
+	waiter := callPool.Get().(*call)
+	defer func() {
+		waiter.response, waiter.failure = nil, nil
+		callPool.Put(waiter)
+	}()
+	if failure := conn.enqueue(request, waiter); failure != nil {
+		return nil, failure
+	}
+	select {
+	case <-waiter.done:
+	case <-ctx.Done():
+		if conn.abandon(request.Id) {
+			failure := newContextError(ctx)
+			failure.replyLost = true
+			return nil, failure
+		}
+		<-waiter.done
+	}
+	if waiter.failure != nil {
+		return nil, waiter.failure
+	}
+	if waiter.response.Error != nil {
+		return nil, convertServerError(waiter.response.Error)
+	}
+	if !matchesRequest(waiter.response, request) {
+		return nil, &Error{Kind: ErrUnavailable, Message: "node " + conn.address + " sent a response of the wrong type", replyLost: true}
+	}
+	return waiter.response, nil
+}
+
+func matchesRequest(response *pb.Response, request *pb.Request) bool {
+	return (request.Get == nil || response.Get != nil) &&
+		(request.Commit == nil || response.Commit != nil) &&
+		(request.Scan == nil || response.Scan != nil) &&
+		(request.Begin == nil || response.Begin != nil) &&
+		(request.Resolve == nil || response.Resolve != nil) &&
+		(request.PinSnapshot == nil || response.PinSnapshot != nil)
+}
+
+// enqueue assigns request.Id and adds request to the next batch. With a nil
+// waiter the response is discarded. After an error nothing was sent.
+func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
+	conn.mutex.Lock()
+	if failure := conn.checkCapacity(); failure != nil {
+		conn.mutex.Unlock()
+		return failure
+	}
+	conn.lastID++
+	request.Id = conn.lastID
+	if waiter != nil {
+		waiter.startTick = conn.tickCount
+		conn.pending[request.Id] = waiter
+	}
+	wake := conn.batch.add(request, len(conn.pending))
+	conn.mutex.Unlock()
+	if wake {
+		conn.signalSender()
+	}
+	return nil
+}
+
+func (conn *connection) checkCapacity() *Error {
+	switch {
+	case conn.closed:
+		return newError(ErrUnavailable, "the connection to node %s is closed", conn.address)
+	case len(conn.pending) >= maxPendingCalls || len(conn.batch.encoded) >= maxQueuedBytes:
+		return newError(ErrThrottled, "the queue to node %s is full: %d pending requests, %d unsent bytes",
+			conn.address, len(conn.pending), len(conn.batch.encoded))
+	}
+	return nil
+}
+
+func (conn *connection) signalSender() {
+	select {
+	case conn.wakeSender <- struct{}{}:
+	default:
+	}
+}
+
+// abandon removes a pending call. It returns false if the call is being completed.
+func (conn *connection) abandon(id uint64) bool {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	_, found := conn.pending[id]
+	delete(conn.pending, id)
+	return found
+}
+
+// sendProbe requests the node's topology, unless a request is outstanding.
+func (conn *connection) sendProbe() {
+	if !conn.probeOutstanding.CompareAndSwap(false, true) {
+		return
+	}
+	conn.uploadTicksAtProbe.Store(conn.uploadTicks.Load())
+	conn.mutex.Lock()
+	conn.batch.add(&pb.Request{Id: probeID, GetTopology: &pb.GetTopologyRequest{}}, 0)
+	conn.mutex.Unlock()
+	conn.signalSender()
+}
+
+// run serves the stream until it fails. It passes every response to get_topology
+// to onTopology, whose error ends the stream.
+func (conn *connection) run(onTopology func(*pb.Response) error) error {
+	var sender sync.WaitGroup
+	sender.Go(conn.sendBatches)
+	conn.sendProbe()
+	conn.cancel(conn.receiveBatches(onTopology))
+	sender.Wait()
+	return context.Cause(conn.ctx)
+}
+
+func (conn *connection) sendBatches() {
+	linger := time.NewTimer(maxBatchDelay)
+	defer linger.Stop()
+	for conn.waitForBatch(linger) {
+		conn.mutex.Lock()
+		buffer := conn.batch.take()
+		conn.lastSentID = conn.lastID
+		conn.mutex.Unlock()
+		if buffer == nil {
+			continue
+		}
+		conn.recordUpload(buffer.Len())
+		// After a failed send, the receiver gets the stream's status.
+		if conn.stream.SendMsg(grpccodec.Encoded{buffer}) != nil {
+			return
+		}
+	}
+}
+
+// waitForBatch returns true when the batch is ready or has waited for
+// maxBatchDelay, and false when the connection has ended.
+func (conn *connection) waitForBatch(linger *time.Timer) bool {
+	var lingerExpired <-chan time.Time
+	for {
+		select {
+		case <-conn.ctx.Done():
+			return false
+		case <-lingerExpired:
+			return true
+		case <-conn.wakeSender:
+		}
+		conn.mutex.Lock()
+		ready := conn.batch.ready
+		conn.mutex.Unlock()
+		if ready {
+			linger.Stop()
+			return true
+		}
+		if lingerExpired == nil {
+			linger.Reset(maxBatchDelay)
+			lingerExpired = linger.C
+		}
+	}
+}
+
+func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) error {
+	var topologyVersion uint64
+	var completed []*call
+	for {
+		message, err := conn.stream.Recv()
+		if err != nil {
+			return err
+		}
+		if message.Epoch != conn.epoch.Load().value {
+			conn.epoch.Store(&observedEpoch{value: message.Epoch, time: time.Now()})
+		}
+		for _, response := range message.Responses {
+			if response.Id != probeID {
+				conn.recordResponse(response)
+				continue
+			}
+			topologyVersion = message.TopologyVersion
+			conn.recordProbeResponse()
+			if err := onTopology(response); err != nil {
+				return err
+			}
+		}
+		if message.TopologyVersion != topologyVersion {
+			conn.sendProbe()
+		}
+		completed = conn.claimCalls(message.Responses, completed[:0])
+		for _, waiter := range completed {
+			waiter.done <- struct{}{}
+		}
+	}
+}
+
+// claimCalls moves the calls that responses answer from pending to completed.
+func (conn *connection) claimCalls(responses []*pb.Response, completed []*call) []*call {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	for _, response := range responses {
+		if waiter := conn.pending[response.Id]; waiter != nil {
+			delete(conn.pending, response.Id)
+			waiter.response = response
+			completed = append(completed, waiter)
+		}
+	}
+	return completed
+}
+
+// failPendingCalls closes the connection to new calls and fails the pending ones.
+// The sender must have exited.
+func (conn *connection) failPendingCalls(message string) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	conn.closed = true
+	for id := range conn.pending {
+		conn.failCall(id, message)
+	}
+}
+
+// failCall completes a pending call without a response. The caller holds the mutex.
+func (conn *connection) failCall(id uint64, message string) {
+	waiter := conn.pending[id]
+	delete(conn.pending, id)
+	// A queued request of an open connection will still be sent.
+	waiter.failure = &Error{Kind: ErrUnavailable, Message: message, replyLost: id <= conn.lastSentID || !conn.closed}
+	waiter.done <- struct{}{}
+}

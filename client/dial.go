@@ -1,0 +1,84 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	dialTimeout = 5 * time.Second
+	// A static window also turns off gRPC's bandwidth estimation, which costs one
+	// ping per round trip.
+	flowControlWindowBytes = 32 << 20
+	socketBufferBytes      = 128 << 10
+)
+
+// dial opens a connection with one Batch stream. It ends when ctx does.
+func dial(ctx context.Context, address string, config Config) (*connection, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	conn := newConnection(ctx, address, cancel)
+	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, &conn.socketReadCount)...)
+	if err != nil {
+		cancel(err)
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = channel.Close() })
+
+	timer := time.AfterFunc(dialTimeout, func() { cancel(fmt.Errorf("no connection within %s", dialTimeout)) })
+	defer timer.Stop()
+	if config.Token != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token)
+	}
+	if conn.stream, err = pb.NewKeyValueClient(channel).Batch(ctx); err != nil {
+		cancel(err)
+		return nil, context.Cause(ctx)
+	}
+	return conn, nil
+}
+
+func buildDialOptions(config Config, socketReadCount *atomic.Uint64) []grpc.DialOption {
+	transportCredentials := insecure.NewCredentials()
+	if config.TLS != nil {
+		transportCredentials = credentials.NewTLS(config.TLS)
+	}
+	return []grpc.DialOption{
+		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err != nil {
+				return nil, err
+			}
+			return countingSocket{Conn: socket, readCount: socketReadCount}, nil
+		}),
+		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
+		grpc.WithStaticConnWindowSize(flowControlWindowBytes),
+		grpc.WithReadBufferSize(socketBufferBytes),
+		grpc.WithWriteBufferSize(socketBufferBytes),
+		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(grpccodec.Codec{}), grpc.MaxCallRecvMsgSize(kv.MaxMessageBytes)),
+	}
+}
+
+// countingSocket counts reads, so that a large response that arrives slowly is
+// not mistaken for silence.
+type countingSocket struct {
+	net.Conn
+	readCount *atomic.Uint64
+}
+
+func (socket countingSocket) Read(buffer []byte) (int, error) {
+	length, err := socket.Conn.Read(buffer)
+	socket.readCount.Add(1)
+	return length, err
+}

@@ -1,0 +1,26 @@
+// Package client is the Go client of Plimsoll.
+//
+//	db, err := client.Open(ctx, client.Config{Endpoints: []string{"10.0.0.1:7400"}})
+//	...
+//	err = db.Update(ctx, func(txn *client.Txn) error {
+//		shipment, err := txn.Get([]byte("shipment/{42}"))
+//		if err != nil {
+//			return err
+//		}
+//		txn.Put([]byte("shipment/{42}"), markDelivered(shipment.Data))
+//		txn.Add([]byte("account/{7}"), -1200)
+//		return nil
+//	})
+//
+// Calls block. A Client is safe for concurrent use and batches concurrent calls,
+// so open one per process and run one goroutine per concurrent transaction.
+//
+// The package maintains these invariants:
+//
+//   - A commit request is sent at most once. Every attempt has a new transaction
+//     ID, and a new attempt starts only after a definite answer that the previous
+//     one did not commit. A lost reply is resolved on another node.
+//   - Every error except ErrOutcomeUnknown means that nothing was written.
+//   - No request goes to a timeline that the Client knows to have a descendant.
+//   - Within a timeline, the standby reads of one Client never go back in time.
+package client

@@ -1,0 +1,137 @@
+package client
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// A paused, partitioned or powered-off node produces no error, so the client
+// detects silence. It counts ticks instead of reading a clock, so that a pause
+// of the client's own process is not blamed on the nodes.
+const (
+	tickInterval = 50 * time.Millisecond
+	// probeAfterTicks of silence with pending calls trigger a probe.
+	probeAfterTicks = 2
+	// probeTimeoutTicks of silence after a probe end the connection.
+	probeTimeoutTicks = 9
+	// handshakeTimeoutTicks replaces probeTimeoutTicks for the first probe.
+	handshakeTimeoutTicks = uint64(dialTimeout / tickInterval)
+	// refreshTicks is the period of the probes that keep the topology and the
+	// epoch of an idle connection current.
+	refreshTicks = uint64(time.Second / tickInterval)
+	// callTimeoutTicks bounds the wait for a node that answers probes but not a call.
+	callTimeoutTicks = uint64(20 * time.Second / tickInterval)
+	// uploadBytesPerTick is the assumed minimum bandwidth, 2 MiB/s. A probe queues
+	// behind large requests, so they extend its timeout.
+	uploadBytesPerTick = 100 << 10
+	largeBatchBytes    = 1 << 20
+
+	// A node that is cut off from its peers answers probes but fails every call.
+	avoidAfterFailureCount = 3
+	avoidTicks             = int64(time.Second / tickInterval)
+)
+
+// health is the failure detector of one connection.
+type health struct {
+	socketReadCount  atomic.Uint64
+	probeOutstanding atomic.Bool
+	handshakeDone    atomic.Bool
+	// successCount is the number of successful responses since the last tick.
+	successCount atomic.Int64
+	// While remainingAvoidTicks is positive, other nodes are preferred.
+	remainingAvoidTicks atomic.Int64
+	// uploadTicks is the cumulative time allowed for sending large batches.
+	uploadTicks atomic.Uint64
+	// uploadTicksAtProbe is the part that precedes the last probe.
+	uploadTicksAtProbe atomic.Uint64
+	// confirmedUploadTicks is the part that precedes the last answered probe.
+	confirmedUploadTicks atomic.Uint64
+
+	// consecutiveFailureCount belongs to the receiving goroutine.
+	consecutiveFailureCount int
+
+	// These fields belong to the goroutine that calls tick.
+	lastSocketReadCount uint64
+	silentTicks         uint64
+	probeWaitTicks      uint64
+}
+
+func (h *health) isAvoided() bool { return h.remainingAvoidTicks.Load() > 0 }
+
+func (h *health) recordResponse(response *pb.Response) {
+	switch response.Error.GetCode() {
+	case pb.Error_CODE_UNSPECIFIED:
+		h.consecutiveFailureCount = 0
+		h.successCount.Add(1)
+		if h.isAvoided() {
+			h.remainingAvoidTicks.Store(0)
+		}
+	case pb.Error_UNAVAILABLE, pb.Error_OUTCOME_UNKNOWN, pb.Error_WRONG_SITE:
+		if h.consecutiveFailureCount++; h.consecutiveFailureCount >= avoidAfterFailureCount {
+			h.remainingAvoidTicks.Store(avoidTicks)
+		}
+	default:
+	}
+}
+
+func (h *health) recordProbeResponse() {
+	h.confirmedUploadTicks.Store(h.uploadTicksAtProbe.Load())
+	h.handshakeDone.Store(true)
+	h.probeOutstanding.Store(false)
+}
+
+func (h *health) recordUpload(byteCount int) {
+	if byteCount >= largeBatchBytes {
+		h.uploadTicks.Add(uint64(byteCount / uploadBytesPerTick))
+	}
+}
+
+// tick advances the failure detector by tickInterval. With refresh, it requests
+// the topology in any case.
+func (conn *connection) tick(refresh bool) {
+	if conn.isAvoided() {
+		conn.remainingAvoidTicks.Add(-1)
+	}
+	tickCount, pendingCount := conn.expireCalls()
+
+	readCount := conn.socketReadCount.Load()
+	if readCount != conn.lastSocketReadCount {
+		conn.lastSocketReadCount, conn.silentTicks, conn.probeWaitTicks = readCount, 0, 0
+	} else {
+		conn.silentTicks++
+	}
+	if conn.silentTicks > 0 && conn.probeOutstanding.Load() {
+		conn.checkProbeTimeout()
+	}
+	if refresh || tickCount%refreshTicks == 0 || (pendingCount > 0 && conn.silentTicks >= probeAfterTicks) {
+		conn.sendProbe()
+	}
+}
+
+func (conn *connection) checkProbeTimeout() {
+	timeoutTicks := handshakeTimeoutTicks
+	if conn.handshakeDone.Load() {
+		unconfirmedTicks := conn.uploadTicks.Load() - conn.confirmedUploadTicks.Load()
+		timeoutTicks = probeTimeoutTicks + min(unconfirmedTicks, callTimeoutTicks)
+	}
+	if conn.probeWaitTicks++; conn.probeWaitTicks >= timeoutTicks {
+		conn.cancel(fmt.Errorf("no response for %s", time.Duration(conn.silentTicks)*tickInterval))
+	}
+}
+
+// expireCalls counts one tick and fails the calls that are older than callTimeoutTicks.
+func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.tickCount++; conn.tickCount%refreshTicks == 0 {
+		for id, waiter := range conn.pending {
+			if conn.tickCount-waiter.startTick >= callTimeoutTicks {
+				conn.failCall(id, fmt.Sprintf("node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
+			}
+		}
+	}
+	return conn.tickCount, len(conn.pending)
+}

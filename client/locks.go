@@ -1,0 +1,82 @@
+package client
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	// After escalationConflictCount conflicts, an Update locks its contended keys
+	// before it reads, so that it cannot starve.
+	escalationConflictCount = 2
+	maxContendedKeyCount    = 16
+)
+
+// advisoryLocks tracks the GetForUpdate locks of one Update across its attempts.
+// They only order the writers of a key: safety rests on validation at commit.
+type advisoryLocks struct {
+	// owner is zero until the first lock is requested.
+	owner uint64
+	// held has the keys that may be locked.
+	held [][]byte
+	// contended has the keys that caused conflicts, sorted so that all
+	// transactions lock them in the same order.
+	contended     [][]byte
+	conflictCount int
+}
+
+// recordRequest returns the token under which to lock keys.
+func (locks *advisoryLocks) recordRequest(keys [][]byte) uint64 {
+	if locks.owner == 0 {
+		locks.owner = rand.Uint64() | 1
+	}
+	for _, key := range keys {
+		locks.held = append(locks.held, bytes.Clone(key))
+	}
+	return locks.owner
+}
+
+// recordConflict notes the conflicting key or, if the server named none, the keys read.
+func (locks *advisoryLocks) recordConflict(key []byte, readKeys [][]byte) {
+	locks.conflictCount++
+	for _, readKey := range readKeys {
+		if len(locks.contended) < maxContendedKeyCount && (len(key) == 0 || bytes.Equal(key, readKey)) {
+			locks.contended = sortUniqueKeys(append(locks.contended, readKey))
+		}
+	}
+}
+
+// getEscalatedKeys returns the keys to lock before an attempt's first read.
+func (locks *advisoryLocks) getEscalatedKeys() [][]byte {
+	if locks == nil || locks.conflictCount < escalationConflictCount {
+		return nil
+	}
+	return locks.contended
+}
+
+// recordCommit forgets the locks that a commit with sortedReadKeys has released.
+func (locks *advisoryLocks) recordCommit(sortedReadKeys [][]byte) {
+	locks.held = slices.DeleteFunc(locks.held, func(key []byte) bool {
+		_, found := slices.BinarySearchFunc(sortedReadKeys, key, bytes.Compare)
+		return found
+	})
+}
+
+// release unlocks the remaining keys without waiting. If that fails, the locks expire.
+func (locks *advisoryLocks) release(c *Client) {
+	for keys := sortUniqueKeys(locks.held); len(keys) > 0; {
+		chunk := takeKeyChunk(keys)
+		keys = keys[len(chunk):]
+		if selected := c.pool.routes.Load().findRoute(destination{shard: c.ShardOfKey(chunk[0])}); selected.conn != nil {
+			_ = selected.conn.enqueue(&pb.Request{Get: &pb.GetRequest{Keys: chunk, LockOwner: locks.owner, Unlock: true}}, nil)
+		}
+	}
+}
+
+func sortUniqueKeys(keys [][]byte) [][]byte {
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}

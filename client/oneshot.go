@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// OneShot is a transaction without reads: conditions on the latest committed
+// state, and mutations that are applied in order if all conditions hold. It takes
+// one round trip.
+//
+// The zero value is empty. The methods copy their arguments. Commit reports the
+// first invalid argument or exceeded limit.
+type OneShot struct {
+	conditions []*pb.Condition
+	mutations  []*pb.Mutation
+	arena      arena
+	// byteCount is the total length of the keys and values.
+	byteCount int
+	failure   *Error
+}
+
+// Reset empties the transaction and keeps its memory for reuse.
+func (o *OneShot) Reset() {
+	*o = OneShot{conditions: o.conditions[:0], mutations: o.mutations[:0], arena: o.arena[:0]}
+}
+
+// RequireAbsent adds the condition that key does not exist.
+func (o *OneShot) RequireAbsent(key []byte) { o.addCondition(pb.Condition_ABSENT, key, nil, 0) }
+
+// RequirePresent adds the condition that key exists.
+func (o *OneShot) RequirePresent(key []byte) { o.addCondition(pb.Condition_PRESENT, key, nil, 0) }
+
+// RequireValue adds the condition that key exists and has value.
+func (o *OneShot) RequireValue(key, value []byte) {
+	o.addCondition(pb.Condition_VALUE_EQUALS, key, value, 0)
+}
+
+// RequireVersion adds the condition that key was last written at version. Zero
+// matches an absent key.
+func (o *OneShot) RequireVersion(key []byte, version Timestamp) {
+	o.addCondition(pb.Condition_VERSION_EQUALS, key, nil, version)
+}
+
+// Put sets key to value.
+func (o *OneShot) Put(key, value []byte) { o.addMutation(pb.Mutation_PUT, key, value) }
+
+// Delete removes key. An absent key is not an error.
+func (o *OneShot) Delete(key []byte) { o.addMutation(pb.Mutation_DELETE, key, nil) }
+
+// Add adds amount to the value of key, a 64-bit integer in decimal. An absent
+// key counts as zero. Concurrent Adds to one key do not conflict.
+func (o *OneShot) Add(key []byte, amount int64) {
+	o.AddBounded(key, amount, math.MinInt64, math.MaxInt64)
+}
+
+// AddBounded is Add with the condition that the result is in [minimum, maximum].
+func (o *OneShot) AddBounded(key []byte, amount, minimum, maximum int64) {
+	if minimum > maximum && o.failure == nil {
+		o.failure = newError(ErrInvalidArgument, "the minimum %d of an Add is above its maximum %d", minimum, maximum)
+	}
+	mutation := o.addMutation(pb.Mutation_ADD, key, nil)
+	if mutation == nil {
+		return
+	}
+	mutation.Amount = amount
+	if minimum != math.MinInt64 {
+		mutation.Minimum = new(minimum)
+	}
+	if maximum != math.MaxInt64 {
+		mutation.Maximum = new(maximum)
+	}
+}
+
+func (o *OneShot) addCondition(kind pb.Condition_Kind, key, value []byte, version Timestamp) {
+	if o.admit(key, value, len(o.conditions)) {
+		condition := appendReused(&o.conditions)
+		*condition = pb.Condition{Kind: kind, Key: o.arena.copy(key), Value: o.arena.copy(value), Version: uint64(version)}
+	}
+}
+
+// addMutation returns nil if the transaction is invalid.
+func (o *OneShot) addMutation(kind pb.Mutation_Kind, key, value []byte) *pb.Mutation {
+	if !o.admit(key, value, len(o.mutations)) {
+		return nil
+	}
+	mutation := appendReused(&o.mutations)
+	*mutation = pb.Mutation{Kind: kind, Key: o.arena.copy(key), Value: o.arena.copy(value)}
+	return mutation
+}
+
+// admit accounts for one more element of a list that has listLength elements,
+// and reports whether the transaction is still valid.
+func (o *OneShot) admit(key, value []byte, listLength int) bool {
+	o.byteCount += len(key) + len(value)
+	if o.failure == nil {
+		o.failure = checkKeyAndValue(key, value)
+	}
+	if o.failure == nil {
+		o.failure = checkTransactionSize(listLength+1, o.byteCount)
+	}
+	return o.failure == nil
+}
+
+// Commit runs a one-shot transaction, and retries it after conflicts and node
+// failures. It does not modify transaction.
+func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, error) {
+	if transaction.failure != nil {
+		return Result{}, transaction.failure
+	}
+	if len(transaction.mutations) == 0 && len(transaction.conditions) == 0 {
+		return Result{}, nil
+	}
+	state := committer{retrier: retrier{client: c}}
+	for {
+		request := &pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}
+		result, failure := state.commit(ctx, request, ReadPoint{})
+		result.AttemptCount = state.failureCount + 1
+		if failure == nil {
+			return result, nil
+		}
+		if failure = state.waitForRetry(ctx, failure); failure != nil {
+			return result, failure
+		}
+	}
+}
+
+// appendReused extends list by one element, which is left over from before a
+// Reset if there is one.
+func appendReused[Element any](list *[]*Element) *Element {
+	const initialCapacity = 4
+	length := len(*list)
+	if length == cap(*list) {
+		*list = slices.Grow(*list, initialCapacity)
+	}
+	*list = (*list)[:length+1]
+	if (*list)[length] == nil {
+		(*list)[length] = new(Element)
+	}
+	return (*list)[length]
+}
+
+// arena copies small slices into shared blocks, to save allocations.
+type arena []byte
+
+func (a *arena) copy(data []byte) []byte {
+	const minBlockBytes, maxBlockBytes = 512, 256 << 10
+	if len(data) > cap(*a)-len(*a) {
+		*a = make(arena, 0, max(len(data), minBlockBytes, min(2*cap(*a), maxBlockBytes)))
+	}
+	start := len(*a)
+	*a = append(*a, data...)
+	return slices.Clip((*a)[start:])
+}

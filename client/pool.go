@@ -1,0 +1,271 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	minRedialDelay = 25 * time.Millisecond
+	maxRedialDelay = 500 * time.Millisecond
+)
+
+// node is the state of one address.
+type node struct {
+	address string
+	// configured nodes are kept even if the deployment does not list them.
+	configured bool
+	stop       context.CancelFunc
+	// conn is nil while disconnected, and topology until conn has reported one.
+	conn     *connection
+	topology *pb.GetTopologyResponse
+	// failure is the reason for the last disconnection.
+	failure *Error
+}
+
+// pool keeps a connection to every node of both sites, and derives the routing
+// table from what they report.
+type pool struct {
+	config     Config
+	ctx        context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	routes atomic.Pointer[routingTable]
+	// While routeWaiterCount is positive, every tick requests every node's topology.
+	routeWaiterCount atomic.Int64
+	retryBudget      retryBudget
+
+	mutex        sync.Mutex
+	nodes        map[string]*node
+	deploymentID string
+	// superseded holds every timeline that is known to have a descendant.
+	superseded map[uint64]bool
+}
+
+func startPool(config Config) *pool {
+	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool)}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.routes.Store(&routingTable{replaced: make(chan struct{})})
+	p.retryBudget.deposit(maxRetryTokens)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, address := range config.Endpoints {
+		p.addNode(address).configured = true
+	}
+	p.goroutines.Go(p.runTicks)
+	return p
+}
+
+func (p *pool) close() {
+	p.cancel()
+	p.goroutines.Wait()
+}
+
+// addNode returns the node at address, and starts connecting if it is new. The
+// caller holds the mutex.
+func (p *pool) addNode(address string) *node {
+	if p.nodes[address] == nil {
+		ctx, stop := context.WithCancel(p.ctx)
+		added := &node{address: address, stop: stop}
+		p.nodes[address] = added
+		p.goroutines.Go(func() { p.maintainConnection(ctx, added) })
+	}
+	return p.nodes[address]
+}
+
+func (p *pool) maintainConnection(ctx context.Context, n *node) {
+	for failureCount := 0; ; failureCount++ {
+		conn, err := dial(ctx, n.address, p.config)
+		if err == nil {
+			p.setConnection(n, conn, nil)
+			err = conn.run(func(response *pb.Response) error {
+				if err := p.recordTopology(n, response); err != nil {
+					return err
+				}
+				failureCount = 0
+				return nil
+			})
+		}
+		failure := convertStreamError(n.address, err)
+		// The route is removed first, so that the failed calls are retried elsewhere.
+		p.setConnection(n, nil, failure)
+		if conn != nil {
+			conn.failPendingCalls(failure.Message)
+		}
+		if !sleep(ctx, computeBackoff(minRedialDelay, maxRedialDelay, failureCount)) {
+			return
+		}
+	}
+}
+
+func (p *pool) setConnection(n *node, conn *connection, failure *Error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	firstFailure := failure != nil && n.failure == nil
+	wasRoutable := n.topology != nil
+	n.conn, n.topology = conn, nil
+	if failure != nil {
+		n.failure = failure
+	}
+	if wasRoutable || firstFailure {
+		p.publishRoutes()
+	}
+}
+
+func (p *pool) recordTopology(n *node, response *pb.Response) error {
+	topology := response.GetTopology
+	if topology == nil {
+		return fmt.Errorf("get_topology failed: %s", response.Error.GetMessage())
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.deploymentID == "" {
+		p.deploymentID = strings.Clone(topology.DeploymentId)
+	}
+	if topology.DeploymentId != p.deploymentID {
+		return fmt.Errorf("belongs to deployment %q, expected %q", topology.DeploymentId, p.deploymentID)
+	}
+	// The epoch changes all the time, and is taken from every BatchResponse.
+	topology.Epoch = 0
+	if proto.Equal(topology, n.topology) {
+		return nil
+	}
+	n.topology, n.failure = proto.CloneOf(topology), nil
+	for index := range len(topology.Timelines) - 1 {
+		p.superseded[topology.Timelines[index]] = true
+	}
+	p.updateMembership()
+	p.publishRoutes()
+	return nil
+}
+
+// updateMembership connects to the listed nodes, and forgets the disconnected
+// ones that no node lists. The caller holds the mutex.
+func (p *pool) updateMembership() {
+	connectedIDs := make(map[uint32]bool)
+	listedIDs := make(map[string]uint32)
+	for _, n := range p.nodes {
+		connectedIDs[n.topology.GetNodeId()] = true
+		for _, member := range n.topology.GetNodes() {
+			listedIDs[member.ClientAddress] = member.Id
+		}
+	}
+	for address, id := range listedIDs {
+		// An endpoint may be another name for a listed address.
+		if address != "" && !connectedIDs[id] {
+			p.addNode(address)
+		}
+	}
+	for address, n := range p.nodes {
+		if _, listed := listedIDs[address]; !listed && !n.configured && n.failure != nil {
+			n.stop()
+			delete(p.nodes, address)
+		}
+	}
+}
+
+// publishRoutes replaces the routing table. The caller holds the mutex.
+func (p *pool) publishRoutes() {
+	var nodes []*node
+	for _, address := range slices.Sorted(maps.Keys(p.nodes)) {
+		nodes = append(nodes, p.nodes[address])
+	}
+	previous := p.routes.Load()
+	p.routes.Store(buildRoutingTable(nodes, p.superseded, previous))
+	close(previous.replaced)
+}
+
+func (p *pool) runTicks() {
+	ticker := time.NewTicker(tickInterval)
+	defer ticker.Stop()
+	var connections []*connection
+	for {
+		select {
+		case <-p.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		connections = p.appendConnections(connections[:0])
+		refresh := p.routeWaiterCount.Load() > 0
+		var successCount int64
+		for _, conn := range connections {
+			conn.tick(refresh)
+			successCount += conn.successCount.Swap(0)
+		}
+		p.retryBudget.deposit(retryTokensPerTick + successCount/successesPerRetryToken)
+	}
+}
+
+func (p *pool) appendConnections(connections []*connection) []*connection {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, n := range p.nodes {
+		if n.conn != nil {
+			connections = append(connections, n.conn)
+		}
+	}
+	return connections
+}
+
+// waitForShardCount waits until a node has reported the shard count, or all have failed.
+func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
+	p.routeWaiterCount.Add(1)
+	defer p.routeWaiterCount.Add(-1)
+	ctx, cancel := context.WithTimeout(ctx, p.config.RetryTimeout)
+	defer cancel()
+	for {
+		routes := p.routes.Load()
+		if routes.shardCount > 0 {
+			return routes.shardCount, nil
+		}
+		if routes.allFailed {
+			return 0, p.describeNodes("no endpoint is usable")
+		}
+		select {
+		case <-routes.replaced:
+		case <-ctx.Done():
+			failure := p.describeNodes("no endpoint is ready")
+			failure.Cause = ctx.Err()
+			return 0, failure
+		}
+	}
+}
+
+// describeNodes returns an error that gives the state of the first few nodes.
+func (p *pool) describeNodes(summary string) *Error {
+	const maxDescribedNodes = 8
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	kind, anyConnected := ErrUnavailable, false
+	var states []string
+	for address, n := range p.nodes {
+		switch {
+		case n.topology != nil:
+			anyConnected = true
+			states = append(states, "node "+address+": role "+n.topology.Role.String())
+		case n.failure != nil:
+			states = append(states, n.failure.Message)
+			if n.failure.is(ErrPermissionDenied) {
+				kind = ErrPermissionDenied
+			}
+		default:
+			states = append(states, "node "+address+": connecting")
+		}
+	}
+	if anyConnected {
+		kind = ErrUnavailable
+	}
+	slices.Sort(states)
+	return newError(kind, "%s (%s)", summary, strings.Join(states[:min(len(states), maxDescribedNodes)], "; "))
+}

@@ -1,0 +1,242 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"iter"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	// A larger GetMany is split into several requests.
+	maxKeysPerGet     = 10_000
+	maxKeyBytesPerGet = 4 << 20
+
+	// Pages grow, because most scans without a Limit are short or abandoned early.
+	firstPageRowCount = 256
+	maxPageRowCount   = 16_384
+	pageGrowthFactor  = 4
+)
+
+// reader issues reads at one read point, which its first response fixes.
+type reader struct {
+	client *Client
+	// point has a zero timestamp until the first response.
+	point           ReadPoint
+	standby, pinned bool
+	// minimum is a lower bound on the timestamp of a standby read.
+	minimum Timestamp
+}
+
+// standbyFloor is the newest standby read point that a Client has seen.
+type standbyFloor struct {
+	mutex sync.Mutex
+	point ReadPoint
+}
+
+// getMinimum returns zero for another timeline, whose timestamps are not comparable.
+func (floor *standbyFloor) getMinimum(timeline TimelineID) Timestamp {
+	floor.mutex.Lock()
+	defer floor.mutex.Unlock()
+	if floor.point.Timeline != timeline {
+		return 0
+	}
+	return floor.point.Timestamp
+}
+
+// raise ignores a late response of another timeline than the current one.
+func (floor *standbyFloor) raise(point ReadPoint, current TimelineID) {
+	floor.mutex.Lock()
+	defer floor.mutex.Unlock()
+	if point.Timeline == floor.point.Timeline {
+		floor.point.Timestamp = max(floor.point.Timestamp, point.Timestamp)
+	} else if point.Timeline == current || current == 0 {
+		floor.point = point
+	}
+}
+
+// WaitForStandby returns the read point that is visible on the standby, as soon
+// as its timestamp is at least minimum. With a commit timestamp as minimum, later
+// standby reads of this Client observe that commit. With zero it does not wait.
+func (c *Client) WaitForStandby(ctx context.Context, minimum Timestamp) (ReadPoint, error) {
+	source := reader{client: c, standby: true, minimum: minimum}
+	failure := source.begin(ctx)
+	return source.point, failure.asError()
+}
+
+// begin fixes the read point without reading a key.
+func (r *reader) begin(ctx context.Context) *Error {
+	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{}}
+	response, failure := r.send(ctx, anyShard, &pb.Request{Begin: request}, request.ReadPoint)
+	if failure != nil {
+		return failure
+	}
+	r.adoptReadPoint(response.Begin.ReadPoint)
+	return nil
+}
+
+// send retries an idempotent request until it has an answer. It fills in point,
+// the request's read point.
+func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point *pb.ReadPoint) (*pb.Response, *Error) {
+	retries := retrier{client: r.client}
+	target := destination{standby: r.standby, shard: shard}
+	for {
+		selected, failure := r.client.pool.selectRoute(ctx, target)
+		if failure == nil {
+			r.fillReadPoint(point, TimelineID(selected.timeline))
+			var response *pb.Response
+			if response, failure = selected.conn.roundTrip(ctx, request); failure == nil {
+				return response, nil
+			}
+		}
+		if r.point.Timestamp != 0 && (failure.is(ErrSnapshotExpired) || failure.is(ErrConflict)) {
+			// Only a new read point can help.
+			return nil, failure
+		}
+		target.exclude(selected.conn, failure)
+		if failure = retries.waitForRetry(ctx, failure); failure != nil {
+			return nil, failure
+		}
+	}
+}
+
+func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
+	point.Standby = r.standby
+	if r.point.Timestamp != 0 {
+		point.Timestamp, point.Timeline, point.Pinned = uint64(r.point.Timestamp), uint64(r.point.Timeline), r.pinned
+		return
+	}
+	point.Timeline = uint64(routeTimeline)
+	if r.standby {
+		point.MinTimestamp = uint64(max(r.minimum, r.client.standbyFloor.getMinimum(routeTimeline)))
+	}
+}
+
+func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
+	if r.point.Timestamp != 0 {
+		return
+	}
+	r.point = ReadPoint{
+		Timestamp: Timestamp(point.GetTimestamp()),
+		Timeline:  TimelineID(point.GetTimeline()),
+		Age:       time.Duration(point.GetAgeMs()) * time.Millisecond,
+	}
+	if r.standby {
+		r.client.standbyFloor.raise(r.point, TimelineID(r.client.pool.routes.Load().standby.timeline))
+	}
+}
+
+// get reads keys. With a lockOwner it first queues for their advisory locks.
+// A non-nil error is an *Error.
+func (r *reader) get(ctx context.Context, keys [][]byte, lockOwner uint64) ([]Value, error) {
+	for _, key := range keys {
+		if failure := checkKey(key); failure != nil {
+			return nil, failure
+		}
+	}
+	values := make([]Value, 0, len(keys))
+	for len(values) < len(keys) {
+		chunk := takeKeyChunk(keys[len(values):])
+		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}, LockOwner: lockOwner}
+		response, failure := r.send(ctx, r.client.ShardOfKey(chunk[0]), &pb.Request{Get: request}, request.ReadPoint)
+		if failure != nil {
+			return nil, failure
+		}
+		if count := len(response.Get.Values); count == 0 || count > len(chunk) {
+			return nil, newError(ErrUnavailable, "the node returned %d values for %d keys", count, len(chunk))
+		}
+		r.adoptReadPoint(response.Get.ReadPoint)
+		for _, value := range response.Get.Values {
+			// The copy keeps a retained value from retaining the whole BatchResponse.
+			values = append(values, Value{Data: bytes.Clone(value.Value), Found: value.Found, Version: Timestamp(value.Version)})
+		}
+	}
+	return values, nil
+}
+
+func takeKeyChunk(keys [][]byte) [][]byte {
+	byteCount := 0
+	for index, key := range keys {
+		if byteCount += len(key); index == maxKeysPerGet || byteCount > maxKeyBytesPerGet {
+			return keys[:index]
+		}
+	}
+	return keys
+}
+
+func firstValue(values []Value, err error) (Value, error) {
+	if err != nil {
+		return Value{}, err
+	}
+	return values[0], nil
+}
+
+// scan iterates over keyRange page by page. It uses keyRange.Limit only to size
+// the pages. A non-nil error is an *Error.
+func (r *reader) scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if failure := r.client.checkRange(keyRange); failure != nil {
+			yield(Row{}, failure)
+			return
+		}
+		if keyRange.isEmpty() {
+			return
+		}
+		shard := r.client.findShardOfRange(keyRange)
+		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}}
+		for pageRowCount, rowCount := firstPageRowCount, 0; ; pageRowCount = min(pageRowCount*pageGrowthFactor, maxPageRowCount) {
+			request.Limit = uint32(pageRowCount)
+			if rowCount < keyRange.Limit {
+				request.Limit = uint32(min(keyRange.Limit-rowCount, maxPageRowCount))
+			}
+			response, failure := r.send(ctx, shard, &pb.Request{Scan: request}, request.ReadPoint)
+			if failure != nil {
+				yield(Row{}, failure)
+				return
+			}
+			r.adoptReadPoint(response.Scan.ReadPoint)
+			if !yieldRows(response.Scan.Rows, yield) || len(response.Scan.NextKey) == 0 {
+				return
+			}
+			rowCount += len(response.Scan.Rows)
+			request.Range.Start = response.Scan.NextKey
+		}
+	}
+}
+
+func yieldRows(rows []*pb.Row, yield func(Row, error) bool) bool {
+	for _, row := range rows {
+		// The slices share one buffer. Clipping keeps an append from overwriting the next row.
+		if !yield(Row{Key: slices.Clip(row.Key), Value: slices.Clip(row.Value), Version: Timestamp(row.Version)}, nil) {
+			return false
+		}
+	}
+	return true
+}
+
+// limitRows ends rows after limit elements, unless limit is zero.
+func limitRows(rows iter.Seq2[Row, error], limit int) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		rowCount := 0
+		for row, err := range rows {
+			if rowCount++; !yield(row, err) || rowCount == limit {
+				return
+			}
+		}
+	}
+}
+
+func (c *Client) findShardOfRange(keyRange Range) int {
+	if keyRange.shard != nil {
+		return int(*keyRange.shard)
+	}
+	if shard, found := kv.ShardOfRange(kv.Range{Start: keyRange.Start, End: keyRange.End}, c.shardCount); found {
+		return int(shard)
+	}
+	return anyShard
+}

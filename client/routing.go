@@ -1,0 +1,195 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	// anyShard routes a request that has no key, or spans all shards.
+	anyShard = -1
+	// routeTimeout bounds one attempt's wait for a site to appear.
+	routeTimeout = time.Second
+)
+
+// routingTable is an immutable view of the usable nodes.
+type routingTable struct {
+	primary, standby siteRoutes
+	shardCount       int
+	// allFailed means that every known node has failed and none has recovered.
+	allFailed bool
+	// replaced is closed when a newer table is published.
+	replaced chan struct{}
+}
+
+// siteRoutes holds the connected nodes that have one role in one timeline.
+type siteRoutes struct {
+	timeline    uint64
+	connections []*connection
+	// leaders has one element per shard, nil if the leader is unknown or not connected.
+	leaders []*connection
+}
+
+func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *routingTable) *routingTable {
+	table := &routingTable{shardCount: previous.shardCount, allFailed: true, replaced: make(chan struct{})}
+	var primaries, standbys []*node
+	for _, n := range nodes {
+		table.allFailed = table.allFailed && n.failure != nil
+		table.shardCount = max(table.shardCount, len(n.topology.GetShardLeaders()))
+		if timeline := getTimeline(n.topology); timeline == 0 || superseded[timeline] {
+			continue
+		}
+		switch n.topology.Role {
+		case pb.SiteRole_PRIMARY:
+			primaries = append(primaries, n)
+		case pb.SiteRole_STANDBY:
+			standbys = append(standbys, n)
+		default:
+		}
+	}
+	table.primary = buildSiteRoutes(primaries, table.shardCount, previous.primary.timeline)
+	table.standby = buildSiteRoutes(standbys, table.shardCount, table.primary.timeline)
+	return table
+}
+
+func getTimeline(topology *pb.GetTopologyResponse) uint64 {
+	if timelines := topology.GetTimelines(); len(timelines) > 0 {
+		return timelines[len(timelines)-1]
+	}
+	return 0
+}
+
+// selectTimeline chooses among timelines of which none descends from another:
+// the one with the longest history, and among those the preferred one.
+func selectTimeline(nodes []*node, preferred uint64) uint64 {
+	var selected *pb.GetTopologyResponse
+	for _, n := range nodes {
+		difference := len(n.topology.Timelines) - len(selected.GetTimelines())
+		if difference > 0 || (difference == 0 && getTimeline(n.topology) == preferred) {
+			selected = n.topology
+		}
+	}
+	return getTimeline(selected)
+}
+
+func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) siteRoutes {
+	site := siteRoutes{timeline: selectTimeline(nodes, preferredTimeline), leaders: make([]*connection, shardCount)}
+	// A node that is cut off from its peers may still claim its shards, so the
+	// claim that the most nodes confirm wins.
+	confirmationCounts := make([]int, shardCount)
+	for _, n := range nodes {
+		if getTimeline(n.topology) != site.timeline {
+			continue
+		}
+		site.connections = append(site.connections, n.conn)
+		for shard, leaderID := range n.topology.ShardLeaders {
+			if leaderID != n.topology.NodeId {
+				continue
+			}
+			if count := countConfirmations(nodes, shard, leaderID); count > confirmationCounts[shard] {
+				site.leaders[shard], confirmationCounts[shard] = n.conn, count
+			}
+		}
+	}
+	return site
+}
+
+func countConfirmations(nodes []*node, shard int, leaderID uint32) int {
+	count := 0
+	for _, n := range nodes {
+		if leaders := n.topology.ShardLeaders; shard < len(leaders) && leaders[shard] == leaderID {
+			count++
+		}
+	}
+	return count
+}
+
+// selectConnection returns the leader of shard or, if that is unknown, avoided
+// or excluded, the best other node. It returns nil if there is no node.
+func (site *siteRoutes) selectConnection(shard int, excluded *connection) *connection {
+	count := len(site.connections)
+	if count == 0 {
+		return nil
+	}
+	if shard >= 0 && shard < len(site.leaders) {
+		if leader := site.leaders[shard]; leader != nil && leader != excluded && !leader.isAvoided() {
+			return leader
+		}
+	}
+	var fallback *connection
+	offset := rand.IntN(count)
+	for index := range count {
+		conn := site.connections[(offset+index)%count]
+		if conn != excluded && !conn.isAvoided() {
+			return conn
+		}
+		if fallback == nil || fallback == excluded {
+			fallback = conn
+		}
+	}
+	return fallback
+}
+
+// destination describes where a request may go.
+type destination struct {
+	standby bool
+	// shard names the shard whose leader is preferred, or is anyShard.
+	shard int
+	// excluded is the connection on which the previous attempt failed.
+	excluded *connection
+}
+
+// route is a connection and the timeline that its node last reported.
+type route struct {
+	conn     *connection
+	timeline uint64
+}
+
+func (table *routingTable) findRoute(target destination) route {
+	site := &table.primary
+	if target.standby {
+		site = &table.standby
+	}
+	return route{conn: site.selectConnection(target.shard, target.excluded), timeline: site.timeline}
+}
+
+// selectRoute returns a route to target. If no node has the role, it waits up
+// to routeTimeout for one, so that a promotion is followed without a backoff.
+func (p *pool) selectRoute(ctx context.Context, target destination) (route, *Error) {
+	if selected := p.routes.Load().findRoute(target); selected.conn != nil {
+		return selected, nil
+	}
+	p.routeWaiterCount.Add(1)
+	defer p.routeWaiterCount.Add(-1)
+	timer := time.NewTimer(routeTimeout)
+	defer timer.Stop()
+	for {
+		table := p.routes.Load()
+		if selected := table.findRoute(target); selected.conn != nil {
+			return selected, nil
+		}
+		select {
+		case <-table.replaced:
+			continue
+		case <-p.ctx.Done():
+			return route{}, newClientClosedError()
+		case <-ctx.Done():
+		case <-timer.C:
+		}
+		if target.standby {
+			return route{}, p.describeNodes("no standby node of the current timeline is reachable")
+		}
+		return route{}, p.describeNodes("no primary node of the current timeline is reachable")
+	}
+}
+
+// exclude makes the next attempt prefer another node if conn could not serve this one.
+func (target *destination) exclude(conn *connection, failure *Error) {
+	target.excluded = nil
+	if failure.is(ErrUnavailable) {
+		target.excluded = conn
+	}
+}

@@ -1,0 +1,116 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	defaultSnapshotTTL = time.Minute
+	minSnapshotTTL     = time.Second
+	// renewalsPerTTL lets a snapshot survive failed renewals.
+	renewalsPerTTL = 4
+	releaseTimeout = 2 * time.Second
+)
+
+// SnapshotOptions configures OpenSnapshot. The zero value pins the primary.
+type SnapshotOptions struct {
+	// Standby pins the snapshot on the standby site.
+	Standby bool
+	// TTL is how long the nodes keep the snapshot after this process has stopped
+	// renewing it. Zero means one minute.
+	TTL time.Duration
+}
+
+// Snapshot is a read point that stays readable until Close. While it is open, the
+// nodes keep the overwritten values on disk. It is safe for concurrent use.
+type Snapshot struct {
+	// reader is never modified, because its read point is fixed.
+	reader       reader
+	stopRenewing context.CancelFunc
+	renewer      sync.WaitGroup
+	closed       atomic.Bool
+}
+
+// OpenSnapshot pins the latest state of all shards and renews the pin in the
+// background. The context only bounds this call.
+func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
+	ttl := cmp.Or(options.TTL, defaultSnapshotTTL)
+	if ttl < minSnapshotTTL {
+		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, minSnapshotTTL)
+	}
+	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}}
+	if failure := snapshot.pin(ctx, ttl); failure != nil {
+		return nil, failure
+	}
+	renewalContext, stop := context.WithCancel(c.pool.ctx)
+	snapshot.stopRenewing = stop
+	snapshot.renewer.Go(func() { snapshot.renew(renewalContext, ttl) })
+	return snapshot, nil
+}
+
+// pin creates or extends the pin, or releases it if ttl is zero.
+func (s *Snapshot) pin(ctx context.Context, ttl time.Duration) *Error {
+	request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{}, TtlMs: uint64(ttl.Milliseconds())}
+	response, failure := s.reader.send(ctx, anyShard, &pb.Request{PinSnapshot: request}, request.ReadPoint)
+	if failure == nil {
+		s.reader.adoptReadPoint(response.PinSnapshot.ReadPoint)
+	}
+	return failure
+}
+
+// renew does not report failures: if the pin is lost, reads fail with ErrSnapshotExpired.
+func (s *Snapshot) renew(ctx context.Context, ttl time.Duration) {
+	for sleep(ctx, ttl/renewalsPerTTL) {
+		if failure := s.pin(ctx, ttl); failure != nil && failure.is(ErrSnapshotExpired) {
+			return
+		}
+	}
+}
+
+// Close releases the snapshot. If it returns an error, the snapshot expires after its TTL.
+func (s *Snapshot) Close() error {
+	if s.closed.Swap(true) {
+		return nil
+	}
+	s.stopRenewing()
+	s.renewer.Wait()
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	if failure := s.pin(ctx, 0); failure != nil && !failure.is(ErrSnapshotExpired) {
+		return failure
+	}
+	return nil
+}
+
+// ReadPoint returns the timestamp and timeline of the snapshot.
+func (s *Snapshot) ReadPoint() ReadPoint { return s.reader.point }
+
+// Get reads key.
+func (s *Snapshot) Get(ctx context.Context, key []byte) (Value, error) {
+	return firstValue(s.GetMany(ctx, [][]byte{key}))
+}
+
+// GetMany reads keys. The values are in the order of keys.
+func (s *Snapshot) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
+	if s.closed.Load() {
+		return nil, newSnapshotClosedError()
+	}
+	return s.reader.get(ctx, keys, 0)
+}
+
+// Scan iterates over keyRange in ascending key order. An error is the last element.
+func (s *Snapshot) Scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error] {
+	if s.closed.Load() {
+		return func(yield func(Row, error) bool) { yield(Row{}, newSnapshotClosedError()) }
+	}
+	return limitRows(s.reader.scan(ctx, keyRange), keyRange.Limit)
+}
+
+func newSnapshotClosedError() *Error { return newError(ErrClosed, "the Snapshot was closed") }

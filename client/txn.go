@@ -1,0 +1,236 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// Txn is one attempt of a transaction. Reads observe one snapshot and the
+// transaction's own earlier writes. Writes are buffered until the commit and copy
+// their arguments.
+//
+// The first error, of a read or a write, fails every later read and the attempt
+// itself, even if the function ignores it. A Txn is not safe for concurrent use,
+// and is valid only until the function returns.
+type Txn struct {
+	ctx    context.Context
+	reader reader
+	// locks is nil in a read-only transaction, which records no reads either.
+	locks *advisoryLocks
+
+	writes     OneShot
+	writeIndex writeIndex
+	readKeys   [][]byte
+	readRanges []*scannedRange
+	// failure is the first failed read.
+	failure *Error
+}
+
+// scannedRange is the part of a scan's range that the caller has observed.
+type scannedRange struct {
+	bounds *pb.KeyRange
+	// lastKey is the last key returned. It ends the range unless the scan is complete.
+	lastKey  []byte
+	complete bool
+}
+
+// run calls fn. It returns the failure if a new attempt may succeed, and
+// otherwise the error that ends the transaction, if any.
+func (t *Txn) run(fn func(*Txn) error) (*Error, error) {
+	err := fn(t)
+	failure := t.getFailure()
+	t.failure = errTxnFinished
+	if failure != nil && (failure.is(ErrConflict) || failure.is(ErrSnapshotExpired)) {
+		return failure, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return nil, failure.asError()
+}
+
+var errTxnFinished = newError(ErrClosed, "the Txn was used after its function returned")
+
+func (t *Txn) getFailure() *Error {
+	switch {
+	case t.failure != nil:
+		return t.failure
+	case t.writes.failure != nil:
+		return t.writes.failure
+	case t.locks == nil && len(t.writes.mutations) > 0:
+		return newError(ErrInvalidArgument, "a read-only transaction cannot write")
+	}
+	return nil
+}
+
+// fail records err, which is an *Error, and returns it.
+func (t *Txn) fail(err error) error {
+	if t.failure == nil {
+		t.failure, _ = errors.AsType[*Error](err)
+	}
+	return err
+}
+
+// ReadPoint returns the snapshot of the transaction's reads. It is zero before the first read.
+func (t *Txn) ReadPoint() ReadPoint { return t.reader.point }
+
+// Get reads key.
+func (t *Txn) Get(key []byte) (Value, error) { return firstValue(t.get([][]byte{key}, false)) }
+
+// GetMany reads keys in one round trip. The values are in the order of keys.
+func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false) }
+
+// GetForUpdate is Get after queueing for an advisory lock on key, so that the
+// writers of a hot row take turns instead of conflicting. It works best as the
+// first read, whose snapshot is taken after the lock is granted.
+func (t *Txn) GetForUpdate(key []byte) (Value, error) {
+	if t.locks == nil {
+		return Value{}, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate"))
+	}
+	return firstValue(t.get([][]byte{key}, true))
+}
+
+// Put sets key to value.
+func (t *Txn) Put(key, value []byte) { t.writes.Put(key, value) }
+
+// Delete removes key. An absent key is not an error.
+func (t *Txn) Delete(key []byte) { t.writes.Delete(key) }
+
+// Add adds amount to the value of key, a 64-bit integer in decimal. An absent key
+// counts as zero. Concurrent Adds do not conflict, unless the transaction also reads key.
+func (t *Txn) Add(key []byte, amount int64) { t.writes.Add(key, amount) }
+
+// AddBounded is Add, and fails the commit with ErrConditionFailed unless the
+// result is in [minimum, maximum].
+func (t *Txn) AddBounded(key []byte, amount, minimum, maximum int64) {
+	t.writes.AddBounded(key, amount, minimum, maximum)
+}
+
+func (t *Txn) get(keys [][]byte, lock bool) ([]Value, error) {
+	if failure := t.getFailure(); failure != nil {
+		return nil, failure
+	}
+	if len(t.writes.mutations) == 0 {
+		return t.fetch(keys, lock)
+	}
+	t.writeIndex.update(t.writes.mutations)
+	storedKeys := slices.DeleteFunc(slices.Clone(keys), t.writeIndex.isOverwritten)
+	storedValues, err := t.fetch(storedKeys, lock)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]Value, len(keys))
+	for index, key := range keys {
+		if !t.writeIndex.isOverwritten(key) {
+			values[index], storedValues = storedValues[0], storedValues[1:]
+		}
+		if values[index], err = applyMutations(values[index], t.writeIndex.byKey[string(key)]); err != nil {
+			return nil, t.fail(err)
+		}
+	}
+	return values, nil
+}
+
+// fetch reads keys from the snapshot and adds them to the read set.
+func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	if slices.EqualFunc(keys, t.locks.getEscalatedKeys(), bytes.Equal) {
+		lock = true
+	} else if err := t.lockEscalatedKeys(); err != nil {
+		return nil, err
+	}
+	var lockOwner uint64
+	if lock {
+		lockOwner = t.locks.recordRequest(keys)
+	}
+	values, err := t.reader.get(t.ctx, keys, lockOwner)
+	if err != nil {
+		return nil, t.fail(err)
+	}
+	if t.locks != nil {
+		for _, key := range keys {
+			t.readKeys = append(t.readKeys, t.writes.arena.copy(key))
+		}
+	}
+	return values, nil
+}
+
+// lockEscalatedKeys locks the keys on which earlier attempts conflicted, before
+// the first read, so that the snapshot is taken after the grant.
+func (t *Txn) lockEscalatedKeys() error {
+	keys := t.locks.getEscalatedKeys()
+	if len(keys) == 0 || t.reader.point.Timestamp != 0 {
+		return nil
+	}
+	if _, err := t.reader.get(t.ctx, keys, t.locks.recordRequest(keys)); err != nil {
+		return t.fail(err)
+	}
+	return nil
+}
+
+// Scan iterates over keyRange in ascending key order. An error is the last element.
+// The rows include the writes made before the iteration started.
+//
+// The commit fails, and is retried, if another transaction has inserted, changed
+// or deleted a key in the part of the range that the iteration covered.
+func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		err := t.getFailure().asError()
+		if err == nil {
+			err = t.lockEscalatedKeys()
+		}
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		scanned := t.trackScan(keyRange)
+		t.writeIndex.update(t.writes.mutations)
+		writes := t.writeIndex.listRange(keyRange, t.reader.client)
+		rowCount := 0
+		for row, err := range mergeWrites(t.reader.scan(t.ctx, keyRange), writes) {
+			if err != nil {
+				yield(Row{}, t.fail(err))
+				return
+			}
+			scanned.lastKey = append(scanned.lastKey[:0], row.Key...)
+			if rowCount++; !yield(row, nil) || rowCount == keyRange.Limit {
+				return
+			}
+		}
+		scanned.complete = true
+	}
+}
+
+func (t *Txn) trackScan(keyRange Range) *scannedRange {
+	scanned := &scannedRange{}
+	if t.locks != nil && !keyRange.isEmpty() {
+		keyRange.Start, keyRange.End = bytes.Clone(keyRange.Start), bytes.Clone(keyRange.End)
+		scanned.bounds = keyRange.toProto()
+		t.readRanges = append(t.readRanges, scanned)
+	}
+	return scanned
+}
+
+func (t *Txn) buildCommitRequest() (*pb.CommitRequest, *Error) {
+	t.readKeys = sortUniqueKeys(t.readKeys)
+	request := &pb.CommitRequest{ReadKeys: t.readKeys, Mutations: t.writes.mutations, LockOwner: t.locks.owner}
+	byteCount := t.writes.byteCount
+	for _, key := range t.readKeys {
+		byteCount += len(key)
+	}
+	for _, scanned := range t.readRanges {
+		if !scanned.complete {
+			scanned.bounds.End = slices.Concat(scanned.lastKey, []byte{0})
+		}
+		request.ReadRanges = append(request.ReadRanges, scanned.bounds)
+		byteCount += len(scanned.bounds.Start) + len(scanned.bounds.End)
+	}
+	return request, checkTransactionSize(len(request.ReadKeys)+len(request.ReadRanges), byteCount)
+}

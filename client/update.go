@@ -1,0 +1,87 @@
+package client
+
+import (
+	"context"
+)
+
+// Update runs fn in a strictly serializable transaction and commits its writes.
+//
+// After a conflict or a node failure it runs fn again, so fn must have no effect
+// outside the transaction that cannot be repeated. If fn returns an error,
+// nothing is written and Update returns that error. A transaction should take
+// less than 5 seconds from its first read.
+func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
+	_, err := c.UpdateWithResult(ctx, fn)
+	return err
+}
+
+// UpdateWithResult is Update, and also describes the last attempt.
+func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Result, error) {
+	state := &updateState{committer: committer{retrier: retrier{client: c}}}
+	defer state.locks.release(c)
+	for {
+		txn := &Txn{ctx: ctx, reader: reader{client: c}, locks: &state.locks}
+		result, failure, err := state.runAttempt(txn, fn)
+		result.AttemptCount = state.failureCount + 1
+		if failure == nil {
+			return result, err
+		}
+		if failure.is(ErrConflict) {
+			state.locks.recordConflict(failure.Key, txn.readKeys)
+		}
+		if failure = state.waitForRetry(ctx, failure); failure != nil {
+			return result, failure
+		}
+	}
+}
+
+// updateState holds what survives between the attempts of one Update.
+type updateState struct {
+	committer
+	locks advisoryLocks
+}
+
+// runAttempt returns a failure that may be retried, or a final error, or neither.
+func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
+	failure, err := txn.run(fn)
+	point := txn.reader.point
+	state.recordPriority(point.Timestamp)
+	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
+	if failure != nil || err != nil || len(txn.writes.mutations) == 0 {
+		return result, failure, err
+	}
+	request, failure := txn.buildCommitRequest()
+	if failure != nil {
+		return result, failure, nil
+	}
+	if result, failure = state.commit(txn.ctx, request, point); failure == nil {
+		state.locks.recordCommit(request.ReadKeys)
+	}
+	return result, failure, nil
+}
+
+// View runs fn on the latest snapshot of the primary. It takes no locks, and runs
+// fn again only if the snapshot expires. A write fails with ErrInvalidArgument.
+func (c *Client) View(ctx context.Context, fn func(*Txn) error) error {
+	return c.view(ctx, reader{client: c}, fn)
+}
+
+// ViewStandby is View on the standby site. The snapshot is an exact prefix of
+// the primary's commit order, and no older than any that this Client has read
+// from the standby in the same timeline. Txn.ReadPoint reports its age.
+func (c *Client) ViewStandby(ctx context.Context, fn func(*Txn) error) error {
+	return c.view(ctx, reader{client: c, standby: true}, fn)
+}
+
+func (c *Client) view(ctx context.Context, source reader, fn func(*Txn) error) error {
+	retries := retrier{client: c}
+	for {
+		failure, err := (&Txn{ctx: ctx, reader: source}).run(fn)
+		if failure == nil {
+			return err
+		}
+		if failure = retries.waitForRetry(ctx, failure); failure != nil {
+			return failure
+		}
+	}
+}
