@@ -1,0 +1,218 @@
+package bench
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/workload"
+)
+
+// The limits that define the headline rate.
+const (
+	latencyLimit = 50 * time.Millisecond
+	lagLimit     = time.Second
+)
+
+// Measurement describes the measured window of a Stage.
+type Measurement struct {
+	// Rate is the offered rate.
+	Rate     float64
+	Duration time.Duration
+	// CommitCount and ReadCount count the acknowledgments that arrived in the window.
+	CommitCount, ReadCount uint64
+
+	// The latencies, misses and retries belong to the operations whose intended start is in the window.
+	OneShardLatency, CrossShardLatency, ReadLatency Histogram
+	MissCountByCause                                map[string]uint64
+	ReadMissCount, RetryCount                       uint64
+
+	StandbyLag   Histogram
+	LongestStall time.Duration
+	// AuditCounts counts the completed audits by workload.Site, and AuditErrorCount the failed scans.
+	AuditCounts     [2]uint64
+	AuditErrorCount uint64
+	Usage           Usage
+	// Timeline is the final result of Run.GetTimeline.
+	Timeline []uint64
+}
+
+// merge adds the figures of other, which covers the same window.
+func (m *Measurement) merge(other *Measurement) {
+	m.CommitCount += other.CommitCount
+	m.ReadCount += other.ReadCount
+	m.OneShardLatency.Merge(other.OneShardLatency)
+	m.CrossShardLatency.Merge(other.CrossShardLatency)
+	m.ReadLatency.Merge(other.ReadLatency)
+	for cause, count := range other.MissCountByCause {
+		m.addMisses(cause, count)
+	}
+	m.ReadMissCount += other.ReadMissCount
+	m.RetryCount += other.RetryCount
+	m.StandbyLag.Merge(other.StandbyLag)
+	m.LongestStall = max(m.LongestStall, other.LongestStall)
+	m.Usage.CPU[ClientRole] += other.Usage.CPU[ClientRole]
+	m.Timeline = addCounts(m.Timeline, other.Timeline)
+}
+
+func (m *Measurement) addMisses(cause string, count uint64) {
+	if m.MissCountByCause == nil {
+		m.MissCountByCause = make(map[string]uint64)
+	}
+	m.MissCountByCause[cause] += count
+}
+
+// mergeLatency returns the latencies of all read-write transactions.
+func (m *Measurement) mergeLatency() *Histogram {
+	var latency Histogram
+	latency.Merge(m.OneShardLatency)
+	latency.Merge(m.CrossShardLatency)
+	return &latency
+}
+
+func (m *Measurement) isWithinLimits() bool {
+	return m.CommitCount > 0 && m.mergeLatency().Percentile(99) <= latencyLimit && m.StandbyLag.Max <= lagLimit
+}
+
+// classifyMiss returns the key of err in Measurement.MissCountByCause.
+func classifyMiss(err error) string {
+	for _, candidate := range []struct {
+		err   error
+		cause string
+	}{
+		{errDropped, "dropped"},
+		{client.ErrOutcomeUnknown, "outcome_unknown"},
+		{client.ErrThrottled, "throttled"},
+		{client.ErrConflict, "conflict"},
+		{client.ErrSnapshotExpired, "snapshot_expired"},
+		{client.ErrUnavailable, "unavailable"},
+		{workload.ErrViolation, "violation"},
+	} {
+		if errors.Is(err, candidate.err) {
+			return candidate.cause
+		}
+	}
+	return "other"
+}
+
+// sample is the result of one operation.
+type sample struct {
+	isRead, isCrossShard                   bool
+	isIntendedInWindow, isFinishedInWindow bool
+	finishTime, latency                    time.Duration
+	retryCount                             uint64
+	err                                    error
+}
+
+// recentActivity describes the read-write transactions since the last progress line.
+type recentActivity struct {
+	commitCount, missCount, retryCount uint64
+	latency                            Histogram
+	lastError                          error
+}
+
+// stripeCount spreads the workers over enough mutexes that they rarely contend.
+const stripeCount = 16
+
+// recorder collects the samples of a Run.
+type recorder struct{ stripes [stripeCount]stripe }
+
+type stripe struct {
+	mutex       sync.Mutex
+	measurement Measurement
+	recent      recentActivity
+}
+
+func (r *recorder) getStripe(workerIndex int) *stripe { return &r.stripes[workerIndex%stripeCount] }
+
+func (s *stripe) addSample(added sample) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if added.isRead {
+		s.measurement.addRead(added)
+		return
+	}
+	s.measurement.addTransaction(added)
+	s.recent.latency.Add(added.latency)
+	s.recent.retryCount += added.retryCount
+	if added.err == nil {
+		s.recent.commitCount++
+	} else {
+		s.recent.missCount++
+		s.recent.lastError = added.err
+	}
+}
+
+func (m *Measurement) addRead(added sample) {
+	if added.err == nil && added.isFinishedInWindow {
+		m.ReadCount++
+	}
+	if added.isIntendedInWindow {
+		m.ReadLatency.Add(added.latency)
+		if added.err != nil {
+			m.ReadMissCount++
+		}
+	}
+}
+
+func (m *Measurement) addTransaction(added sample) {
+	if added.err == nil {
+		interval := int(added.finishTime / TimelineInterval)
+		m.Timeline = extendTo(m.Timeline, interval+1)
+		m.Timeline[interval]++
+		if added.isFinishedInWindow {
+			m.CommitCount++
+		}
+	}
+	if !added.isIntendedInWindow {
+		return
+	}
+	m.RetryCount += added.retryCount
+	if added.isCrossShard {
+		m.CrossShardLatency.Add(added.latency)
+	} else {
+		m.OneShardLatency.Add(added.latency)
+	}
+	if added.err != nil {
+		m.addMisses(classifyMiss(added.err), 1)
+	}
+}
+
+func (r *recorder) visitStripes(visit func(*stripe)) {
+	for index := range r.stripes {
+		s := &r.stripes[index]
+		s.mutex.Lock()
+		visit(s)
+		s.mutex.Unlock()
+	}
+}
+
+func (r *recorder) sumMeasurement() Measurement {
+	var sum Measurement
+	r.visitStripes(func(s *stripe) { sum.merge(&s.measurement) })
+	return sum
+}
+
+// sumTimeline returns the first length intervals of the timeline.
+func (r *recorder) sumTimeline(length int) []uint64 {
+	sum := make([]uint64, length)
+	r.visitStripes(func(s *stripe) { sum = addCounts(sum, s.measurement.Timeline) })
+	return sum[:length]
+}
+
+// takeRecent returns and resets the recent activity.
+func (r *recorder) takeRecent() recentActivity {
+	var sum recentActivity
+	r.visitStripes(func(s *stripe) {
+		sum.commitCount += s.recent.commitCount
+		sum.missCount += s.recent.missCount
+		sum.retryCount += s.recent.retryCount
+		sum.latency.Merge(s.recent.latency)
+		if s.recent.lastError != nil {
+			sum.lastError = s.recent.lastError
+		}
+		s.recent = recentActivity{}
+	})
+	return sum
+}

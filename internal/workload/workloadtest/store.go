@@ -1,0 +1,145 @@
+// Package workloadtest provides an in-memory workload.Store whose faults tests can script.
+package workloadtest
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/workload"
+)
+
+// Timeline is the timeline of every commit.
+const Timeline client.TimelineID = 7
+
+// Write is one mutation of a transaction.
+type Write struct {
+	Key, Value []byte
+	// Amount is added to the row if IsAdd is set.
+	Amount int64
+	IsAdd  bool
+}
+
+// Commit is a transaction that is about to be applied. An interceptor may change it.
+type Commit struct {
+	Timestamp client.Timestamp
+	// Writes holds the mutations to apply, by workload.Site.
+	Writes [2][]Write
+	// Err is returned to the caller, whatever is applied.
+	Err error
+}
+
+// Store runs transactions serially and applies them to both sites at once.
+type Store struct {
+	shardCount int
+
+	mutex     sync.Mutex
+	timestamp client.Timestamp
+	// rows is indexed by workload.Site, then by shard.
+	rows        [2][]map[string]client.Row
+	interceptor func(*Commit)
+}
+
+// NewStore returns an empty store.
+func NewStore(shardCount int) *Store {
+	s := &Store{shardCount: shardCount}
+	for site := range s.rows {
+		for range shardCount {
+			s.rows[site] = append(s.rows[site], make(map[string]client.Row))
+		}
+	}
+	return s
+}
+
+// SetInterceptor makes the store call interceptor before it applies each
+// commit. The store is locked during the call. Nil removes the interceptor.
+func (s *Store) SetInterceptor(interceptor func(*Commit)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.interceptor = interceptor
+}
+
+// ShardCount implements workload.Store.
+func (s *Store) ShardCount() int { return s.shardCount }
+
+// Commit implements workload.Store.
+func (s *Store) Commit(_ context.Context, transaction *workload.Transaction) (client.Result, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if transaction.RequireAbsent && s.getValue(workload.Primary, transaction.Puts[0].Key).Found {
+		return client.Result{}, client.ErrConditionFailed
+	}
+	var writes []Write
+	if transaction.RewriteKey != nil {
+		value, err := transaction.Rewrite(s.getValue(workload.Primary, transaction.RewriteKey))
+		if err != nil {
+			return client.Result{}, err
+		}
+		writes = append(writes, Write{Key: bytes.Clone(transaction.RewriteKey), Value: bytes.Clone(value)})
+	}
+	for _, put := range transaction.Puts {
+		writes = append(writes, Write{Key: bytes.Clone(put.Key), Value: bytes.Clone(put.Value)})
+	}
+	for _, transfer := range transaction.Transfers {
+		writes = append(writes, Write{Key: bytes.Clone(transfer.Key), Amount: transfer.Amount, IsAdd: true})
+	}
+	s.timestamp++
+	commit := Commit{Timestamp: s.timestamp, Writes: [2][]Write{writes, slices.Clone(writes)}}
+	if s.interceptor != nil {
+		s.interceptor(&commit)
+	}
+	for site, siteWrites := range commit.Writes {
+		for _, write := range siteWrites {
+			s.applyWrite(workload.Site(site), write)
+		}
+	}
+	return client.Result{CommitTimestamp: s.timestamp, Timeline: Timeline, AttemptCount: 1}, commit.Err
+}
+
+func (s *Store) applyWrite(site workload.Site, write Write) {
+	if write.IsAdd {
+		balance, _ := kv.ParseInteger(s.getValue(site, write.Key).Data)
+		write.Value = kv.FormatInteger(balance + write.Amount)
+	}
+	s.rows[site][kv.ShardOfKey(write.Key, s.shardCount)][string(write.Key)] = client.Row{Key: write.Key, Value: write.Value, Version: s.timestamp}
+}
+
+func (s *Store) getValue(site workload.Site, key []byte) client.Value {
+	row, found := s.rows[site][kv.ShardOfKey(key, s.shardCount)][string(key)]
+	return client.Value{Data: row.Value, Found: found, Version: row.Version}
+}
+
+// Get implements workload.Store.
+func (s *Store) Get(_ context.Context, site workload.Site, key []byte) (client.Value, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getValue(site, key), nil
+}
+
+// Scan implements workload.Store.
+func (s *Store) Scan(_ context.Context, request workload.ScanRequest) ([]client.Row, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var rows []client.Row
+	for shard, shardRows := range s.rows[request.Site] {
+		if request.Shard != workload.AllShards && request.Shard != shard {
+			continue
+		}
+		for _, row := range shardRows {
+			if (kv.Range{Start: request.Start, End: request.End}).Contains(row.Key) {
+				rows = append(rows, row)
+			}
+		}
+	}
+	slices.SortFunc(rows, func(left, right client.Row) int { return bytes.Compare(left.Key, right.Key) })
+	if request.Limit > 0 {
+		rows = rows[:min(len(rows), request.Limit)]
+	}
+	return rows, nil
+}
+
+// WaitForStandby implements workload.Store. The standby never lags.
+func (*Store) WaitForStandby(context.Context, client.Timestamp) error { return nil }
