@@ -2,32 +2,10 @@ package wire
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-// maxBlockBytes bounds what Decompress allocates for a damaged length field.
-const maxBlockBytes = 1 << 30
-
-// Compress appends the S2 block encoding of data to prefix, in a new slice of
-// the exact size. It uses and returns scratch as working memory.
-func Compress(prefix, data, scratch []byte) (block, newScratch []byte) {
-	scratch = s2.Encode(scratch[:cap(scratch)], data)
-	block = make([]byte, 0, len(prefix)+len(scratch))
-	return append(append(block, prefix...), scratch...), scratch
-}
-
-// Decompress reverses Compress. The result uses buffer if that is large enough.
-func Decompress(block, buffer []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(block); err != nil || size > maxBlockBytes {
-		return nil, errors.New("compressed block has an invalid length")
-	}
-	return s2.Decode(buffer[:cap(buffer)], block)
-}
 
 const commitHeaderBytes = 8 + kv.TxnIDBytes
 
@@ -55,7 +33,7 @@ func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
 	if len(batch.Commits) == 0 {
 		return nil, nil
 	}
-	data, err := Decompress(batch.Commits, nil)
+	data, err := new(Scratch).Decompress(batch.Commits)
 	if err != nil {
 		return nil, fmt.Errorf("change batch up to %v: %w", kv.Timestamp(batch.UpTo), err)
 	}

@@ -1,0 +1,91 @@
+package changestream
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	ackInterval = 50 * time.Millisecond
+	// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
+	maxWindowBytes = 4 << 20
+	// searchTimeout is the silence after which acknowledgments go to every node
+	// of the primary, to find a new leader. An idle shard sends more often.
+	searchTimeout  = 200 * time.Millisecond
+	searchInterval = 100 * time.Millisecond
+	// restartTimeout is the silence after which the batches in flight are taken
+	// as lost. It is long, because on a slow link they are only late.
+	restartTimeout = 2 * time.Second
+	// minRestartInterval lets the batches of the previous stream drain.
+	minRestartInterval = 300 * time.Millisecond
+)
+
+// Receiver is the standby's end of a stream, within one timeline.
+type Receiver struct {
+	env      actor.Env
+	shard    kv.ShardID
+	timeline uint64
+
+	// accepted is the end of the gap-free run of batches handed to the log.
+	accepted kv.Timestamp
+	source   kv.NodeID
+	streamID uint64
+
+	lastBatch, lastRestart, nextAck time.Duration
+}
+
+// NewReceiver returns a receiver that continues after received.
+func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp) *Receiver {
+	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received}
+	r.restart()
+	return r
+}
+
+func (r *Receiver) restart() { r.streamID, r.lastRestart, r.nextAck = r.env.Random(), r.env.Now(), 0 }
+
+// Accept reports whether batch continues the stream. If so, the caller must append it to the log.
+func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) bool {
+	if batch.Timeline != r.timeline {
+		return false
+	}
+	r.source, r.lastBatch = from, r.env.Now()
+	if kv.Timestamp(batch.After) > r.accepted {
+		if r.env.Now()-r.lastRestart >= minRestartInterval {
+			r.restart()
+		}
+		return false
+	}
+	if kv.Timestamp(batch.UpTo) <= r.accepted {
+		return false
+	}
+	r.accepted = kv.Timestamp(batch.UpTo)
+	return true
+}
+
+// Tick acknowledges received, the end of the batches that are committed in the
+// log. freeBytes is what remains of the backlog's budget.
+func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.NodeID) {
+	now := r.env.Now()
+	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout {
+		r.restart()
+	}
+	if now < r.nextAck {
+		return
+	}
+	ack := &wire.StreamAck{
+		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(received),
+		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID,
+	}
+	if r.source != 0 && now-r.lastBatch < searchTimeout {
+		r.env.Send(r.source, ack)
+		r.nextAck = now + ackInterval
+		return
+	}
+	for _, node := range primaryNodes {
+		r.env.Send(node, ack)
+	}
+	r.nextAck = now + searchInterval
+}

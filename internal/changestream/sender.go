@@ -1,0 +1,124 @@
+// Package changestream carries a shard's change batches from the primary's
+// leader to the standby's leader.
+//
+// The receiver drives the stream: its acknowledgments subscribe it, name the
+// timestamp to resume from and grant a window. The sender keeps nothing that a
+// new leader could not rebuild from one acknowledgment, and duplicate batches
+// are harmless, so either side may fail at any moment.
+package changestream
+
+import (
+	"iter"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// maxBatchBytes ends a batch at the next change of timestamp.
+	maxBatchBytes = 256 << 10
+	// subscriptionTimeout stops a stream whose receiver has gone silent.
+	subscriptionTimeout = 3 * time.Second
+)
+
+// Source is the primary replica's state.
+type Source interface {
+	// Complete returns the resolved timestamp.
+	Complete() kv.Timestamp
+	// GetWallTime returns the advisory wall time at timestamp.
+	GetWallTime(timestamp kv.Timestamp) int64
+	// ListCommits returns the commits in (after, upTo] in commit order, or false
+	// if they are no longer retained.
+	ListCommits(after, upTo kv.Timestamp) (iter.Seq[kv.Commit], bool)
+}
+
+// Sender is the primary's end of a stream, within one timeline.
+type Sender struct {
+	env      actor.Env
+	shard    kv.ShardID
+	timeline uint64
+	source   Source
+	scratch  *wire.Scratch
+	buffer   []byte
+
+	subscriber kv.NodeID
+	streamID   uint64
+	lastAck    time.Duration
+	window     int
+	// sent is the end of the last batch sent.
+	sent          kv.Timestamp
+	inflight      []inflightBatch
+	inflightBytes int
+}
+
+type inflightBatch struct {
+	upTo      kv.Timestamp
+	byteCount int
+}
+
+// NewSender returns a sender without a subscriber.
+func NewSender(env actor.Env, shard kv.ShardID, timeline uint64, source Source, scratch *wire.Scratch) *Sender {
+	return &Sender{env: env, shard: shard, timeline: timeline, source: source, scratch: scratch}
+}
+
+// ReceiveAck starts, restarts or advances the stream.
+func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
+	if ack.Timeline != s.timeline {
+		return
+	}
+	received := kv.Timestamp(ack.Received)
+	if from != s.subscriber || ack.StreamId != s.streamID {
+		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
+	}
+	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
+	for len(s.inflight) > 0 && s.inflight[0].upTo <= received {
+		s.inflightBytes -= s.inflight[0].byteCount
+		s.inflight = s.inflight[1:]
+	}
+}
+
+// GetPosition returns the end of the last batch sent, or false without a live subscriber.
+func (s *Sender) GetPosition() (kv.Timestamp, bool) {
+	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < subscriptionTimeout
+}
+
+// Tick sends the newly resolved commits that fit the window.
+func (s *Sender) Tick() {
+	if _, isSubscribed := s.GetPosition(); !isSubscribed {
+		return
+	}
+	for s.sent < s.source.Complete() && s.inflightBytes < s.window {
+		batch, ok := s.buildBatch()
+		if !ok {
+			return
+		}
+		s.env.Send(s.subscriber, batch)
+		s.sent = kv.Timestamp(batch.UpTo)
+		s.inflight = append(s.inflight, inflightBatch{s.sent, batch.SizeVT()})
+		s.inflightBytes += batch.SizeVT()
+	}
+}
+
+func (s *Sender) buildBatch() (*wire.ChangeBatch, bool) {
+	upTo := s.source.Complete()
+	commits, ok := s.source.ListCommits(s.sent, upTo)
+	if !ok {
+		return nil, false
+	}
+	var previous kv.Timestamp
+	for commit := range commits {
+		if len(s.buffer) >= maxBatchBytes && commit.Timestamp > previous {
+			upTo = previous
+			break
+		}
+		s.buffer, previous = wire.AppendCommit(s.buffer, commit), commit.Timestamp
+	}
+	batch := &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo), WallTime: s.source.GetWallTime(upTo)}
+	if len(s.buffer) > 0 {
+		batch.Commits = s.scratch.Compress(nil, s.buffer)
+	}
+	s.buffer = wire.ReuseBuffer(s.buffer)
+	return batch, true
+}

@@ -1,0 +1,225 @@
+// Package locks holds a shard leader's in-memory locks.
+//
+// Table has the locks of transactions that have voted. A transaction takes all
+// of its locks on a shard at once, so one that waits holds none there. Advisory
+// has the expiring locks of GetForUpdate, on which no guarantee depends.
+package locks
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Claim lists the locks of one transaction: shared for ReadKeys and ReadRanges,
+// exclusive for a Put or Delete, and a mode compatible only with itself for an Add.
+type Claim struct {
+	ReadKeys   [][]byte
+	ReadRanges []kv.Range
+	Mutations  kv.Mutations
+}
+
+// Holder is a transaction that has voted.
+type Holder interface {
+	comparable
+	// GetVote returns a lower bound of the commit timestamp.
+	GetVote() kv.Timestamp
+	// GetClaim returns the same immutable Claim on every call.
+	GetClaim() *Claim
+}
+
+type mode uint8
+
+const (
+	shared mode = iota
+	exclusive
+	additive
+)
+
+func getMode(mutation kv.Mutation) mode {
+	if mutation.Kind == kv.Add {
+		return additive
+	}
+	return exclusive
+}
+
+type hold[H Holder] struct {
+	holder  H
+	mode    mode
+	operand kv.Operand // if additive
+}
+
+// keyLock is the state of one locked key.
+type keyLock[H Holder] struct {
+	holds      []hold[H] // in the order of acquisition
+	modeCounts [3]int
+	adds       pendingAdds
+}
+
+// Table maps keys and ranges to the transactions that hold them.
+type Table[H Holder] struct {
+	keys map[string]*keyLock[H]
+	// holders is in the order of acquisition, which is ascending vote order.
+	holders      []H
+	rangeHolders []H
+	free         []*keyLock[H]
+}
+
+// NewTable returns an empty table.
+func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: map[string]*keyLock[H]{}} }
+
+// Acquire takes the locks of holder's claim, which must not conflict.
+func (t *Table[H]) Acquire(holder H) {
+	claim := holder.GetClaim()
+	for _, key := range claim.ReadKeys {
+		t.addHold(key, hold[H]{holder: holder, mode: shared})
+	}
+	for mutation := range claim.Mutations.All() {
+		h := hold[H]{holder: holder, mode: getMode(mutation)}
+		if h.mode == additive {
+			h.operand = mutation.Operand()
+		}
+		t.addHold(mutation.Key, h)
+	}
+	if len(claim.ReadRanges) > 0 {
+		t.rangeHolders = append(t.rangeHolders, holder)
+	}
+	t.holders = append(t.holders, holder)
+}
+
+func (t *Table[H]) addHold(key []byte, h hold[H]) {
+	lock := t.keys[string(key)]
+	if lock == nil {
+		if count := len(t.free); count > 0 {
+			lock, t.free = t.free[count-1], t.free[:count-1]
+		} else {
+			lock = &keyLock[H]{}
+		}
+		// Claims are immutable, so the map can share the key's bytes.
+		t.keys[unsafe.String(unsafe.SliceData(key), len(key))] = lock
+	}
+	lock.holds = append(lock.holds, h)
+	lock.modeCounts[h.mode]++
+	if h.mode == additive {
+		lock.adds.update(h.operand, +1)
+	}
+}
+
+// Release frees the locks that Acquire took for holder.
+func (t *Table[H]) Release(holder H) {
+	claim := holder.GetClaim()
+	for _, key := range claim.ReadKeys {
+		t.removeHold(key, holder)
+	}
+	for mutation := range claim.Mutations.All() {
+		t.removeHold(mutation.Key, holder)
+	}
+	if len(claim.ReadRanges) > 0 {
+		t.rangeHolders = removeFirst(t.rangeHolders, slices.Index(t.rangeHolders, holder))
+	}
+	t.holders = removeFirst(t.holders, slices.Index(t.holders, holder))
+}
+
+// removeFirst deletes values[index] in time proportional to index, because
+// locks are mostly released in the order of acquisition.
+func removeFirst[T any](values []T, index int) []T {
+	if index >= len(values)/2 {
+		return slices.Delete(values, index, index+1)
+	}
+	copy(values[1:index+1], values[:index])
+	clear(values[:1])
+	return values[1:]
+}
+
+func (t *Table[H]) removeHold(key []byte, holder H) {
+	const maxFreeCount = 1024
+	lock := t.keys[string(key)]
+	index := slices.IndexFunc(lock.holds, func(h hold[H]) bool { return h.holder == holder })
+	h := lock.holds[index]
+	lock.holds = removeFirst(lock.holds, index)
+	lock.modeCounts[h.mode]--
+	if h.mode == additive {
+		lock.adds.update(h.operand, -1)
+	}
+	if len(lock.holds) == 0 {
+		delete(t.keys, string(key))
+		if len(t.free) < maxFreeCount {
+			t.free = append(t.free, lock)
+		}
+	}
+}
+
+// FindConflict returns a holder whose locks conflict with claim, and the key if
+// the conflict is on one.
+func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool) {
+	for _, key := range claim.ReadKeys {
+		if holder, found = t.findKeyConflict(key, shared); found {
+			return holder, key, true
+		}
+	}
+	for _, keyRange := range claim.ReadRanges {
+		if holder, found = t.FindRangeWriter(keyRange, kv.MaxTimestamp); found {
+			return holder, nil, true
+		}
+	}
+	for mutation := range claim.Mutations.All() {
+		if holder, found = t.findKeyConflict(mutation.Key, getMode(mutation)); found {
+			return holder, mutation.Key, true
+		}
+		if holder, found = t.findRangeReader(mutation.Key); found {
+			return holder, mutation.Key, true
+		}
+	}
+	return holder, nil, false
+}
+
+func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found bool) {
+	lock := t.keys[string(key)]
+	if lock == nil || requested != exclusive && lock.modeCounts[requested] == len(lock.holds) {
+		return holder, false
+	}
+	// The newest holder is likely to finish last.
+	for _, h := range slices.Backward(lock.holds) {
+		if requested == exclusive || h.mode != requested {
+			return h.holder, true
+		}
+	}
+	return holder, false
+}
+
+func (t *Table[H]) findRangeReader(key []byte) (holder H, found bool) {
+	for _, reader := range t.rangeHolders {
+		if slices.ContainsFunc(reader.GetClaim().ReadRanges, func(r kv.Range) bool { return r.Contains(key) }) {
+			return reader, true
+		}
+	}
+	return holder, false
+}
+
+// FindWriter returns a holder that writes key and may commit at or below at.
+func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool) {
+	if lock := t.keys[string(key)]; lock != nil {
+		for _, h := range slices.Backward(lock.holds) {
+			if h.mode != shared && h.holder.GetVote() <= at {
+				return h.holder, true
+			}
+		}
+	}
+	return holder, false
+}
+
+// FindRangeWriter returns a holder that writes into keyRange and may commit at or below at.
+func (t *Table[H]) FindRangeWriter(keyRange kv.Range, at kv.Timestamp) (holder H, found bool) {
+	for _, writer := range slices.Backward(t.holders) {
+		if writer.GetVote() > at {
+			continue
+		}
+		for mutation := range writer.GetClaim().Mutations.All() {
+			if keyRange.Contains(mutation.Key) {
+				return writer, true
+			}
+		}
+	}
+	return holder, false
+}

@@ -1,0 +1,68 @@
+package shardstate
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// backlog holds the change batches that a standby has logged and not yet fully
+// applied. They stay compressed until the cut reaches them.
+type backlog struct {
+	// batches ascend. Each one's After is the UpTo of its predecessor.
+	batches   []*wire.ChangeBatch
+	byteCount int
+	// head has the commits of batches[0] that remain, if isHeadDecoded.
+	head          []kv.Commit
+	isHeadDecoded bool
+}
+
+// batchOverheadBytes makes empty batches count toward the backlog's size.
+const batchOverheadBytes = 128
+
+// BacklogBytes returns the size of the batches that are received but not applied.
+func (s *State) BacklogBytes() int { return s.backlog.byteCount }
+
+// applyChangeBatch extends the gap-free run of received batches.
+func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
+	isNext := kv.Timestamp(batch.After) <= s.complete && s.complete < kv.Timestamp(batch.UpTo)
+	if s.mode.Role != wire.Role_ROLE_STANDBY || batch.Timeline != s.mode.Timeline || !isNext {
+		return
+	}
+	batch.After = uint64(s.complete)
+	s.complete = kv.Timestamp(batch.UpTo)
+	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, batch.WallTime})
+	s.backlog.batches = append(s.backlog.batches, batch)
+	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
+}
+
+// ApplyUpTo moves a standby's received commits at or below cut into the store.
+// It stops early once it has applied about byteLimit bytes of batches, so that
+// a large backlog does not block the caller's loop.
+func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
+	b := &s.backlog
+	for len(b.batches) > 0 && s.applied < cut && byteLimit > 0 && !s.isDiverged {
+		batch := b.batches[0]
+		if !b.isHeadDecoded {
+			var err error
+			if b.head, err = batch.DecodeCommits(); err != nil {
+				return err
+			}
+			b.isHeadDecoded = true
+		}
+		for ; len(b.head) > 0 && b.head[0].Timestamp <= cut; b.head = b.head[1:] {
+			if b.head[0].Timestamp > kv.Timestamp(batch.After) {
+				s.storeCommit(b.head[0])
+			}
+		}
+		if cut < kv.Timestamp(batch.UpTo) {
+			s.applied = cut
+			break
+		}
+		s.applied = max(s.applied, kv.Timestamp(batch.UpTo))
+		b.batches[0] = nil
+		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes}
+		byteLimit -= len(batch.Commits)
+		s.sealMarks()
+	}
+	return nil
+}

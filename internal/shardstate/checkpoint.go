@@ -1,0 +1,226 @@
+package shardstate
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const checkpointFormatVersion = 1
+
+// The metadata that a checkpoint stores with the base. Outcomes and lost batches
+// are written once each, not with every checkpoint.
+const (
+	stateKey          = "state"
+	outcomesKeyPrefix = "outcomes/"
+	lostKeyPrefix     = "lost/"
+)
+
+// SnapshotLifetime is how long a timestamp stays readable after a checkpoint could have passed it (S1).
+const SnapshotLifetime = 5 * time.Second
+
+// mark is the protocol state at one log position, and a candidate for a
+// checkpoint at timestamp. No commit up to that position is above timestamp, so
+// replay can start right after it (S2). Commits at or below timestamp that come
+// later in the log are in the base by then, and replay skips their mutations.
+type mark struct {
+	timestamp kv.Timestamp
+	state     *wire.ShardCheckpoint
+	lost      []*wire.LostBatch
+	// outcomes is the journal since the previous mark. A standby learns outcomes
+	// as it applies, so there the mark is sealed once timestamp is applied.
+	outcomes []byte
+	isSealed bool
+	// eligibleAt is when a checkpoint may use the mark, or zero while the limit is below it.
+	eligibleAt time.Duration
+}
+
+// persistedMeta describes the metadata in the base.
+type persistedMeta struct {
+	outcomeChunks []outcomeChunk
+	lost          []*wire.LostBatch
+}
+
+type outcomeChunk struct {
+	key     string
+	highest kv.Timestamp
+}
+
+// Open restores the state from a store's metadata. It returns the log position
+// to replay from, or nil if the store has never been checkpointed.
+func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) (*State, *wire.LogPosition, error) {
+	s := &State{store: store, scratch: scratch, mode: &wire.Mode{}, prepares: map[kv.TxnID]*Prepare{}}
+	var position *wire.LogPosition
+	for _, meta := range metadata {
+		var err error
+		switch {
+		case meta.Key == stateKey:
+			position, err = s.restoreState(meta.Value)
+		case strings.HasPrefix(meta.Key, outcomesKeyPrefix):
+			visitJournal(meta.Value, func(_ []byte, id kv.TxnID, commitTimestamp kv.Timestamp) { s.outcomes.insert(id, commitTimestamp) })
+			s.persisted.outcomeChunks = append(s.persisted.outcomeChunks, newOutcomeChunk(meta))
+		case strings.HasPrefix(meta.Key, lostKeyPrefix):
+			lost := &wire.LostBatch{}
+			err = lost.UnmarshalVT(meta.Value)
+			s.lost = append(s.lost, lost)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("checkpoint metadata %q: %w", meta.Key, err)
+		}
+	}
+	s.persisted.lost = s.lost
+	return s, position, nil
+}
+
+func (s *State) restoreState(data []byte) (*wire.LogPosition, error) {
+	state := &wire.ShardCheckpoint{}
+	if err := state.UnmarshalVT(data); err != nil {
+		return nil, err
+	}
+	if state.FormatVersion != checkpointFormatVersion {
+		return nil, fmt.Errorf("format version %d is not supported; this version reads %d", state.FormatVersion, checkpointFormatVersion)
+	}
+	s.mode, s.lastLostSequence, s.isDiverged = state.Mode, state.LastLostSequence, state.Diverged
+	s.closed, s.complete = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.CompleteTimestamp)
+	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
+	s.applied = s.complete
+	s.wallTimes = []wallTimeSample{{s.complete, state.WallTime}}
+	for _, body := range state.Prepares {
+		prepare, err := decodePrepare(body)
+		if err != nil {
+			return nil, err
+		}
+		s.addPrepare(prepare)
+	}
+	return state.Position, nil
+}
+
+func newOutcomeChunk(meta storage.Meta) outcomeChunk {
+	chunk := outcomeChunk{key: meta.Key}
+	visitJournal(meta.Value, func(_ []byte, id kv.TxnID, commitTimestamp kv.Timestamp) {
+		chunk.highest = max(chunk.highest, getExpiry(id, commitTimestamp))
+	})
+	return chunk
+}
+
+// AddMark records the current state, which is that of position, as a candidate
+// for a later checkpoint.
+func (s *State) AddMark(position *wire.LogPosition) {
+	// While the cut is stuck, more marks would add nothing but memory.
+	const maxMarkCount = 64
+	if s.mode.Version == 0 || len(s.marks) >= maxMarkCount {
+		return
+	}
+	m := &mark{timestamp: max(s.closed, s.complete, s.lastCommit), lost: s.lost, state: &wire.ShardCheckpoint{
+		FormatVersion: checkpointFormatVersion, Position: position, Mode: s.mode,
+		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
+		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), Diverged: s.isDiverged,
+	}}
+	for prepare := range s.ListPrepares() {
+		m.state.Prepares = append(m.state.Prepares, prepare.body)
+	}
+	s.marks = append(s.marks, m)
+	s.sealMarks()
+}
+
+func (s *State) sealMarks() {
+	for _, m := range s.marks {
+		if !m.isSealed && (s.mode.Role.IsPrimary() || m.timestamp <= s.applied) {
+			m.isSealed, m.outcomes = true, s.outcomes.takeJournal()
+			m.state.LastCommitTimestamp = uint64(s.lastCommit)
+		}
+	}
+}
+
+// dropMarksAbove removes the marks and journaled commits that a fork invalidates.
+func (s *State) dropMarksAbove(forkTimestamp kv.Timestamp) {
+	var journal []byte
+	keep := func(element []byte, _ kv.TxnID, commitTimestamp kv.Timestamp) {
+		if commitTimestamp <= forkTimestamp {
+			journal = append(journal, element...)
+		}
+	}
+	s.marks = slices.DeleteFunc(s.marks, func(m *mark) bool {
+		isInvalid := m.timestamp > forkTimestamp || !m.isSealed
+		if isInvalid {
+			visitJournal(m.outcomes, keep)
+		}
+		return isInvalid
+	})
+	visitJournal(s.outcomes.journal, keep)
+	s.outcomes.journal = journal
+}
+
+// AdvanceCheckpointLimit records that a checkpoint may go up to limit. It
+// returns the timestamp of the newest mark that has been allowed for at least
+// SnapshotLifetime (S1), and false if there is none.
+func (s *State) AdvanceCheckpointLimit(limit kv.Timestamp, now time.Duration) (newest kv.Timestamp, found bool) {
+	for _, m := range s.marks {
+		if !m.isSealed || m.timestamp > min(limit, s.applied) {
+			break
+		}
+		if m.eligibleAt == 0 {
+			m.eligibleAt = now + SnapshotLifetime
+		}
+		if now >= m.eligibleAt {
+			newest, found = m.timestamp, true
+		}
+	}
+	return newest, found
+}
+
+// BeginCheckpoint starts a checkpoint at a timestamp that AdvanceCheckpointLimit
+// has just returned. Once it is durable, the log up to replayIndex is not needed.
+func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Checkpoint, replayIndex uint64) {
+	var newest *mark
+	var journals [][]byte
+	for len(s.marks) > 0 && s.marks[0].isSealed && s.marks[0].timestamp <= timestamp {
+		newest, journals = s.marks[0], append(journals, s.marks[0].outcomes)
+		s.marks = slices.Delete(s.marks, 0, 1)
+	}
+	metadata := []storage.Meta{{Key: stateKey, Value: wire.Marshal(newest.state)}}
+	metadata = s.persisted.updateOutcomes(metadata, newest, slices.Concat(journals...))
+	metadata = s.persisted.updateLost(metadata, newest.lost)
+	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp), 0))
+	// A mark from the replay after a restart can be below the checkpoint that it started from.
+	return s.store.BeginCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata), newest.state.Position.Index
+}
+
+// updateOutcomes appends the changes that store journal and delete the chunks below m's horizon.
+func (p *persistedMeta) updateOutcomes(metadata []storage.Meta, m *mark, journal []byte) []storage.Meta {
+	p.outcomeChunks = slices.DeleteFunc(p.outcomeChunks, func(chunk outcomeChunk) bool {
+		isExpired := chunk.highest < kv.Timestamp(m.state.Horizon)
+		if isExpired {
+			metadata = append(metadata, storage.Meta{Key: chunk.key})
+		}
+		return isExpired
+	})
+	if len(journal) == 0 {
+		return metadata
+	}
+	meta := storage.Meta{Key: fmt.Sprintf("%s%016x", outcomesKeyPrefix, m.state.Position.Index), Value: journal}
+	p.outcomeChunks = append(p.outcomeChunks, newOutcomeChunk(meta))
+	return append(metadata, meta)
+}
+
+// updateLost appends the changes that turn the stored lost batches into lost.
+func (p *persistedMeta) updateLost(metadata []storage.Meta, lost []*wire.LostBatch) []storage.Meta {
+	formatKey := func(batch *wire.LostBatch) string { return fmt.Sprintf("%s%016x", lostKeyPrefix, batch.Sequence) }
+	for _, stored := range p.lost {
+		if len(lost) == 0 || stored.Sequence < lost[0].Sequence {
+			metadata = append(metadata, storage.Meta{Key: formatKey(stored)})
+		}
+	}
+	for _, batch := range lost {
+		if len(p.lost) == 0 || batch.Sequence > p.lost[len(p.lost)-1].Sequence {
+			metadata = append(metadata, storage.Meta{Key: formatKey(batch), Value: wire.Marshal(batch)})
+		}
+	}
+	p.lost = lost
+	return metadata
+}

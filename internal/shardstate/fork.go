@@ -1,0 +1,106 @@
+package shardstate
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A lost batch ends at this size, or when its commits span this much wall time.
+const (
+	maxLostBatchBytes = 1 << 20
+	maxLostBatchSpan  = 100 * time.Millisecond
+)
+
+// LostBatches returns the commits that forks have moved out of the live state,
+// ascending by sequence. The result is immutable.
+func (s *State) LostBatches() []*wire.LostBatch { return s.lost }
+
+// IsDiverged reports whether the base holds commits that a fork has removed
+// from the timeline. That happens only if the lag limit was lifted. Such a
+// replica serves nothing until it has been refilled from the primary.
+func (s *State) IsDiverged() bool { return s.isDiverged }
+
+func (s *State) discardLost(sequence uint64) {
+	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
+}
+
+func (s *State) applyMode(mode *wire.Mode) error {
+	if mode.Version <= s.mode.Version {
+		return nil
+	}
+	s.updateResolved()
+	// A new shard's first mode record only names its role and timeline.
+	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
+		if err := s.fork(kv.Timestamp(mode.ForkTimestamp)); err != nil {
+			return err
+		}
+	}
+	s.mode = mode
+	return nil
+}
+
+// fork moves the commits above forkTimestamp into lost batches, and resets the
+// timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
+func (s *State) fork(forkTimestamp kv.Timestamp) error {
+	if len(s.prepares) > 0 {
+		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, len(s.prepares))
+	}
+	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
+		return err
+	}
+	checkpoint := s.store.CheckpointTimestamp()
+	s.isDiverged = s.isDiverged || checkpoint > forkTimestamp
+	rolledBack := s.store.Rollback(max(forkTimestamp, checkpoint))
+	for _, commit := range rolledBack {
+		s.outcomes.remove(commit.ID)
+	}
+	s.dropMarksAbove(forkTimestamp)
+	s.saveRolledBack(rolledBack, forkTimestamp)
+	for _, batch := range s.backlog.batches {
+		if len(batch.Commits) > 0 {
+			s.saveLost(batch, forkTimestamp)
+		}
+	}
+
+	// A primary has every commit of its timeline, even above its resolved
+	// timestamp. A standby may be behind the fork, and receives the rest later.
+	if s.mode.Role.IsPrimary() || s.complete > forkTimestamp {
+		s.complete = forkTimestamp
+	}
+	s.backlog = backlog{}
+	s.closed, s.applied, s.lastCommit = s.complete, s.complete, min(s.lastCommit, forkTimestamp)
+	wallTime := s.GetWallTime(s.complete)
+	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.complete })
+	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, wallTime})
+	return nil
+}
+
+// saveRolledBack packs commits, which are in commit order, into lost batches.
+func (s *State) saveRolledBack(commits []kv.Commit, forkTimestamp kv.Timestamp) {
+	// The scratch of the state may hold the entry that is being applied.
+	var scratch wire.Scratch
+	var encoded []byte
+	for after := forkTimestamp; len(commits) > 0; {
+		batch := &wire.ChangeBatch{Timeline: s.mode.Timeline, After: uint64(after), WallTime: s.GetWallTime(commits[0].Timestamp)}
+		for encoded = encoded[:0]; len(commits) > 0; commits = commits[1:] {
+			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.GetWallTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
+			if isFull && commits[0].Timestamp > after {
+				break
+			}
+			encoded, after = wire.AppendCommit(encoded, commits[0]), commits[0].Timestamp
+		}
+		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
+		s.saveLost(batch, forkTimestamp)
+	}
+}
+
+func (s *State) saveLost(batch *wire.ChangeBatch, forkTimestamp kv.Timestamp) {
+	s.lastLostSequence++
+	// Appending leaves the elements that a mark refers to unchanged.
+	s.lost = append(s.lost, &wire.LostBatch{Sequence: s.lastLostSequence, ForkTimestamp: uint64(forkTimestamp), Batch: batch})
+}

@@ -1,0 +1,208 @@
+package shardstate
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A log entry is a format byte followed by records, plain or compressed as one block.
+const (
+	formatPlain      byte = 1
+	formatCompressed byte = 2
+	// minCompressedBytes is the size below which compression saves too little.
+	minCompressedBytes = 512
+)
+
+// A record is a kind byte followed by its fields. Integers are big-endian.
+const (
+	recordCommit      byte = 1 // commit
+	recordPrepare     byte = 2 // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision    byte = 3 // ID, commit timestamp or zero
+	recordClose       byte = 4 // timestamp, wall time
+	recordHorizon     byte = 5 // timestamp
+	recordMode        byte = 6 // length, wire.Mode
+	recordChangeBatch byte = 7 // length, wire.ChangeBatch
+	recordDiscardLost byte = 8 // sequence
+)
+
+var errTruncatedRecord = errors.New("record is truncated")
+
+// EntryBuilder collects records for one log entry.
+type EntryBuilder struct {
+	records []byte
+	// isCompressible is set unless all records are small or compressed already.
+	isCompressible bool
+}
+
+// Len returns the size of the records added so far.
+func (b *EntryBuilder) Len() int { return len(b.records) }
+
+// AddCommit adds the record of a one-shard transaction: its vote and decision together.
+func (b *EntryBuilder) AddCommit(id kv.TxnID, timestamp kv.Timestamp, mutations kv.Mutations) {
+	b.records = wire.AppendCommit(append(b.records, recordCommit), kv.Commit{Timestamp: timestamp, ID: id, Mutations: mutations})
+	b.isCompressible = true
+}
+
+// AddPrepare adds a yes vote.
+func (b *EntryBuilder) AddPrepare(id kv.TxnID, vote kv.Timestamp, participants kv.ShardList, claim *locks.Claim) {
+	b.records = append(b.records, recordPrepare, 0, 0, 0, 0)
+	start := len(b.records)
+	b.records = wire.AppendCommit(b.records, kv.Commit{Timestamp: vote, ID: id, Participants: participants, Mutations: claim.Mutations})
+	b.records = binary.AppendUvarint(b.records, uint64(len(claim.ReadKeys)))
+	for _, key := range claim.ReadKeys {
+		b.records = kv.AppendField(b.records, key)
+	}
+	for _, keyRange := range claim.ReadRanges {
+		b.records = kv.AppendField(kv.AppendField(b.records, keyRange.Start), keyRange.End)
+	}
+	binary.BigEndian.PutUint32(b.records[start-4:], uint32(len(b.records)-start))
+	b.isCompressible = true
+}
+
+// AddDecision adds a decision. A zero commitTimestamp aborts the transaction or,
+// if the shard has no record of it, refuses it.
+func (b *EntryBuilder) AddDecision(id kv.TxnID, commitTimestamp kv.Timestamp) {
+	b.records = binary.BigEndian.AppendUint64(id.Append(append(b.records, recordDecision)), uint64(commitTimestamp))
+}
+
+// AddClose adds the promise that no later vote is at or below timestamp.
+func (b *EntryBuilder) AddClose(timestamp kv.Timestamp, wallTime int64) {
+	b.addInteger(recordClose, uint64(timestamp))
+	b.records = binary.BigEndian.AppendUint64(b.records, uint64(wallTime))
+}
+
+// AddHorizon adds a record that raises the outcome horizon (C4).
+func (b *EntryBuilder) AddHorizon(horizon kv.Timestamp) { b.addInteger(recordHorizon, uint64(horizon)) }
+
+// AddMode adds a fence record or, if the timeline changes, a fork record.
+func (b *EntryBuilder) AddMode(mode *wire.Mode) {
+	b.records = kv.AppendField(append(b.records, recordMode), wire.Marshal(mode))
+}
+
+// AddChangeBatch adds a batch that a standby has received.
+func (b *EntryBuilder) AddChangeBatch(batch *wire.ChangeBatch) {
+	b.records = kv.AppendField(append(b.records, recordChangeBatch), wire.Marshal(batch))
+}
+
+// AddDiscardLost adds a record that deletes the lost batches up to sequence.
+func (b *EntryBuilder) AddDiscardLost(sequence uint64) { b.addInteger(recordDiscardLost, sequence) }
+
+func (b *EntryBuilder) addInteger(kind byte, value uint64) {
+	b.records = binary.BigEndian.AppendUint64(append(b.records, kind), value)
+}
+
+// Finish returns the entry and resets the builder.
+func (b *EntryBuilder) Finish(scratch *wire.Scratch) []byte {
+	var entry []byte
+	if b.isCompressible && len(b.records) >= minCompressedBytes {
+		entry = scratch.Compress([]byte{formatCompressed}, b.records)
+	} else {
+		entry = append(append(make([]byte, 0, 1+len(b.records)), formatPlain), b.records...)
+	}
+	b.records, b.isCompressible = wire.ReuseBuffer(b.records), false
+	return entry
+}
+
+// unpackEntry returns the records of entry. They may alias scratch.
+func unpackEntry(entry []byte, scratch *wire.Scratch) ([]byte, error) {
+	switch {
+	case len(entry) == 0:
+		return nil, errTruncatedRecord
+	case entry[0] == formatPlain:
+		return entry[1:], nil
+	case entry[0] == formatCompressed:
+		return scratch.Decompress(entry[1:])
+	}
+	return nil, fmt.Errorf("log entry format %d is unknown; it was written by a newer version", entry[0])
+}
+
+// recordReader decodes fields. After the first failure, every result is zero and err is set.
+type recordReader struct {
+	rest []byte
+	err  error
+}
+
+func (r *recordReader) fail() { r.rest, r.err = nil, errTruncatedRecord }
+
+func (r *recordReader) readBytes(length int) []byte {
+	if len(r.rest) < length {
+		r.fail()
+		return nil
+	}
+	field := r.rest[:length]
+	r.rest = r.rest[length:]
+	return field
+}
+
+func (r *recordReader) readUint64() uint64 {
+	if field := r.readBytes(8); field != nil {
+		return binary.BigEndian.Uint64(field)
+	}
+	return 0
+}
+
+func (r *recordReader) readTimestamp() kv.Timestamp { return kv.Timestamp(r.readUint64()) }
+
+func (r *recordReader) readTxnID() kv.TxnID {
+	id, _ := kv.DecodeTxnID(r.readBytes(kv.TxnIDBytes))
+	return id
+}
+
+func (r *recordReader) readField() []byte {
+	field, rest, ok := kv.CutField(r.rest)
+	if r.rest = rest; !ok {
+		r.fail()
+	}
+	return field
+}
+
+func (r *recordReader) readCommit() kv.Commit {
+	commit, rest, ok := wire.CutCommit(r.rest)
+	if r.rest = rest; !ok {
+		r.fail()
+	}
+	return commit
+}
+
+func (r *recordReader) readPrepareBody() []byte {
+	if length := r.readBytes(4); length != nil {
+		return r.readBytes(int(binary.BigEndian.Uint32(length)))
+	}
+	return nil
+}
+
+// Prepare is a replicated yes vote.
+type Prepare struct {
+	// Commit has the vote as its timestamp.
+	kv.Commit
+	// body is the record's encoding, which Commit and readLocks alias.
+	body      []byte
+	readLocks []byte
+	isDecided bool
+}
+
+func decodePrepare(body []byte) (*Prepare, error) {
+	reader := recordReader{rest: body}
+	prepare := &Prepare{Commit: reader.readCommit(), body: body}
+	prepare.readLocks = reader.rest
+	return prepare, reader.err
+}
+
+// DecodeClaim returns the locks of the prepare, for a new leader.
+func (p *Prepare) DecodeClaim() locks.Claim {
+	claim := locks.Claim{Mutations: p.Mutations}
+	keyCount, length := binary.Uvarint(p.readLocks)
+	reader := recordReader{rest: p.readLocks[max(length, 0):]}
+	for ; keyCount > 0 && len(reader.rest) > 0; keyCount-- {
+		claim.ReadKeys = append(claim.ReadKeys, reader.readField())
+	}
+	for len(reader.rest) > 0 {
+		claim.ReadRanges = append(claim.ReadRanges, kv.Range{Start: reader.readField(), End: reader.readField()})
+	}
+	return claim
+}

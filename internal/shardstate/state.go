@@ -1,0 +1,272 @@
+// Package shardstate is the replicated state machine of one shard.
+//
+// Every replica applies the same log entries and derives the same votes,
+// outcomes and timestamps from them. Two things are local to a replica: when it
+// checkpoints and, on a standby, when it applies the batches that it has logged.
+//
+// Invariants:
+//   - Per transaction ID, the first vote or refusal in log order wins (C3).
+//   - Votes ascend in log order, and are above the closed timestamp before them.
+//   - checkpoint timestamp <= Applied() <= Complete().
+//   - The store has every commit at or below Applied().
+package shardstate
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Status is a transaction's state on this shard, with its vote or commit timestamp.
+type Status struct {
+	State     wire.TxnState
+	Timestamp kv.Timestamp
+}
+
+// Observer is told the resulting Status after each record about a transaction.
+type Observer func(id kv.TxnID, status Status)
+
+// State is one replica's copy of a shard's state.
+type State struct {
+	store   *storage.Store
+	scratch *wire.Scratch
+
+	mode       *wire.Mode
+	closed     kv.Timestamp
+	complete   kv.Timestamp
+	applied    kv.Timestamp
+	lastCommit kv.Timestamp
+	horizon    kv.Timestamp
+	// wallTimes ascend by timestamp, and reach back to the checkpoint.
+	wallTimes []wallTimeSample
+
+	prepares map[kv.TxnID]*Prepare
+	// prepareQueue is in vote order. Its first element is undecided.
+	prepareQueue []*Prepare
+	outcomes     outcomeTable
+
+	backlog backlog
+
+	// lost is immutable: it is replaced, never modified.
+	lost             []*wire.LostBatch
+	lastLostSequence uint64
+	isDiverged       bool
+
+	marks     []*mark
+	persisted persistedMeta
+}
+
+// Mode returns the applied role and timeline.
+func (s *State) Mode() *wire.Mode { return s.mode }
+
+// Closed returns the timestamp at or below which no further vote can be.
+func (s *State) Closed() kv.Timestamp { return s.closed }
+
+// Complete returns the timestamp up to which the log has every commit: the
+// resolved timestamp on a primary, the received timestamp on a standby.
+func (s *State) Complete() kv.Timestamp { return s.complete }
+
+// Applied returns the timestamp up to which the store has every commit.
+func (s *State) Applied() kv.Timestamp { return s.applied }
+
+// LastCommit returns the highest commit timestamp in the store.
+func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
+
+// Horizon returns the outcome horizon (C4).
+func (s *State) Horizon() kv.Timestamp { return s.horizon }
+
+// InDoubtCount returns the number of undecided prepares.
+func (s *State) InDoubtCount() int { return len(s.prepares) }
+
+// ListPrepares iterates over the undecided prepares in vote order.
+func (s *State) ListPrepares() iter.Seq[*Prepare] {
+	return func(yield func(*Prepare) bool) {
+		for _, prepare := range s.prepareQueue {
+			if !prepare.isDecided && !yield(prepare) {
+				return
+			}
+		}
+	}
+}
+
+// GetStatus returns the state of a transaction. It is TXN_STATE_UNKNOWN only if
+// the transaction can still get a vote.
+func (s *State) GetStatus(id kv.TxnID) Status {
+	if prepare := s.prepares[id]; prepare != nil {
+		return Status{wire.TxnState_TXN_STATE_PREPARED, prepare.Timestamp}
+	}
+	if commitTimestamp, ok := s.outcomes.get(id); ok {
+		return newDecidedStatus(commitTimestamp)
+	}
+	if id.Epoch().Timestamp() <= s.horizon {
+		return Status{State: wire.TxnState_TXN_STATE_FORGOTTEN}
+	}
+	return Status{}
+}
+
+func newDecidedStatus(commitTimestamp kv.Timestamp) Status {
+	if commitTimestamp == 0 {
+		return Status{State: wire.TxnState_TXN_STATE_ABORTED}
+	}
+	return Status{wire.TxnState_TXN_STATE_COMMITTED, commitTimestamp}
+}
+
+// Apply executes the records of a committed log entry. observe may be nil; it
+// must not use the state's wire.Scratch. After an error the state is unusable.
+func (s *State) Apply(entry []byte, observe Observer) error {
+	records, err := unpackEntry(entry, s.scratch)
+	if err != nil {
+		return err
+	}
+	if observe == nil {
+		observe = func(kv.TxnID, Status) {}
+	}
+	for reader := (recordReader{rest: records}); len(reader.rest) > 0; {
+		if err := s.applyRecord(&reader, observe); err != nil {
+			return err
+		}
+		if reader.err != nil {
+			return reader.err
+		}
+	}
+	s.updateResolved()
+	return nil
+}
+
+func (s *State) applyRecord(reader *recordReader, observe Observer) error {
+	switch kind := reader.readBytes(1)[0]; kind {
+	case recordCommit:
+		commit := reader.readCommit()
+		observe(commit.ID, s.applyCommit(commit))
+	case recordPrepare:
+		prepare, err := decodePrepare(bytes.Clone(reader.readPrepareBody()))
+		if err != nil {
+			return err
+		}
+		observe(prepare.ID, s.applyPrepare(prepare))
+	case recordDecision:
+		id := reader.readTxnID()
+		observe(id, s.applyDecision(id, reader.readTimestamp()))
+	case recordClose:
+		s.applyClose(reader.readTimestamp(), int64(reader.readUint64()))
+	case recordHorizon:
+		s.horizon = max(s.horizon, reader.readTimestamp())
+		s.outcomes.forget(s.horizon)
+	case recordMode:
+		mode := &wire.Mode{}
+		if err := mode.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a mode record: %w", err)
+		}
+		return s.applyMode(mode)
+	case recordChangeBatch:
+		batch := &wire.ChangeBatch{}
+		if err := batch.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a change batch record: %w", err)
+		}
+		s.applyChangeBatch(batch)
+	case recordDiscardLost:
+		s.discardLost(reader.readUint64())
+	default:
+		return fmt.Errorf("record kind %d is unknown; it was written by a newer version", kind)
+	}
+	return nil
+}
+
+// admitVote returns true if a yes vote for id is the shard's first record of
+// it. Otherwise it returns the status that overrides the vote.
+func (s *State) admitVote(id kv.TxnID) (Status, bool) {
+	if status := s.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		return status, false
+	}
+	if s.mode.Role != wire.Role_ROLE_PRIMARY {
+		return s.applyDecision(id, 0), false
+	}
+	return Status{}, true
+}
+
+func (s *State) applyCommit(commit kv.Commit) Status {
+	if status, ok := s.admitVote(commit.ID); !ok {
+		return status
+	}
+	s.storeCommit(commit)
+	return newDecidedStatus(commit.Timestamp)
+}
+
+func (s *State) applyPrepare(prepare *Prepare) Status {
+	if status, ok := s.admitVote(prepare.ID); !ok {
+		return status
+	}
+	s.addPrepare(prepare)
+	return Status{wire.TxnState_TXN_STATE_PREPARED, prepare.Timestamp}
+}
+
+func (s *State) addPrepare(prepare *Prepare) {
+	s.prepares[prepare.ID] = prepare
+	s.prepareQueue = append(s.prepareQueue, prepare)
+}
+
+func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status {
+	prepare := s.prepares[id]
+	if prepare == nil {
+		status := s.GetStatus(id)
+		isRefusal := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
+		if !isRefusal {
+			return status
+		}
+	} else {
+		prepare.isDecided = true
+		delete(s.prepares, id)
+	}
+	if commitTimestamp == 0 {
+		s.outcomes.add(id, 0)
+	} else {
+		commit := prepare.Commit
+		commit.Timestamp = commitTimestamp
+		s.storeCommit(commit)
+	}
+	return newDecidedStatus(commitTimestamp)
+}
+
+func (s *State) storeCommit(commit kv.Commit) {
+	s.store.Apply(commit)
+	s.outcomes.add(commit.ID, commit.Timestamp)
+	s.lastCommit = max(s.lastCommit, commit.Timestamp)
+}
+
+func (s *State) applyClose(timestamp kv.Timestamp, wallTime int64) {
+	if s.mode.Role.IsPrimary() && timestamp > s.closed {
+		s.closed = timestamp
+		s.wallTimes = append(s.wallTimes, wallTimeSample{timestamp, wallTime})
+	}
+}
+
+// updateResolved raises a primary's resolved timestamp to the closed timestamp,
+// held below the lowest vote without a decision.
+func (s *State) updateResolved() {
+	for len(s.prepareQueue) > 0 && s.prepareQueue[0].isDecided {
+		s.prepareQueue[0] = nil
+		s.prepareQueue = s.prepareQueue[1:]
+	}
+	if !s.mode.Role.IsPrimary() {
+		return
+	}
+	resolved := s.closed
+	if len(s.prepareQueue) > 0 {
+		resolved = min(resolved, s.prepareQueue[0].Timestamp-1)
+	}
+	s.complete = max(s.complete, resolved)
+	s.applied = max(s.applied, s.complete)
+}
+
+// ListCommits returns the commits in (after, upTo] in commit order, or false if
+// a checkpoint has passed after.
+func (s *State) ListCommits(after, upTo kv.Timestamp) (iter.Seq[kv.Commit], bool) {
+	if after < s.store.CheckpointTimestamp() {
+		return nil, false
+	}
+	return s.store.Commits(after, upTo), true
+}
