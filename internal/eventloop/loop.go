@@ -59,7 +59,7 @@ func (l *Loop) run(target actor.Actor) {
 // runBatch ticks after the events, so that a timeout does not fire while the
 // message that prevents it is in the mailbox.
 func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
-	l.now = time.Since(l.runtime.startTime)
+	l.now = l.runtime.Now()
 	for index := range events {
 		if event := &events[index]; event.posted != nil {
 			event.posted()
@@ -74,7 +74,7 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.sendOutput()
 	l.Stats.BatchCount.Add(1)
 	l.Stats.EventCount.Add(uint64(len(events)))
-	l.Stats.BusyNanoseconds.Add(uint64(time.Since(l.runtime.startTime) - l.now))
+	l.Stats.BusyNanoseconds.Add(uint64(l.runtime.Now() - l.now))
 }
 
 func (l *Loop) sendOutput() {

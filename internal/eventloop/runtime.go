@@ -121,3 +121,18 @@ func (r *Runtime) fail(err error) {
 	r.Abort(err)
 	runtime.Goexit()
 }
+
+// Now returns the current time on the clock of Loop.Now. Any goroutine may call it.
+func (r *Runtime) Now() time.Duration { return time.Since(r.startTime) }
+
+// RunInParallel runs the actors' constructors before Start, and returns their
+// errors, or the cause if one of them called Fail.
+func (r *Runtime) RunInParallel(constructors []func() error) error {
+	errs := make([]error, len(constructors))
+	var running sync.WaitGroup
+	for index, construct := range constructors {
+		running.Go(func() { errs[index] = construct() })
+	}
+	running.Wait()
+	return errors.Join(append(errs, context.Cause(r.lifetime))...)
+}

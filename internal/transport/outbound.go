@@ -159,7 +159,7 @@ func (c *outbound) performHandshake(socket net.Conn) (io.Writer, error) {
 	}
 	var stream io.ReadWriter = socket
 	if config.Authenticator != nil {
-		secured := newTLSStream(socket, config.Authenticator.PeerClientConfig(c.peer.node))
+		secured := newTLSStream(socket, config.Authenticator.PeerDialConfig(c.peer.node))
 		if err := secured.Handshake(); err != nil {
 			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 				err = fmt.Errorf("%w: %w", errRejected, err)

@@ -54,8 +54,8 @@ type Handler interface {
 type Authenticator interface {
 	// PeerServerConfig requires a node certificate of this deployment.
 	PeerServerConfig() *tls.Config
-	// PeerClientConfig accepts only the certificate of node.
-	PeerClientConfig(node kv.NodeID) *tls.Config
+	// PeerDialConfig accepts only the certificate of node.
+	PeerDialConfig(node kv.NodeID) *tls.Config
 	// IdentifyPeer returns the node that a connection's certificate names.
 	IdentifyPeer(state tls.ConnectionState) (kv.NodeID, error)
 }
