@@ -281,7 +281,9 @@ type ReadPoint struct {
 	// The timestamp names a snapshot from PinSnapshot.
 	Pinned bool `protobuf:"varint,5,opt,name=pinned,proto3" json:"pinned,omitempty"`
 	// In responses from the standby: the approximate age of the snapshot.
-	AgeMs         uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
+	// With pinned: tells apart the snapshots that share a timestamp.
+	PinId         uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +356,13 @@ func (x *ReadPoint) GetPinned() bool {
 func (x *ReadPoint) GetAgeMs() uint64 {
 	if x != nil {
 		return x.AgeMs
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetPinId() uint64 {
+	if x != nil {
+		return x.PinId
 	}
 	return 0
 }
@@ -1980,14 +1989,15 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xb3\x01\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xca\x01\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
 	"\astandby\x18\x03 \x01(\bR\astandby\x12#\n" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12\x16\n" +
 	"\x06pinned\x18\x05 \x01(\bR\x06pinned\x12\x15\n" +
-	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\"E\n" +
+	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
+	"\x06pin_id\x18\a \x01(\x06R\x05pinId\"E\n" +
 	"\fBeginRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"m\n" +

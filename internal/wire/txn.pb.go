@@ -448,7 +448,9 @@ type Pin struct {
 	Timestamp uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Timeline  uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Zero releases the snapshot.
-	TtlMs         uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Identifies the holder. The snapshot lasts until its last holder is gone.
+	PinId         uint64 `protobuf:"fixed64,6,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -514,6 +516,13 @@ func (x *Pin) GetTimeline() uint64 {
 func (x *Pin) GetTtlMs() uint64 {
 	if x != nil {
 		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *Pin) GetPinId() uint64 {
+	if x != nil {
+		return x.PinId
 	}
 	return 0
 }
@@ -1320,14 +1329,15 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06unlock\x18\x05 \x01(\bR\x06unlock\"\x8b\x01\n" +
+	"\x06unlock\x18\x05 \x01(\bR\x06unlock\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x15\n" +
-	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\"[\n" +
+	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x15\n" +
+	"\x06pin_id\x18\x06 \x01(\x06R\x05pinId\"[\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

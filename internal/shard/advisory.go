@@ -1,0 +1,76 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// advisoryLockTTL is how long a client that died can delay a row's writers.
+	advisoryLockTTL = 500 * time.Millisecond
+	// advisoryWaitTimeout drops a waiter whose gateway has given up.
+	advisoryWaitTimeout = 5 * time.Second
+)
+
+// receiveLock takes or releases the advisory locks of GetForUpdate.
+func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
+	switch {
+	case request.Unlock:
+		l.advisory.Release(request.Owner, l.env.Now())
+		l.acquireAdvisoryLocks(from, request, nil)
+	case l.waiterCount >= maxWaiterCount:
+		l.replica.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
+	default:
+		// One order for all owners prevents deadlocks within the shard.
+		l.acquireAdvisoryLocks(from, request, slices.SortedFunc(slices.Values(request.Keys), bytes.Compare))
+	}
+}
+
+func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [][]byte) {
+	for i, key := range keys {
+		if !l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
+			l.enqueueAdvisory(key, request.Owner, func() { l.acquireAdvisoryLocks(from, request, keys[i+1:]) })
+			return
+		}
+	}
+	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
+}
+
+// enqueueAdvisory defers resume, so that it never runs inside the advisory table.
+func (l *leader) enqueueAdvisory(key []byte, owner uint64, resume func()) {
+	l.waiterCount++
+	l.advisory.Enqueue(key, locks.Waiter{Owner: owner, Deadline: l.env.Now() + advisoryWaitTimeout, Resume: func() {
+		l.resumable = append(l.resumable, resume)
+		l.replica.markDirty()
+	}})
+}
+
+// waitForAdvisoryLocks returns true if t writes a key that another owner has
+// locked, and so waits or is refused. Otherwise a stream of blind writes could
+// starve the owner. A cross-shard transaction does not wait, because the owner
+// may be waiting for its locks on another shard.
+func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
+	// A transaction that has had its turn, or has locks of its own, goes ahead.
+	if l.advisory.IsEmpty() || t.hasQueued || t.request.LockOwner != 0 {
+		return false
+	}
+	for mutation := range t.claim.Mutations.All() {
+		if !l.advisory.IsHeldByOther(mutation.Key, 0) {
+			continue
+		}
+		if t.isCrossShard() {
+			l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+		} else {
+			t.hasQueued = true
+			l.startLockWait(t, mutation.Key)
+			l.enqueueAdvisory(mutation.Key, 0, func() { l.tryVote(t, nil) })
+		}
+		return true
+	}
+	return false
+}

@@ -1,0 +1,46 @@
+package shard
+
+import "github.com/jinhai-freight/plimsoll/internal/wire"
+
+// budgets divides a worker's memory, and tracks its use (S4).
+type budgets struct {
+	// deltaBytes bounds the sum of the deltas.
+	deltaBytes int
+	// backlogBytes bounds the sum of a standby's received, unapplied batches.
+	backlogBytes int
+	// rowCacheBytes is per replica.
+	rowCacheBytes int
+
+	usedDeltaBytes int
+	isDiskSpaceLow bool
+}
+
+func newBudgets(memoryBytes int64, replicaCount int) budgets {
+	total := int(memoryBytes)
+	// A replica is either a primary with a row cache or a standby with a backlog.
+	return budgets{deltaBytes: total * 3 / 4, backlogBytes: total / 4, rowCacheBytes: total / 4 / max(replicaCount, 1)}
+}
+
+func (w *Worker) measureUsage() {
+	w.budgets.usedDeltaBytes = 0
+	for _, r := range w.replicas {
+		w.budgets.usedDeltaBytes += r.store.DeltaBytes()
+	}
+	w.budgets.isDiskSpaceLow = w.log.GetStats().LowSpace
+}
+
+// isUnderPressure reports whether checkpoints should run as early as they may.
+func (b *budgets) isUnderPressure() bool { return b.usedDeltaBytes > b.deltaBytes/2 }
+
+func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
+
+// checkRoom returns why no more data can be accepted, or FAILURE_NONE.
+func (b *budgets) checkRoom() wire.Failure {
+	switch {
+	case b.isDiskSpaceLow:
+		return wire.Failure_FAILURE_LOW_DISK_SPACE
+	case b.isDeltaFull():
+		return wire.Failure_FAILURE_OVERLOADED
+	}
+	return wire.Failure_FAILURE_NONE
+}

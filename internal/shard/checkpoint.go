@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+)
+
+const (
+	markInterval = time.Second
+	// checkpointInterval trades write amplification against memory and replay time.
+	checkpointInterval = 10 * time.Second
+	// A shard with less than idleDeltaBytes checkpoints only to release its log.
+	idleCheckpointInterval = 60 * time.Second
+	idleDeltaBytes         = 64 << 10
+	// liftedRetention is how long a primary whose lag limit is lifted keeps
+	// unconfirmed commits for the standby, if memory allows.
+	liftedRetention = 5 * time.Minute
+)
+
+type checkpointSchedule struct {
+	nextMark time.Duration
+	// last is when the previous checkpoint began.
+	last      time.Duration
+	isStarted bool
+	isRunning bool
+}
+
+// maybeCheckpoint takes a mark, and folds the delta into the base when that is due.
+func (r *replica) maybeCheckpoint() {
+	w, now, schedule := r.worker, r.worker.env.Now(), &r.checkpoints
+	if !schedule.isStarted {
+		// A random phase spreads the checkpoints of all replicas over the interval.
+		schedule.isStarted, schedule.last = true, now-time.Duration(w.env.Random()%uint64(checkpointInterval))+shardstate.SnapshotLifetime
+	}
+	if now >= schedule.nextMark {
+		schedule.nextMark = now + markInterval
+		r.state.AddMark(r.raft.AppliedPosition())
+		r.history.record(now, r.state.Applied())
+	}
+	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
+	if !found || schedule.isRunning || now-schedule.last < r.getCheckpointInterval() {
+		return
+	}
+	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
+	schedule.isRunning, schedule.last = true, now
+	r.runJob(checkpoint.Run, func() {
+		schedule.isRunning = false
+		r.store.FinishCheckpoint(checkpoint)
+		r.raft.ReleaseLog(replayIndex)
+		w.config.Stats.CheckpointCount.Add(1)
+	})
+}
+
+func (r *replica) getCheckpointInterval() time.Duration {
+	budgets := &r.worker.budgets
+	switch {
+	case budgets.isDiskSpaceLow:
+		return checkpointInterval / 4
+	case r.store.DeltaBytes() < idleDeltaBytes:
+		return idleCheckpointInterval
+	case budgets.isUnderPressure():
+		return checkpointInterval / 4
+	}
+	return checkpointInterval
+}
+
+// getCheckpointLimit returns the highest timestamp that no failover can roll back (S1).
+func (r *replica) getCheckpointLimit() kv.Timestamp {
+	w, progress := r.worker, r.getProgress()
+	if r.state.Mode().Role.IsStandby() {
+		return kv.Timestamp(progress.GetVisibleCut())
+	}
+	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention
+	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {
+		return kv.Timestamp(progress.GetWatermark())
+	}
+	return kv.Timestamp(progress.GetCut())
+}

@@ -1,0 +1,131 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// A leader closes a timestamp at activeCloseInterval for activityTimeout after
+	// its worker saw a write, and otherwise at idleCloseInterval.
+	activeCloseInterval = 20 * time.Millisecond
+	idleCloseInterval   = 80 * time.Millisecond
+	activityTimeout     = time.Second
+
+	// outcomeRetention is the minimum age of the outcome horizon (C4).
+	outcomeRetention = 30 * time.Second
+	horizonInterval  = 2 * time.Second
+)
+
+// epochRequests is a worker's conversation with the gateway's epoch fetcher.
+type epochRequests struct {
+	sequence     uint64
+	lastRequest  time.Duration
+	lastActivity time.Duration
+}
+
+func (w *Worker) recordActivity() { w.epochs.lastActivity = w.env.Now() }
+
+// requestFreshEpoch asks for an epoch that is issued after this call. It returns
+// the lowest sequence number of a FreshEpoch that qualifies.
+func (w *Worker) requestFreshEpoch() uint64 {
+	w.epochs.sequence++
+	w.epochs.lastRequest = w.env.Now()
+	w.env.Send(w.config.Node, &wire.FreshEpochRequest{Worker: uint32(w.config.Actor), Sequence: w.epochs.sequence})
+	return w.epochs.sequence
+}
+
+// maybeRequestEpoch fetches the epoch for the next close records.
+func (w *Worker) maybeRequestEpoch() {
+	now, interval := w.env.Now(), idleCloseInterval
+	if now-w.epochs.lastActivity < activityTimeout {
+		interval = activeCloseInterval
+	}
+	// Half a tick of slack keeps timer jitter from adding a whole tick.
+	if w.site.GetMode().GetRole().IsPrimary() && now-w.epochs.lastRequest >= interval-actor.TickInterval/2 {
+		w.requestFreshEpoch()
+	}
+}
+
+func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
+	if fresh.Worker != uint32(w.config.Actor) {
+		return
+	}
+	for _, r := range w.replicas {
+		if l := r.leader; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
+			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp())
+		}
+	}
+}
+
+// closingState remembers the records that a leader has appended last.
+type closingState struct {
+	closed      kv.Timestamp
+	nextHorizon time.Duration
+}
+
+// raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
+func (l *leader) raiseToEpoch(timestamp kv.Timestamp) {
+	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
+	// One close record at a time keeps a stalled log from growing.
+	if closed := l.replica.state.Closed(); l.closing.closed <= closed && timestamp > closed {
+		l.closing.closed = timestamp
+		l.appendRecords().AddClose(timestamp, l.env.WallTime().UnixNano())
+	}
+	waiting := l.awaitingEpoch
+	l.awaitingEpoch = nil
+	for _, t := range waiting {
+		l.tryVote(t, nil)
+	}
+}
+
+func (l *leader) waitForEpoch(t *transaction) {
+	if len(l.awaitingEpoch) == 0 && l.hasFreshEpoch {
+		l.replica.worker.requestFreshEpoch()
+	}
+	l.awaitingEpoch = append(l.awaitingEpoch, t)
+}
+
+// maybeRaiseHorizon lets the shard forget outcomes that are old and that no
+// participant can still be waiting for (C4).
+func (l *leader) maybeRaiseHorizon() {
+	r, now := l.replica, l.env.Now()
+	if now < l.closing.nextHorizon || l.isForking() {
+		return
+	}
+	l.closing.nextHorizon = now + horizonInterval
+	limit := r.getProgress().GetVisibleCut()
+	if l.mode.Role.IsPrimary() {
+		limit = r.getProgress().GetWatermark()
+	}
+	// Strictly below: a transaction may have its commit timestamp at the limit.
+	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
+		l.appendRecords().AddHorizon(horizon)
+	}
+}
+
+// timestampHistory samples a replica's applied timestamp on the local clock.
+type timestampHistory struct{ samples []timestampSample }
+
+type timestampSample struct {
+	at        time.Duration
+	timestamp kv.Timestamp
+}
+
+func (h *timestampHistory) record(now time.Duration, timestamp kv.Timestamp) {
+	for len(h.samples) > 1 && h.samples[1].at <= now-outcomeRetention {
+		h.samples = h.samples[1:]
+	}
+	h.samples = append(h.samples, timestampSample{now, timestamp})
+}
+
+// getTimestampAt returns a timestamp that had been issued by the time at, or zero.
+func (h *timestampHistory) getTimestampAt(at time.Duration) kv.Timestamp {
+	if len(h.samples) == 0 || h.samples[0].at > at {
+		return 0
+	}
+	return h.samples[0].timestamp
+}

@@ -1,0 +1,84 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// resolutionDelay is the age at which a prepare with a live coordinator is
+	// reported as in doubt, and the interval between further reports.
+	resolutionDelay = 300 * time.Millisecond
+	// heldResolutionDelay replaces it for the prepares that fault injection holds.
+	heldResolutionDelay = 8 * time.Second
+)
+
+func getResolutionDelay(request *wire.Prepare) time.Duration {
+	if request.GetHold() {
+		return heldResolutionDelay
+	}
+	return resolutionDelay
+}
+
+// receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
+func (l *leader) receiveDecide(request *wire.Decide) {
+	if !l.isPrimaryOf(l.mode.Timeline) {
+		return
+	}
+	id, commitTimestamp := request.TxnID(), kv.Timestamp(request.CommitTimestamp)
+	t := l.transactions[id]
+	switch {
+	case t != nil && t.vote != 0 && t.isCrossShard():
+		if t.phase != phaseDeciding {
+			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
+			l.appendRecords().AddDecision(id, commitTimestamp)
+		}
+	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN:
+		l.forceVote(id)
+	}
+}
+
+// receiveQuery answers with the transaction's applied state, once it has one.
+func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
+	if !l.isPrimaryOf(request.Timeline) {
+		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		return
+	}
+	id := request.TxnID()
+	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		l.env.Send(from, l.newVote(id, status))
+		return
+	}
+	l.forceVote(id).addInquirer(from)
+}
+
+// forceVote refuses a transaction that has no applied record, unless its vote is
+// already on its way through the log.
+func (l *leader) forceVote(id kv.TxnID) *transaction {
+	t := l.transactions[id]
+	if t == nil {
+		t = &transaction{id: id}
+		l.transactions[id] = t
+	}
+	if t.phase == phaseWaiting {
+		l.refuse(t, wire.Failure_FAILURE_NONE, nil)
+	}
+	return t
+}
+
+// sweepInDoubt asks the local gateway to resolve the prepares that are old,
+// were inherited from an earlier leader, or have lost their coordinator (C5).
+func (l *leader) sweepInDoubt() {
+	w, now := l.replica.worker, l.env.Now()
+	for prepare := range l.replica.state.ListPrepares() {
+		t := l.transactions[prepare.ID]
+		isOrphaned := !t.isReported && w.host.IsDead(t.coordinator)
+		if t.phase != phasePrepared || now < t.resolveAt && !isOrphaned {
+			continue
+		}
+		t.isReported, t.resolveAt = true, now+resolutionDelay
+		w.env.Send(w.config.Node, &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Participants: prepare.Participants, Timeline: l.replica.state.Mode().Timeline})
+	}
+}

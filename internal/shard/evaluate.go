@@ -1,0 +1,107 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// validateReads checks that nothing t read has a version above its start timestamp.
+func validateReads(store *storage.Store, t *transaction) (failure wire.Failure, key []byte) {
+	start := kv.Timestamp(t.request.StartTimestamp)
+	if len(t.request.ReadKeys)+len(t.claim.ReadRanges) > 0 && start < store.CheckpointTimestamp() {
+		return wire.Failure_FAILURE_EXPIRED, nil
+	}
+	for _, key := range t.request.ReadKeys {
+		if store.HasChangedSince(key, start) {
+			return wire.Failure_FAILURE_CONFLICT, key
+		}
+	}
+	for _, keyRange := range t.claim.ReadRanges {
+		if store.HasRangeChangedSince(keyRange, start) {
+			return wire.Failure_FAILURE_CONFLICT, keyRange.Start
+		}
+	}
+	return wire.Failure_FAILURE_NONE, nil
+}
+
+// evaluation is the result of checking a transaction's conditions and Adds. The
+// zero value means that they hold. missingKeys takes precedence over the rest.
+type evaluation struct {
+	missingKeys [][]byte
+	// blocker is an undecided Add that the result depends on.
+	blocker *transaction
+	failure wire.Failure
+	key     []byte
+}
+
+// evaluate checks t against the latest committed rows. No lock may conflict with t.
+func (l *leader) evaluate(t *transaction, loaded *storage.Load) evaluation {
+	var missingKeys [][]byte
+	for _, condition := range t.request.Conditions {
+		value, version, result := l.replica.store.Get(condition.Key, kv.MaxTimestamp, loaded)
+		if result == storage.NeedsLoad {
+			missingKeys = append(missingKeys, condition.Key)
+		} else if !isSatisfied(condition, result == storage.Found, value, version) {
+			return evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_CONDITION, key: condition.Key}
+		}
+	}
+	for mutation := range t.claim.Mutations.All() {
+		if mutation.Kind != kv.Add {
+			continue
+		}
+		value, result := l.replica.store.GetInteger(mutation.Key, loaded)
+		if result == storage.NeedsLoad {
+			missingKeys = append(missingKeys, mutation.Key)
+			continue
+		}
+		failed := evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_NOT_INTEGER, key: mutation.Key}
+		if result == storage.NotInteger {
+			return failed
+		}
+		var verdict locks.AddVerdict
+		switch verdict, failed.blocker = l.locks.CheckAdd(mutation.Key, value, mutation.Operand()); verdict {
+		case locks.AddSafe:
+			continue
+		case locks.AddOverflows:
+			failed.failure = wire.Failure_FAILURE_OVERFLOW
+		case locks.AddOutOfBounds, locks.AddUndecided:
+			failed.failure = wire.Failure_FAILURE_OUT_OF_BOUNDS
+		}
+		return failed
+	}
+	return evaluation{missingKeys: missingKeys}
+}
+
+func isSatisfied(condition *plimsollv1.Condition, exists bool, value []byte, version kv.Timestamp) bool {
+	switch condition.Kind {
+	case plimsollv1.Condition_ABSENT:
+		return !exists
+	case plimsollv1.Condition_PRESENT:
+		return exists
+	case plimsollv1.Condition_VALUE_EQUALS:
+		return exists && bytes.Equal(value, condition.Value)
+	case plimsollv1.Condition_VERSION_EQUALS:
+		return uint64(version) == condition.Version
+	default:
+		return false
+	}
+}
+
+// listEvaluatedKeys returns the keys whose rows evaluate reads.
+func listEvaluatedKeys(t *transaction) [][]byte {
+	var keys [][]byte
+	for _, condition := range t.request.Conditions {
+		keys = append(keys, condition.Key)
+	}
+	for mutation := range t.claim.Mutations.All() {
+		if mutation.Kind == kv.Add {
+			keys = append(keys, mutation.Key)
+		}
+	}
+	return keys
+}

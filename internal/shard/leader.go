@@ -1,0 +1,177 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// Records collect while an entry is in flight, so entries grow with the load.
+	// A further entry starts early once pipelineEntryBytes have collected.
+	pipelineEntryBytes = 256 << 10
+	maxPipelineDepth   = 8
+	// maxUnproposedBytes refuses votes while the log does not keep up.
+	maxUnproposedBytes = 8 << 20
+	// maxWaiterCount bounds the requests that wait on one shard.
+	maxWaiterCount = 50_000
+)
+
+// leader is the volatile state of a replica that leads, within one term and timeline.
+type leader struct {
+	replica *replica
+	env     actor.Env
+
+	// entry has the records that are not proposed yet. Their order is final.
+	entry shardstate.EntryBuilder
+	// mode is the newest Mode in the log or in entry.
+	mode *wire.Mode
+
+	// maxTimestamp is at or above every timestamp read at, voted, committed or
+	// closed, by this leader or, once hasFreshEpoch, by any earlier one (T2).
+	maxTimestamp  kv.Timestamp
+	hasFreshEpoch bool
+	// firstEpochSequence numbers the first epoch request made as the leader.
+	firstEpochSequence uint64
+	awaitingEpoch      []*transaction
+	closing            closingState
+
+	// transactions has every transaction that is waiting, proposed or undecided.
+	transactions map[kv.TxnID]*transaction
+	locks        *locks.Table[*transaction]
+	advisory     *locks.Advisory
+	// lockWaits is in deadline order.
+	lockWaits []lockWait
+	// resumable has the waiters of released locks. They run after the entry is applied.
+	resumable   []func()
+	waiterCount int
+
+	confirmations confirmationQueue
+
+	// A primary has a sender, a standby a receiver.
+	sender   *changestream.Sender
+	receiver *changestream.Receiver
+
+	lastReport *wire.ShardReport
+	nextReport time.Duration
+}
+
+func newLeader(r *replica) *leader {
+	w, mode := r.worker, r.state.Mode()
+	l := &leader{
+		replica: r, env: w.env, mode: mode,
+		maxTimestamp: max(r.state.Closed(), r.state.LastCommit()),
+		transactions: map[kv.TxnID]*transaction{},
+		locks:        locks.NewTable[*transaction](),
+		advisory:     locks.NewAdvisory(advisoryLockTTL),
+	}
+	if mode.Role.IsPrimary() {
+		l.sender = changestream.NewSender(w.env, r.shard, mode.Timeline, r.state, &w.scratch)
+	} else if mode.Role.IsStandby() {
+		l.receiver = changestream.NewReceiver(w.env, r.shard, mode.Timeline, r.state.Complete())
+	}
+	return l
+}
+
+// start takes over the undecided prepares and begins to resolve them.
+func (l *leader) start() {
+	w := l.replica.worker
+	for prepare := range l.replica.state.ListPrepares() {
+		l.recoverPrepare(prepare)
+	}
+	l.sweepInDoubt()
+	l.maybeProposeMode()
+	if l.mode.Role.IsPrimary() {
+		l.firstEpochSequence = w.requestFreshEpoch()
+	}
+	w.reporting.isDue, w.reporting.nextAnnouncement = true, 0
+}
+
+// isCurrent reports whether l still leads. Callbacks must check it first.
+func (l *leader) isCurrent() bool { return l.replica.leader == l && l.replica.raft.IsLeading() }
+
+func (l *leader) receive(from kv.NodeID, message wire.Message) {
+	switch request := message.(type) {
+	case *wire.Prepare:
+		l.receivePrepare(from, request)
+	case *wire.Decide:
+		l.receiveDecide(request)
+	case *wire.Query:
+		l.receiveQuery(from, request)
+	case *wire.Read:
+		l.receiveRead(from, request)
+	case *wire.Lock:
+		l.receiveLock(from, request)
+	case *wire.ChangeBatch:
+		l.receiveChangeBatch(from, request)
+	case *wire.StreamAck:
+		if l.sender != nil {
+			l.sender.ReceiveAck(from, request)
+		}
+	case *wire.FetchLost:
+		l.fetchLost(from, request)
+	}
+}
+
+func (l *leader) tick() {
+	l.advisory.Expire(l.env.Now())
+	l.expireLockWaits()
+	l.tickStreams()
+	// A handover that failed leaves records unproposed.
+	if l.entry.Len() > 0 {
+		l.replica.markDirty()
+	}
+}
+
+// appendRecords returns the next entry, and schedules its proposal.
+func (l *leader) appendRecords() *shardstate.EntryBuilder {
+	l.replica.markDirty()
+	return &l.entry
+}
+
+func (l *leader) maybePropose() {
+	l.resumeWaiters()
+	raft := l.replica.raft
+	depth := raft.UnappliedCount()
+	isDue := depth == 0 || depth < maxPipelineDepth && l.entry.Len() >= pipelineEntryBytes
+	if l.entry.Len() == 0 || !isDue || !raft.CanPropose() {
+		return
+	}
+	if !raft.Propose(l.entry.Finish(&l.replica.worker.scratch)) {
+		// The replica was removed from its group. Its votes are void.
+		l.replica.SetLeading(false)
+	}
+}
+
+// maybeProposeMode appends the site's Mode if it is newer, one at a time.
+func (l *leader) maybeProposeMode() {
+	mode := l.replica.worker.site.Mode
+	isPending := l.mode.Version > l.replica.state.Mode().Version
+	if mode.GetVersion() <= l.mode.Version || isPending {
+		return
+	}
+	if isFork := mode.Timeline != l.mode.Timeline; isFork && l.replica.state.InDoubtCount() > 0 {
+		return
+	}
+	l.mode = mode
+	l.appendRecords().AddMode(mode)
+}
+
+// isInRole reports whether both the applied and the newest Mode have role.
+func (l *leader) isInRole(role wire.Role) bool {
+	return l.mode.Role == role && l.replica.state.Mode().Role == role && !l.isForking()
+}
+
+// isForking reports whether a fork record is on its way. Nothing may follow it
+// in the log until it is applied, which replaces the leader.
+func (l *leader) isForking() bool { return l.mode.Timeline != l.replica.state.Mode().Timeline }
+
+// isPrimaryOf reports whether the shard decides the transactions of timeline, fenced or not.
+func (l *leader) isPrimaryOf(timeline uint64) bool {
+	return l.mode.Role.IsPrimary() && l.mode.Timeline == timeline && !l.isForking()
+}

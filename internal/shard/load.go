@@ -1,0 +1,55 @@
+package shard
+
+import "github.com/jinhai-freight/plimsoll/internal/storage"
+
+const (
+	// maxRunningLoads gives a shard that reads from disk some parallelism.
+	maxRunningLoads = 4
+	// maxLoadKeyCount splits the queue, unless one request needs more keys.
+	maxLoadKeyCount = 64
+)
+
+// loadQueue batches a replica's reads of the base, which run in the background.
+type loadQueue struct {
+	batches      []loadBatch
+	waiterCount  int
+	runningCount int
+}
+
+type loadBatch struct {
+	keys    [][]byte
+	waiters []func(*storage.Load)
+}
+
+func (q *loadQueue) isFull() bool { return q.waiterCount >= maxWaiterCount }
+
+// load calls resume with a Load that includes keys.
+func (r *replica) load(keys [][]byte, resume func(*storage.Load)) {
+	q := &r.loads
+	if len(q.batches) == 0 || len(q.batches[len(q.batches)-1].keys) >= maxLoadKeyCount {
+		q.batches = append(q.batches, loadBatch{})
+	}
+	batch := &q.batches[len(q.batches)-1]
+	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, resume)
+	q.waiterCount++
+	r.markDirty()
+}
+
+func (r *replica) maybeStartLoad() {
+	q := &r.loads
+	for len(q.batches) > 0 && q.runningCount < maxRunningLoads {
+		load, waiters := r.store.NewLoad(q.batches[0].keys), q.batches[0].waiters
+		q.batches[0] = loadBatch{}
+		q.batches = q.batches[1:]
+		q.runningCount++
+		r.runJob(load.Run, func() {
+			q.runningCount--
+			q.waiterCount -= len(waiters)
+			r.store.FinishLoad(load)
+			for _, resume := range waiters {
+				resume(load)
+			}
+			r.markDirty()
+		})
+	}
+}

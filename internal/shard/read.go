@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	defaultReadBytes = 4 << 20
+	// maxReadAheadKeyCount bounds the rows that one read loads at a time.
+	maxReadAheadKeyCount = 64
+	// maxJobCount refuses scans while a replica's background jobs pile up.
+	maxJobCount = 1024
+)
+
+// read is a wire.Read in progress.
+type read struct {
+	replica *replica
+	// leader is nil for a read that no undecided write can affect.
+	leader *leader
+	// round must be confirmed before the result is sent. Zero needs no confirmation.
+	round uint64
+
+	from      kv.NodeID
+	request   *wire.Read
+	result    *wire.ReadResult
+	byteCount int
+}
+
+func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *leader) *read {
+	return &read{replica: r, leader: l, from: from, request: request, result: &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}}
+}
+
+// receiveRead serves a strictly serializable read. It raises maxTimestamp so that
+// no later vote is at or below the read, waits for the earlier votes, and
+// confirms that no other leader could have voted below it.
+func (l *leader) receiveRead(from kv.NodeID, request *wire.Read) {
+	r, at := l.replica, kv.Timestamp(request.Timestamp)
+	if !l.isInRole(wire.Role_ROLE_PRIMARY) || !r.isOnTimeline(request.Timeline) {
+		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		return
+	}
+	if l.waiterCount+len(l.confirmations.reads) >= maxWaiterCount {
+		r.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
+		return
+	}
+	l.maxTimestamp = max(l.maxTimestamp, at)
+	rd := r.newRead(from, request, l)
+	if at > r.state.Complete() {
+		rd.round = l.requestConfirmation(at)
+	}
+	rd.run()
+}
+
+func (rd *read) run() { rd.resume(nil) }
+
+func (rd *read) resume(loaded *storage.Load) {
+	switch {
+	case rd.leader != nil && !rd.leader.isCurrent():
+	case !rd.replica.isOnTimeline(rd.request.Timeline):
+		rd.fail(wire.Failure_FAILURE_WRONG_MODE)
+	case rd.request.Range != nil:
+		rd.scan()
+	default:
+		rd.get(loaded)
+	}
+}
+
+func (rd *read) getByteLimit() int {
+	if rd.request.ByteLimit == 0 {
+		return defaultReadBytes
+	}
+	return int(rd.request.ByteLimit)
+}
+
+// get continues with the first key that has no value yet.
+func (rd *read) get(loaded *storage.Load) {
+	store, at := rd.replica.store, kv.Timestamp(rd.request.Timestamp)
+	for len(rd.result.Values) < len(rd.request.Keys) && rd.byteCount < rd.getByteLimit() {
+		key := rd.request.Keys[len(rd.result.Values)]
+		if rd.leader != nil {
+			if writer, found := rd.leader.locks.FindWriter(key, at); found {
+				rd.leader.waitForRelease(writer, rd.run)
+				return
+			}
+		}
+		value, version, result := store.Get(key, at, loaded)
+		switch result {
+		case storage.Expired:
+			rd.fail(wire.Failure_FAILURE_EXPIRED)
+			return
+		case storage.NeedsLoad:
+			rd.loadAhead()
+			return
+		default:
+			rd.addValue(kv.Row{Value: value, Version: version}, result == storage.Found)
+		}
+	}
+	rd.finish()
+}
+
+func (rd *read) addValue(row kv.Row, found bool) {
+	rd.result.Values = append(rd.result.Values, &plimsollv1.Value{Found: found, Value: row.Value, Version: uint64(row.Version)})
+	rd.byteCount += len(row.Value)
+}
+
+// loadAhead loads the next key together with those after it.
+func (rd *read) loadAhead() {
+	if rd.replica.loads.isFull() {
+		rd.fail(wire.Failure_FAILURE_OVERLOADED)
+		return
+	}
+	keys := rd.request.Keys[len(rd.result.Values):]
+	rd.replica.load(keys[:min(len(keys), maxReadAheadKeyCount)], rd.resume)
+}
+
+func (rd *read) scan() {
+	r, keyRange, at := rd.replica, toRange(rd.request.Range), kv.Timestamp(rd.request.Timestamp)
+	if rd.leader != nil {
+		if writer, found := rd.leader.locks.FindRangeWriter(keyRange, at); found {
+			rd.leader.waitForRelease(writer, rd.run)
+			return
+		}
+	}
+	if r.jobCount >= maxJobCount {
+		rd.fail(wire.Failure_FAILURE_OVERLOADED)
+		return
+	}
+	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.getByteLimit())
+	if !ok {
+		rd.fail(wire.Failure_FAILURE_EXPIRED)
+		return
+	}
+	r.runJob(func() error { return rd.setRows(scan.Run()) }, rd.finish)
+}
+
+func (rd *read) setRows(rows []kv.Row, more bool, err error) error {
+	converted := make([]plimsollv1.Row, len(rows))
+	rd.result.Rows, rd.result.More = make([]*plimsollv1.Row, len(rows)), more
+	for i, row := range rows {
+		converted[i].Key, converted[i].Value, converted[i].Version = row.Key, row.Value, uint64(row.Version)
+		rd.result.Rows[i] = &converted[i]
+	}
+	return err
+}
+
+func (rd *read) fail(failure wire.Failure) { rd.replica.worker.reject(rd.from, rd.request, failure) }
+
+func (rd *read) finish() {
+	switch l := rd.leader; {
+	case l == nil:
+		rd.send()
+	case !l.isCurrent():
+	case rd.round <= rd.replica.raft.ConfirmedRound():
+		rd.send()
+	default:
+		l.confirmations.reads = append(l.confirmations.reads, rd)
+	}
+}
+
+func (rd *read) send() { rd.replica.worker.env.Send(rd.from, rd.result) }

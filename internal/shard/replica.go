@@ -1,0 +1,170 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// replica is this node's copy of one shard. It implements multiraft.StateMachine.
+type replica struct {
+	worker *Worker
+	shard  kv.ShardID
+	raft   *multiraft.Replica
+	store  *storage.Store
+	state  *shardstate.State
+	// leader is nil unless the replica leads.
+	leader *leader
+
+	loads       loadQueue
+	checkpoints checkpointSchedule
+	pins        []*pin
+	history     timestampHistory
+	// awaitingApplied holds the requests for timestamps above state.Applied().
+	awaitingApplied []appliedWaiter
+	// jobCount is the number of background jobs that use the store.
+	jobCount int
+	isDirty  bool
+}
+
+// openReplica opens a shard that the log has a group for. It blocks.
+func (w *Worker) openReplica(shard kv.ShardID) error {
+	base, err := w.engine.OpenBase(shard)
+	if err != nil {
+		return err
+	}
+	store, metadata, err := storage.Open(base, storage.Options{RowCacheBytes: w.budgets.rowCacheBytes})
+	if err != nil {
+		return errors.Join(err, base.Close())
+	}
+	r := &replica{worker: w, shard: shard, store: store}
+	var position *wire.LogPosition
+	if r.state, position, err = shardstate.Open(store, metadata, &w.scratch); err == nil {
+		r.raft, err = w.host.OpenReplica(shard, position, r)
+	}
+	if err != nil {
+		return errors.Join(err, store.Close())
+	}
+	r.raft.ReleaseLog(position.GetIndex())
+	w.replicas = append(w.replicas, r)
+	w.byShard[shard] = r
+	r.followSiteState()
+	return nil
+}
+
+// Apply implements multiraft.StateMachine.
+func (r *replica) Apply(index uint64, data []byte) {
+	var observe shardstate.Observer
+	if r.leader != nil {
+		observe = r.leader.observe
+		r.markDirty()
+	}
+	previous := r.state.Mode()
+	if err := r.state.Apply(data, observe); err != nil {
+		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
+	}
+	if mode := r.state.Mode(); mode != previous {
+		r.changeMode(previous, mode)
+	}
+	r.resumeAppliedWaiters()
+}
+
+func (r *replica) changeMode(previous, mode *wire.Mode) {
+	r.worker.reporting.isDue = true
+	if mode.Timeline == previous.Timeline {
+		r.followSiteState()
+		return
+	}
+	r.closePins(kv.Timestamp(mode.ForkTimestamp) + 1)
+	r.awaitingApplied = nil
+	// A leader's timestamps and streams belong to one timeline.
+	r.SetLeading(r.leader != nil)
+}
+
+// SetLeading implements multiraft.StateMachine.
+func (r *replica) SetLeading(leading bool) {
+	r.leader = nil
+	if leading {
+		r.leader = newLeader(r)
+		r.leader.start()
+	}
+}
+
+func (r *replica) followSiteState() {
+	if shards := r.worker.site.Shards; int(r.shard) < len(shards) {
+		r.raft.SetPlacement(shards[r.shard].Nodes)
+	}
+	if r.leader != nil {
+		r.leader.maybeProposeMode()
+	}
+}
+
+// receive handles a request, and returns false if only a leader could.
+func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
+	switch request := message.(type) {
+	case *wire.Pin:
+		r.receivePin(from, request)
+		return true
+	case *wire.Digest:
+		r.receiveDigest(from, request)
+		return true
+	case *wire.Read:
+		if request.Pinned {
+			r.readPinned(from, request)
+			return true
+		}
+		if request.Standby {
+			r.readStandby(from, request)
+			return true
+		}
+	}
+	if r.leader == nil || !r.raft.IsLeading() {
+		return false
+	}
+	r.leader.receive(from, message)
+	return true
+}
+
+func (r *replica) markDirty() {
+	if !r.isDirty {
+		r.isDirty = true
+		r.worker.dirty = append(r.worker.dirty, r)
+	}
+}
+
+func (r *replica) flush() {
+	r.maybeStartLoad()
+	if r.leader != nil {
+		r.leader.maybePropose()
+	}
+}
+
+// runJob runs job in the background, and then done. A storage error stops the node.
+func (r *replica) runJob(job func() error, done func()) {
+	r.jobCount++
+	var err error
+	r.worker.env.Go(func() { err = job() }, func() {
+		r.jobCount--
+		if err != nil {
+			r.fail(err)
+		}
+		done()
+	})
+}
+
+func (r *replica) fail(err error) { r.worker.env.Fail(fmt.Errorf("shard %d: %w", r.shard, err)) }
+
+// getProgress returns the site's watermarks. They are all zero unless they belong
+// to the timeline that this replica has applied: compared with the timestamps of
+// another timeline they would mean nothing.
+func (r *replica) getProgress() *wire.SiteProgress {
+	if progress := r.worker.progress; progress.Timeline == r.state.Mode().Timeline {
+		return progress
+	}
+	return nil
+}

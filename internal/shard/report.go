@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Unchanged reports and leader announcements are repeated, because they can be lost.
+const (
+	reportRepeatInterval = 200 * time.Millisecond
+	announcementInterval = 250 * time.Millisecond
+)
+
+type reportingState struct {
+	// isDue makes the next Flush look for changes.
+	isDue            bool
+	nextAnnouncement time.Duration
+}
+
+// sendReports tells the control agent about the led shards that have changed,
+// and the site's gateways which shards this worker leads.
+func (w *Worker) sendReports() {
+	if !w.reporting.isDue {
+		return
+	}
+	w.reporting.isDue = false
+	var reports []*wire.ShardReport
+	for _, r := range w.replicas {
+		if r.leader != nil && r.leader.isReportDue() {
+			reports = append(reports, r.leader.buildReport())
+		}
+	}
+	if len(reports) > 0 {
+		w.env.Send(w.config.Node, &wire.ShardReports{Reports: reports})
+	}
+	if now := w.env.Now(); now >= w.reporting.nextAnnouncement {
+		w.reporting.nextAnnouncement = now + announcementInterval
+		w.announceLeaders()
+	}
+}
+
+func (w *Worker) announceLeaders() {
+	leaders := &wire.Leaders{}
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())
+		}
+	}
+	if len(leaders.Shards) == 0 {
+		return
+	}
+	for _, node := range w.site.ListLocalNodes() {
+		w.env.Send(node, leaders)
+	}
+}
+
+func (l *leader) isReportDue() bool {
+	last, state := l.lastReport, l.replica.state
+	return last == nil || l.env.Now() >= l.nextReport ||
+		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
+		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(state.InDoubtCount())
+}
+
+func (l *leader) buildReport() *wire.ShardReport {
+	r, state := l.replica, l.replica.state
+	report := &wire.ShardReport{
+		Shard: uint32(r.shard), Term: r.raft.Term(), ModeVersion: state.Mode().Version, Timeline: state.Mode().Timeline,
+		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
+		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
+		InDoubtCount: uint32(state.InDoubtCount()), BacklogBytes: uint64(state.BacklogBytes()),
+		LostBatchCount: uint32(len(state.LostBatches())),
+	}
+	position := r.raft.AppliedPosition()
+	for _, voter := range position.Voters {
+		node := uint32(multiraft.NodeOfReplica(voter))
+		report.Voters = append(report.Voters, node)
+		if r.raft.IsSynchronized(voter) {
+			report.Synchronized = append(report.Synchronized, node)
+		}
+	}
+	for _, learner := range position.Learners {
+		report.Learners = append(report.Learners, uint32(multiraft.NodeOfReplica(learner)))
+	}
+	l.lastReport, l.nextReport = report, l.env.Now()+reportRepeatInterval
+	return report
+}

@@ -1,0 +1,121 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// applySliceBytes bounds the compressed batches that one replica applies at a time.
+	applySliceBytes = 512 << 10
+	// appliedWaitTimeout and maxAppliedWaiterCount bound the requests that wait for a timestamp.
+	appliedWaitTimeout    = 15 * time.Second
+	maxAppliedWaiterCount = 10_000
+)
+
+// applyUpToCut applies a standby's received batches up to the site's cut. It
+// pauses while the deltas are full; checkpoints then make room.
+func (r *replica) applyUpToCut() {
+	cut := kv.Timestamp(r.getProgress().GetCut())
+	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut {
+		return
+	}
+	// The replica that holds the visible cut back must go on, or no checkpoint could free memory.
+	if r.worker.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetVisibleCut())) {
+		return
+	}
+	if err := r.state.ApplyUpTo(cut, applySliceBytes); err != nil {
+		r.fail(err)
+	}
+	r.worker.reporting.isDue = true
+	r.resumeAppliedWaiters()
+}
+
+type appliedWaiter struct {
+	timestamp kv.Timestamp
+	deadline  time.Duration
+	resume    func()
+}
+
+// waitUntilApplied calls resume once the store has every commit up to
+// timestamp. It drops the request after a timeout, or if too many are waiting.
+func (r *replica) waitUntilApplied(timestamp kv.Timestamp, resume func()) {
+	if timestamp <= r.state.Applied() {
+		resume()
+		return
+	}
+	now := r.worker.env.Now()
+	for len(r.awaitingApplied) > 0 && r.awaitingApplied[0].deadline <= now {
+		r.awaitingApplied = r.awaitingApplied[1:]
+	}
+	if len(r.awaitingApplied) < maxAppliedWaiterCount {
+		r.awaitingApplied = append(r.awaitingApplied, appliedWaiter{timestamp, now + appliedWaitTimeout, resume})
+	}
+}
+
+func (r *replica) resumeAppliedWaiters() {
+	var ready []func()
+	r.awaitingApplied = slices.DeleteFunc(r.awaitingApplied, func(waiter appliedWaiter) bool {
+		isReady := waiter.timestamp <= r.state.Applied()
+		if isReady {
+			ready = append(ready, waiter.resume)
+		}
+		return isReady
+	})
+	for _, resume := range ready {
+		resume()
+	}
+}
+
+// isOnTimeline reports whether the replica's data belongs to timeline.
+func (r *replica) isOnTimeline(timeline uint64) bool {
+	return r.state.Mode().Timeline == timeline && !r.state.IsDiverged()
+}
+
+// readStandby serves a read at or below the cut. Any replica can, because what
+// it has applied never changes within a timeline.
+func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
+	if !r.isOnTimeline(request.Timeline) || !r.state.Mode().Role.IsStandby() {
+		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		return
+	}
+	r.waitUntilApplied(kv.Timestamp(request.Timestamp), r.newRead(from, request, nil).run)
+}
+
+// receiveChangeBatch appends the next batch of the primary's stream to the log.
+func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
+	if l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY) && l.receiver.Accept(from, batch) {
+		l.appendRecords().AddChangeBatch(batch)
+	}
+}
+
+func (l *leader) tickStreams() {
+	r, w := l.replica, l.replica.worker
+	switch {
+	case r.state.IsDiverged():
+	case l.sender != nil:
+		l.sender.Tick()
+	case l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY):
+		freeBytes := w.budgets.backlogBytes/len(w.replicas) - r.state.BacklogBytes()
+		if w.budgets.isDiskSpaceLow {
+			freeBytes = 0
+		}
+		l.receiver.Tick(r.state.Complete(), freeBytes, w.remoteNodes)
+	}
+}
+
+// fetchLost serves the commits that forks have saved for the reconciliation log.
+func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
+	lost := l.replica.state.LostBatches()
+	if len(lost) > 0 && lost[0].Sequence <= request.DiscardUpTo {
+		l.appendRecords().AddDiscardLost(request.DiscardUpTo)
+	}
+	result := &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId}
+	if i := slices.IndexFunc(lost, func(batch *wire.LostBatch) bool { return batch.Sequence > request.AfterSequence }); i >= 0 {
+		result.Lost = lost[i]
+	}
+	l.env.Send(from, result)
+}

@@ -1,0 +1,36 @@
+package shard
+
+import "sync/atomic"
+
+// Stats is shared by a node's workers, and may be read from any goroutine.
+type Stats struct {
+	// Counters.
+	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
+	// Gauges.
+	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes atomic.Int64
+}
+
+// publishedStats is one worker's present contribution to Stats.
+type publishedStats struct {
+	electionCount                                                     uint64
+	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes int
+}
+
+func (w *Worker) publishStats() {
+	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
+	for _, r := range w.replicas {
+		current.backlogBytes += r.state.BacklogBytes()
+		if r.leader != nil {
+			current.leaderCount++
+			current.inDoubtCount += r.state.InDoubtCount()
+		}
+	}
+	stats, previous := w.config.Stats, w.published
+	stats.ElectionCount.Add(current.electionCount - previous.electionCount)
+	stats.ReplicaCount.Add(int64(current.replicaCount - previous.replicaCount))
+	stats.LeaderCount.Add(int64(current.leaderCount - previous.leaderCount))
+	stats.InDoubtCount.Add(int64(current.inDoubtCount - previous.inDoubtCount))
+	stats.DeltaBytes.Add(int64(current.deltaBytes - previous.deltaBytes))
+	stats.BacklogBytes.Add(int64(current.backlogBytes - previous.backlogBytes))
+	w.published = current
+}

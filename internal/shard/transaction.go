@@ -1,0 +1,140 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// phase is a transaction's progress on a leader. It only moves forward.
+type phase uint8
+
+const (
+	// phaseWaiting has no record and no lock: it waits for a lock, a row or an epoch.
+	phaseWaiting phase = iota
+	// phaseVoting has a vote or a refusal on its way through the log.
+	phaseVoting
+	// phasePrepared has an applied yes vote and no decision.
+	phasePrepared
+	// phaseDeciding has a decision on its way through the log.
+	phaseDeciding
+	phaseFinished
+)
+
+// transaction is the leader's view of one attempt. It implements locks.Holder.
+type transaction struct {
+	id    kv.TxnID
+	phase phase
+	// request is nil if an earlier leader voted, or if there is only a refusal.
+	request *wire.Prepare
+	claim   locks.Claim
+	// vote is not zero exactly while the transaction holds locks.
+	vote kv.Timestamp
+
+	// coordinator and inquirers are sent the next applied status.
+	coordinator kv.NodeID
+	inquirers   []kv.NodeID
+	// failure and failedKey explain a no vote.
+	failure   wire.Failure
+	failedKey []byte
+
+	// These record a wait for rows, for any lock, and for an advisory lock.
+	hasLoaded, hasWaited, hasQueued bool
+	// resolveAt is when a prepared transaction is next reported as in doubt.
+	resolveAt  time.Duration
+	isReported bool
+	// waiters are resumed when the locks are released.
+	waiters []func()
+}
+
+// GetVote implements locks.Holder.
+func (t *transaction) GetVote() kv.Timestamp { return t.vote }
+
+// GetClaim implements locks.Holder.
+func (t *transaction) GetClaim() *locks.Claim { return &t.claim }
+
+func (t *transaction) isCrossShard() bool {
+	return t.request == nil || len(t.request.Participants) > 0
+}
+
+func (t *transaction) addInquirer(node kv.NodeID) {
+	if node != t.coordinator && !slices.Contains(t.inquirers, node) {
+		t.inquirers = append(t.inquirers, node)
+	}
+}
+
+// recoverPrepare takes the locks of a prepare that an earlier leader replicated.
+func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
+	t := &transaction{id: prepare.ID, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
+	l.transactions[t.id] = t
+	l.locks.Acquire(t)
+	l.maxTimestamp = max(l.maxTimestamp, t.vote)
+}
+
+// observe implements shardstate.Observer. Every answer about a transaction comes
+// from here or from the applied state, never from what the leader intended (C3).
+func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
+	t := l.transactions[id]
+	if t == nil {
+		return
+	}
+	if t.phase == phaseVoting || len(t.inquirers) > 0 {
+		vote := l.newVote(id, status)
+		vote.Failure, vote.Key = t.failure, t.failedKey
+		if t.coordinator != 0 {
+			l.env.Send(t.coordinator, vote)
+		}
+		for _, node := range t.inquirers {
+			l.env.Send(node, vote)
+		}
+		t.inquirers = nil
+	}
+	if status.State != wire.TxnState_TXN_STATE_PREPARED {
+		l.finish(t, status)
+	} else if t.phase == phaseVoting {
+		t.phase, t.resolveAt = phasePrepared, l.env.Now()+getResolutionDelay(t.request)
+	}
+}
+
+func (l *leader) newVote(id kv.TxnID, status shardstate.Status) *wire.Vote {
+	return &wire.Vote{Shard: uint32(l.replica.shard), IdHigh: id.High, IdLow: id.Low, State: status.State, Timestamp: uint64(status.Timestamp)}
+}
+
+// finish releases the locks of a transaction whose outcome is applied.
+func (l *leader) finish(t *transaction, status shardstate.Status) {
+	t.phase = phaseFinished
+	delete(l.transactions, t.id)
+	if t.vote == 0 {
+		return
+	}
+	l.locks.Release(t)
+	l.resumable = append(l.resumable, t.waiters...)
+	t.waiters = nil
+	if owner := t.request.GetLockOwner(); owner != 0 && t.isCrossShard() && status.State == wire.TxnState_TXN_STATE_COMMITTED {
+		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
+	}
+}
+
+// waitForRelease calls resume after holder has released its locks or, if holder
+// is nil, after the entry that is being applied.
+func (l *leader) waitForRelease(holder *transaction, resume func()) {
+	l.waiterCount++
+	if holder == nil {
+		l.resumable = append(l.resumable, resume)
+	} else {
+		holder.waiters = append(holder.waiters, resume)
+	}
+}
+
+func (l *leader) resumeWaiters() {
+	resumable := l.resumable
+	l.resumable = nil
+	l.waiterCount -= len(resumable)
+	for _, resume := range resumable {
+		resume()
+	}
+}

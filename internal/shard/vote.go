@@ -1,0 +1,180 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// lockWaitTimeout bounds a transaction's wait for locks. It is below the age at
+// which the transaction's other participants would report it as in doubt.
+const lockWaitTimeout = 200 * time.Millisecond
+
+type lockWait struct {
+	transaction *transaction
+	deadline    time.Duration
+}
+
+// receivePrepare votes on a transaction, or repeats the vote that it has.
+func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
+	if !l.isPrimaryOf(request.Timeline) {
+		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		return
+	}
+	id := request.TxnID()
+	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		l.env.Send(from, l.newVote(id, status))
+		return
+	}
+	if t := l.transactions[id]; t != nil {
+		t.addInquirer(from)
+		return
+	}
+	t := &transaction{id: id, request: request, coordinator: from, claim: newClaim(request)}
+	l.transactions[id] = t
+	l.replica.worker.recordActivity()
+	l.tryVote(t, nil)
+}
+
+func newClaim(request *wire.Prepare) locks.Claim {
+	claim := locks.Claim{ReadKeys: request.ReadKeys[:len(request.ReadKeys):len(request.ReadKeys)], Mutations: request.Mutations}
+	for _, condition := range request.Conditions {
+		claim.ReadKeys = append(claim.ReadKeys, condition.Key)
+	}
+	for _, keyRange := range request.ReadRanges {
+		claim.ReadRanges = append(claim.ReadRanges, toRange(keyRange))
+	}
+	return claim
+}
+
+func toRange(keyRange *plimsollv1.KeyRange) kv.Range {
+	return kv.Range{Start: keyRange.Start, End: keyRange.End}
+}
+
+// tryVote locks, validates, evaluates and votes in one step. If it has to wait
+// for anything, it changes nothing and is called again from the start.
+func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
+	if t.phase != phaseWaiting || !l.isCurrent() {
+		return
+	}
+	if failure := l.checkAdmission(t); failure != wire.Failure_FAILURE_NONE {
+		l.refuse(t, failure, nil)
+		return
+	}
+	if failure, key := validateReads(l.replica.store, t); failure != wire.Failure_FAILURE_NONE {
+		l.refuse(t, failure, key)
+		return
+	}
+	if holder, key, found := l.locks.FindConflict(&t.claim); found {
+		l.waitOrDie(t, holder, key)
+		return
+	}
+	if l.waitForAdvisoryLocks(t) {
+		return
+	}
+	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
+	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
+	if !ok || !l.hasFreshEpoch {
+		l.waitForEpoch(t)
+		return
+	}
+	switch result := l.evaluate(t, loaded); {
+	case len(result.missingKeys) > 0:
+		l.loadRows(t, result.missingKeys)
+	case result.blocker != nil:
+		l.waitOrDie(t, result.blocker, result.key)
+	case result.failure != wire.Failure_FAILURE_NONE:
+		l.maxTimestamp = vote
+		l.refuse(t, result.failure, result.key)
+	default:
+		l.voteYes(t, vote)
+	}
+}
+
+func (l *leader) checkAdmission(t *transaction) wire.Failure {
+	switch {
+	case !l.isInRole(wire.Role_ROLE_PRIMARY):
+		return wire.Failure_FAILURE_WRONG_MODE
+	case l.entry.Len() >= maxUnproposedBytes || l.waiterCount+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
+		return wire.Failure_FAILURE_OVERLOADED
+	case len(t.claim.Mutations) > 0:
+		return l.replica.worker.budgets.checkRoom()
+	}
+	return wire.Failure_FAILURE_NONE
+}
+
+func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
+	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
+	l.locks.Acquire(t)
+	if t.isCrossShard() {
+		l.appendRecords().AddPrepare(t.id, vote, t.request.Participants, &t.claim)
+		return
+	}
+	l.appendRecords().AddCommit(t.id, vote, t.claim.Mutations)
+	// The vote is the commit timestamp, so the next owner's fresh epoch is above it.
+	if owner := t.request.LockOwner; owner != 0 {
+		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
+	}
+}
+
+// refuse replicates a no vote, so that no duplicate of the request can get a yes
+// (C1). Its commit also confirms the leadership for a failed condition.
+func (l *leader) refuse(t *transaction, failure wire.Failure, key []byte) {
+	t.phase, t.failure, t.failedKey = phaseVoting, failure, key
+	if !l.isForking() {
+		l.appendRecords().AddDecision(t.id, 0)
+	}
+}
+
+// waitOrDie waits for holder unless that could deadlock. A cycle needs two
+// cross-shard transactions that both still wait for a vote; among those, only
+// the older may wait.
+func (l *leader) waitOrDie(t, holder *transaction, key []byte) {
+	canDeadlock := t.isCrossShard() && holder.isCrossShard() && holder.request != nil && holder.phase != phaseDeciding
+	if canDeadlock && !isOlder(t, holder) {
+		l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
+		return
+	}
+	l.startLockWait(t, key)
+	l.waitForRelease(holder, func() { l.tryVote(t, nil) })
+}
+
+func isOlder(t, other *transaction) bool {
+	if t.request.Priority != other.request.Priority {
+		return t.request.Priority < other.request.Priority
+	}
+	return t.id.Compare(other.id) < 0
+}
+
+func (l *leader) startLockWait(t *transaction, key []byte) {
+	t.failedKey = key
+	if !t.hasWaited {
+		t.hasWaited = true
+		l.lockWaits = append(l.lockWaits, lockWait{t, l.env.Now() + lockWaitTimeout})
+	}
+}
+
+func (l *leader) expireLockWaits() {
+	for len(l.lockWaits) > 0 && l.lockWaits[0].deadline <= l.env.Now() {
+		t := l.lockWaits[0].transaction
+		l.lockWaits[0] = lockWait{}
+		l.lockWaits = l.lockWaits[1:]
+		if t.phase == phaseWaiting {
+			l.refuse(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
+		}
+	}
+}
+
+// loadRows retries t once missingKeys are read from the base. The second time it
+// loads every key, because the row cache may keep evicting the others.
+func (l *leader) loadRows(t *transaction, missingKeys [][]byte) {
+	if t.hasLoaded {
+		missingKeys = listEvaluatedKeys(t)
+	}
+	t.hasLoaded = true
+	l.replica.load(missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
+}

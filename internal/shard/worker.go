@@ -1,0 +1,220 @@
+// Package shard runs shard replicas: it connects their Raft groups, replicated
+// state and storage, and serves reads and votes where a replica leads.
+//
+// A Worker is the actor that hosts a fixed subset of a node's shards. A replica
+// holds what every member of a group has. A leader exists only while its replica
+// leads; dropping it cancels all waiting requests, which gateways repeat.
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// maintenanceInterval paces the work that is not on a request's path.
+const maintenanceInterval = 100 * time.Millisecond
+
+// Config describes one worker.
+type Config struct {
+	Node        kv.NodeID
+	Actor       actor.ID
+	WorkerCount int
+	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
+	MemoryBytes int64
+	Stats       *Stats
+}
+
+// Worker implements actor.Actor.
+type Worker struct {
+	env    actor.Env
+	log    wal.Log
+	engine storage.Engine
+	config Config
+	host   *multiraft.Host
+
+	replicas []*replica
+	byShard  map[kv.ShardID]*replica
+	// dirty lists the replicas that have work for Flush.
+	dirty   []*replica
+	scratch wire.Scratch
+
+	site        *wire.SiteState
+	remoteNodes []kv.NodeID
+	progress    *wire.SiteProgress
+
+	epochs      epochRequests
+	reporting   reportingState
+	published   publishedStats
+	budgets     budgets
+	maintenance time.Duration // when it is next due
+}
+
+// Bootstrap returns the log batch that creates self's shard replicas in a new site.
+func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
+	var batch wal.Batch
+	for shard, placement := range state.Shards {
+		if !slices.Contains(placement.Nodes, uint32(self)) {
+			continue
+		}
+		nodes := make([]kv.NodeID, len(placement.Nodes))
+		for i, node := range placement.Nodes {
+			nodes[i] = kv.NodeID(node)
+		}
+		group := multiraft.Bootstrap(kv.ShardID(shard), self, nodes)
+		batch.Updates, batch.Metadata = append(batch.Updates, group.Updates...), append(batch.Metadata, group.Metadata...)
+	}
+	return batch
+}
+
+// NewWorker opens the worker's replicas and replays their logs. It blocks.
+func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config) (*Worker, error) {
+	w := &Worker{
+		env: env, log: log, engine: engine, config: config,
+		host:    multiraft.NewHost(env, log, config.Node),
+		byShard: map[kv.ShardID]*replica{},
+		site:    &wire.SiteState{}, progress: &wire.SiteProgress{},
+	}
+	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
+	w.budgets = newBudgets(config.MemoryBytes, len(groups))
+	for _, group := range groups {
+		if err := w.openReplica(group.Group); err != nil {
+			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
+		}
+		w.host.Flush()
+	}
+	return w, nil
+}
+
+func (w *Worker) isResponsibleFor(shard kv.ShardID) bool {
+	return shard != kv.ControlGroup && actor.WorkerOfShard(shard, w.config.WorkerCount) == w.config.Actor
+}
+
+// Close closes the stores. The loop and all jobs must have stopped.
+func (w *Worker) Close() error {
+	var errs []error
+	for _, r := range w.replicas {
+		r.closePins(0)
+		errs = append(errs, r.store.Close())
+	}
+	return errors.Join(errs...)
+}
+
+// Receive implements actor.Actor.
+func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.SiteState:
+		w.setSiteState(message)
+	case *wire.SiteProgress:
+		w.setProgress(message)
+	case *wire.Liveness:
+		w.setLiveness(message)
+	case *wire.FreshEpoch:
+		w.receiveFreshEpoch(message)
+	default:
+		if w.host.Receive(from, message) {
+			return
+		}
+		if r := w.byShard[wire.GetShard(message)]; r == nil || !r.receive(from, message) {
+			w.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
+		}
+	}
+}
+
+// reject answers a request without acting on it. Other messages are dropped.
+func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failure) {
+	shard := uint32(wire.GetShard(message))
+	switch request := message.(type) {
+	case *wire.Prepare:
+		w.env.Send(from, &wire.Vote{Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Failure: failure})
+	case *wire.Query:
+		w.env.Send(from, &wire.Vote{Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Failure: failure})
+	case *wire.Read:
+		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.Lock:
+		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.Pin:
+		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.Digest:
+		w.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	}
+}
+
+func (w *Worker) setSiteState(site *wire.SiteState) {
+	w.site, w.remoteNodes = site, site.ListRemoteNodes()
+	for _, r := range w.replicas {
+		r.followSiteState()
+	}
+}
+
+func (w *Worker) setProgress(progress *wire.SiteProgress) {
+	w.progress = progress
+	for _, r := range w.replicas {
+		r.applyUpToCut()
+	}
+}
+
+func (w *Worker) setLiveness(liveness *wire.Liveness) {
+	w.host.SetLiveness(liveness)
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			r.leader.sweepInDoubt()
+		}
+	}
+}
+
+// Tick implements actor.Actor.
+func (w *Worker) Tick() {
+	w.host.Tick()
+	for _, r := range w.replicas {
+		r.applyUpToCut()
+		if r.leader != nil {
+			r.leader.tick()
+		}
+	}
+	w.maybeRequestEpoch()
+	w.reporting.isDue = true
+	if now := w.env.Now(); now >= w.maintenance {
+		w.maintenance = now + maintenanceInterval
+		w.runMaintenance()
+	}
+}
+
+func (w *Worker) runMaintenance() {
+	w.measureUsage()
+	for _, r := range w.replicas {
+		r.expirePins()
+		r.maybeCheckpoint()
+		if r.leader != nil {
+			r.leader.sweepInDoubt()
+			r.leader.maybeRaiseHorizon()
+		}
+	}
+	w.publishStats()
+}
+
+// Flush implements actor.Actor.
+func (w *Worker) Flush() {
+	// Applying entries produces more records, and proposing them more Raft work.
+	for w.host.Flush(); len(w.dirty) > 0; w.host.Flush() {
+		for i := 0; i < len(w.dirty); i++ {
+			w.dirty[i].isDirty = false
+			w.dirty[i].flush()
+		}
+		w.dirty = w.dirty[:0]
+	}
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			r.leader.sendConfirmedResults()
+		}
+	}
+	w.sendReports()
+}
