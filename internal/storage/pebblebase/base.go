@@ -1,0 +1,117 @@
+package pebblebase
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// base implements storage.Base. Locks are taken in the order of the fields.
+type base struct {
+	engine        *Engine
+	shard         kv.ShardID
+	fs            vfs.FS
+	directory     string
+	db            *pebble.DB
+	writerOptions sstable.WriterOptions
+
+	// closing tells long reads to give up useMutex.
+	closing atomic.Bool
+	// useMutex is held for reading during every use of db, and for writing by Close.
+	useMutex sync.RWMutex
+
+	// commitMutex keeps state and the rows in db consistent with each other.
+	commitMutex sync.Mutex
+	state       atomic.Pointer[state]
+	// failure is set when a commit may or may not be durable.
+	failure error
+	// obsoleteMetaFiles are deleted once no view refers to them.
+	obsoleteMetaFiles []string
+
+	viewMutex sync.Mutex
+	views     map[*view]struct{}
+}
+
+func (b *base) getPath(name string) string { return b.fs.PathJoin(b.directory, name) }
+
+// beginUse prevents Close until endUse. It returns false if Close has started.
+func (b *base) beginUse() bool {
+	if !b.useMutex.TryRLock() {
+		return false
+	}
+	if b.closing.Load() {
+		b.endUse()
+		return false
+	}
+	return true
+}
+
+func (b *base) endUse() { b.useMutex.RUnlock() }
+
+func (b *base) NewView() (storage.View, error) {
+	if !b.beginUse() {
+		return nil, storage.ErrClosed
+	}
+	defer b.endUse()
+	b.commitMutex.Lock()
+	defer b.commitMutex.Unlock()
+	if b.failure != nil {
+		return nil, b.failure
+	}
+	created := &view{base: b, state: b.state.Load(), snapshot: b.db.NewSnapshot()}
+	b.viewMutex.Lock()
+	defer b.viewMutex.Unlock()
+	b.views[created] = struct{}{}
+	return created, nil
+}
+
+func (b *base) listViews() []*view {
+	b.viewMutex.Lock()
+	defer b.viewMutex.Unlock()
+	return slices.Collect(maps.Keys(b.views))
+}
+
+func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
+	if b.closing.Load() {
+		return nil, storage.ErrClosed
+	}
+	return &batch{base: b, recordKeys: recordKeys}, nil
+}
+
+func (b *base) Close() error {
+	b.closing.Store(true)
+	b.useMutex.Lock()
+	defer b.useMutex.Unlock()
+	if b.db == nil {
+		return nil
+	}
+	var err error
+	for _, open := range b.listViews() {
+		err = errors.Join(err, open.release())
+	}
+	err = errors.Join(err, b.db.Close())
+	b.db = nil
+	b.engine.setBase(b.shard, nil)
+	return err
+}
+
+func (b *base) addStats(stats *Stats) {
+	if !b.beginUse() {
+		return
+	}
+	defer b.endUse()
+	metrics := b.db.Metrics()
+	stats.TableBytes += metrics.DiskSpaceUsage()
+	stats.KeyListBytes += uint64(b.state.Load().sumKeyListBytes())
+	stats.CompactionDebtBytes += metrics.Compact.EstimatedDebt
+	stats.MaxReadAmplification = max(stats.MaxReadAmplification, metrics.ReadAmp())
+}
