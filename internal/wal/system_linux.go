@@ -1,0 +1,36 @@
+package wal
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+func getFileIdentity(file vfs.File) (fileIdentity, error) {
+	if file.Fd() == vfs.InvalidFd {
+		return fileIdentity{}, nil
+	}
+	var status unix.Statx_t
+	if err := unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return fileIdentity{}, err
+	}
+	identity := fileIdentity{Inode: status.Ino}
+	if status.Mask&unix.STATX_BTIME != 0 {
+		identity.BirthTime = time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)).UnixNano()
+	}
+	return identity, nil
+}
+
+// enableDirectIO makes writes bypass the page cache, which saves CPU and leaves the
+// cache to the table. A file system without direct I/O stays buffered.
+func enableDirectIO(file vfs.File) {
+	if file.Fd() == vfs.InvalidFd {
+		return
+	}
+	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil {
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_DIRECT)
+	}
+}
+
+func extendFile(descriptor uintptr, size int64) error { return unix.Ftruncate(int(descriptor), size) }
