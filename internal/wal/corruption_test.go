@@ -39,7 +39,8 @@ func readFile(t failer, fs vfs.FS, path string) []byte {
 func writeFile(t failer, fs vfs.FS, path string, content []byte) {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	requireNoError(t, err)
-	_, err = file.Write(content)
+	// In race builds, the in-memory Write overwrites its argument.
+	_, err = file.Write(bytes.Clone(content))
 	requireNoError(t, errors.Join(err, file.Close()))
 }
 

@@ -1,6 +1,8 @@
 package wal_test
 
 import (
+	"bytes"
+	"fmt"
 	"math"
 	"reflect"
 	"testing"
@@ -35,10 +37,9 @@ func requireNoError(t failer, err error) {
 func makeEntry(index uint64, size int, seed byte) wal.Entry {
 	entry := wal.Entry{Index: index, Term: 1, Type: seed}
 	if size > 0 {
-		entry.Data = make([]byte, size)
-	}
-	for i := range entry.Data {
-		entry.Data[i] = seed + byte(index) + byte(i%251)
+		// The pattern's length does not divide a sector's, so misplaced sectors show.
+		pattern := fmt.Appendf(nil, "%09d:%03d", index, seed)
+		entry.Data = bytes.Repeat(pattern, size/len(pattern)+1)[:size]
 	}
 	return entry
 }
