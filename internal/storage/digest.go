@@ -2,6 +2,7 @@ package storage
 
 import (
 	"encoding/binary"
+	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -30,14 +31,21 @@ func (hasher *rowHasher) add(row kv.Row) {
 // Digest returns a hash of all keys, values and versions, and the number of rows.
 // Replicas with equal rows have equal digests, wherever their checkpoints are.
 func (snapshot *Snapshot) Digest() (digest, rowCount uint64, err error) {
-	return snapshot.digestRange(kv.Range{})
+	return snapshot.digestRange(kv.Range{}, math.MaxUint64)
 }
 
-func (snapshot *Snapshot) digestRange(r kv.Range) (digest, rowCount uint64, err error) {
+// digestRange hashes the first rowLimit rows of r.
+func (snapshot *Snapshot) digestRange(r kv.Range, rowLimit uint64) (digest, rowCount uint64, err error) {
 	hasher := newRowHasher()
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
 		hasher.add(row)
-		return true
+		return hasher.rowCount < rowLimit
 	})
 	return hasher.digest.Sum64(), hasher.rowCount, err
+}
+
+func digestMeta(entry Meta) uint64 {
+	hasher := newRowHasher()
+	hasher.add(kv.Row{Key: []byte(entry.Key), Value: entry.Value})
+	return hasher.digest.Sum64()
 }

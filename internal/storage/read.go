@@ -111,7 +111,7 @@ func (s *Store) read(key []byte, at kv.Timestamp, loaded *Load) (rowState, bool)
 }
 
 func (s *Store) readBase(key []byte, loaded *Load) (rowState, bool) {
-	if loaded != nil && loaded.view.timestamp == s.view.timestamp {
+	if loaded != nil && loaded.view == s.view {
 		if index, ok := slices.BinarySearchFunc(loaded.keys, key, bytes.Compare); ok {
 			return loaded.rows[index], true
 		}
@@ -155,7 +155,7 @@ func (load *Load) Run() error {
 // FinishLoad adds the rows of load to the row cache. Reads that pass load succeed
 // for its keys until the next checkpoint finishes, whatever the cache evicts.
 func (s *Store) FinishLoad(load *Load) {
-	if load.view.timestamp != s.view.timestamp {
+	if load.view != s.view {
 		return
 	}
 	for index, key := range load.keys {

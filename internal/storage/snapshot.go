@@ -15,6 +15,7 @@ import (
 type Snapshot struct {
 	view      *sharedView
 	delta     frozenDelta
+	hasMeta   bool
 	closeOnce sync.Once
 }
 
@@ -27,6 +28,19 @@ func (s *Store) Pin(at kv.Timestamp) (*Snapshot, bool) {
 	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(at)}, true
 }
 
+// Freeze returns a Snapshot of the last finished checkpoint, with its metadata.
+func (s *Store) Freeze() *Snapshot {
+	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), hasMeta: true}
+}
+
+// ReadMeta returns the metadata, ascending by Key. A snapshot from Pin has none.
+func (snapshot *Snapshot) ReadMeta() ([]Meta, error) {
+	if !snapshot.hasMeta {
+		return nil, nil
+	}
+	return snapshot.view.ReadMeta()
+}
+
 // Timestamp returns the timestamp that the snapshot reads at.
 func (snapshot *Snapshot) Timestamp() kv.Timestamp { return snapshot.delta.upTo }
 
@@ -34,19 +48,43 @@ func (snapshot *Snapshot) Timestamp() kv.Timestamp { return snapshot.delta.upTo 
 func (snapshot *Snapshot) Close() { snapshot.closeOnce.Do(snapshot.view.release) }
 
 // Get returns the row of key, and false if there is none.
-func (snapshot *Snapshot) Get(key []byte) (row kv.Row, exists bool, err error) {
-	err = snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) {
-		row, exists = cloneRow(stored), true
-	})
+func (snapshot *Snapshot) Get(key []byte) (kv.Row, bool, error) {
+	return snapshot.newRowReader(kv.Range{Start: key, End: getSuccessor(key)}).read(key)
+}
+
+// rowReader reads ascending keys of one range from a Snapshot.
+type rowReader struct {
+	snapshot *Snapshot
+	cursor   *changeCursor
+	// change is the first change of the delta that is not below the last key read.
+	change    Change
+	hasChange bool
+}
+
+func (snapshot *Snapshot) newRowReader(r kv.Range) *rowReader {
+	reader := &rowReader{snapshot: snapshot, cursor: snapshot.delta.newCursor(r)}
+	reader.change, reader.hasChange = reader.cursor.next()
+	return reader
+}
+
+func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
+	for reader.hasChange && bytes.Compare(reader.change.Key, key) < 0 {
+		reader.change, reader.hasChange = reader.cursor.next()
+	}
+	isChanged := reader.hasChange && bytes.Equal(reader.change.Key, key)
+	if !isChanged || reader.change.Kind == kv.Add {
+		err = reader.snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) { row, exists = cloneRow(stored), true })
+	}
 	if err != nil {
-		return kv.Row{}, false, fmt.Errorf("read at %v: %w", snapshot.Timestamp(), err)
+		return kv.Row{}, false, fmt.Errorf("read at %v: %w", reader.snapshot.Timestamp(), err)
 	}
-	if change, ok := snapshot.delta.newCursor(kv.Range{Start: key, End: getSuccessor(key)}).next(); ok {
-		if row, exists = change.ApplyTo(row.Value); !exists {
-			row = kv.Row{}
-		}
+	if isChanged {
+		row, exists = reader.change.ApplyTo(row.Value)
 	}
-	return row, exists, nil
+	if !exists {
+		return kv.Row{}, false, nil
+	}
+	return row, true, nil
 }
 
 // Scan returns the first rows of r, and whether r has more. It stops at rowLimit

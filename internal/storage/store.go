@@ -57,13 +57,17 @@ func Open(base Base, options Options) (*Store, []Meta, error) {
 		view.Close()
 		return nil, nil, fmt.Errorf("read checkpoint metadata: %w", err)
 	}
+	return newStore(base, view, options), meta, nil
+}
+
+func newStore(base Base, view View, options Options) *Store {
 	return &Store{
 		base:                base,
 		options:             options,
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
 		cache:               newRowCache(options.RowCacheBytes),
-	}, meta, nil
+	}
 }
 
 // Close closes the base. It blocks, and no job may be running. Open snapshots

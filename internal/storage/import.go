@@ -1,0 +1,267 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
+)
+
+// Errors after which an Import must be aborted and can be started again.
+var (
+	// ErrBaseChanged reports that a checkpoint raised the target's timestamp.
+	ErrBaseChanged = errors.New("storage: the base changed during the import")
+	// ErrSourceChanged reports responses from snapshots with different timestamps.
+	ErrSourceChanged = errors.New("storage: the source snapshot changed during the import")
+)
+
+// diffMethod finds and stages the rows that differ, one request at a time.
+type diffMethod interface {
+	// fillRequest sets the step of request. It returns false if none is needed.
+	fillRequest(request *diffpb.Request) (bool, error)
+	// accept stages the response to the last request.
+	accept(response *diffpb.Response, stage func(Change) error) error
+}
+
+// ImportProgress describes a running Import.
+type ImportProgress struct {
+	// UsesDigests is false while the diff uses changed-key lists.
+	UsesDigests bool
+	// RowCount and RowBytes count the staged rows and deletions.
+	RowCount, RowBytes uint64
+}
+
+// Import is the target of a row diff. It stages the rows that differ from an
+// Export beside the base, in bounded memory, and installs them atomically.
+//
+// Its methods block and are not safe for concurrent use. The Store stays usable
+// meanwhile, but no checkpoint may raise its timestamp. After any error the
+// Import must be aborted.
+type Import struct {
+	// ResponseBytes is the size of the responses to ask for. It may be lowered.
+	ResponseBytes uint32
+
+	base  Base
+	own   *Snapshot
+	since kv.Timestamp
+
+	// timestamp is the source's, once hasTimestamp is set.
+	timestamp    kv.Timestamp
+	hasTimestamp bool
+
+	ownMeta, meta []Meta
+	metaStart     []byte
+	// method is nil until the metadata is complete.
+	method diffMethod
+	batch  Batch
+	// request is the unanswered request, or nil.
+	request    []byte
+	isComplete bool
+	progress   ImportProgress
+	// installed is the base after Install.
+	installed View
+}
+
+// NewImport starts a row diff into the base. The base and the source must have
+// the same commits up to since; the base may hold others above it, which the diff
+// undoes. With since zero, or when either side lacks the changed-key lists, it
+// compares range digests, which for an empty base is a full copy.
+func (s *Store) NewImport(since kv.Timestamp) *Import {
+	return &Import{ResponseBytes: maxResponseBytes, base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp)}
+}
+
+// IsComplete reports whether everything is staged, so that Install may be called.
+func (i *Import) IsComplete() bool { return i.isComplete }
+
+// Timestamp returns the source's timestamp, once a response has been accepted.
+func (i *Import) Timestamp() kv.Timestamp { return i.timestamp }
+
+// Meta returns the source's metadata, ascending by Key, once the import is complete.
+func (i *Import) Meta() []Meta { return i.meta }
+
+// GetProgress returns what has been staged so far.
+func (i *Import) GetProgress() ImportProgress { return i.progress }
+
+// NextRequest returns the request for Export.Serve. It is the same until Accept.
+func (i *Import) NextRequest() (request []byte, err error) {
+	if i.isComplete {
+		return nil, errors.New("the import is complete")
+	}
+	if i.request == nil {
+		if i.ownMeta, err = i.own.ReadMeta(); err == nil {
+			err = i.prepareRequest()
+		}
+	}
+	return i.request, err
+}
+
+// prepareRequest sets either request or isComplete.
+func (i *Import) prepareRequest() error {
+	request := &diffpb.Request{FormatVersion: diffFormatVersion, ByteLimit: i.ResponseBytes}
+	if i.method == nil {
+		step := &diffpb.MetaRequest{StartKey: i.metaStart}
+		for _, entry := range i.ownMeta {
+			step.KnownDigests = append(step.KnownDigests, digestMeta(entry))
+		}
+		request.Step = &diffpb.Request_Meta{Meta: step}
+	}
+	for request.Step == nil {
+		isNeeded, err := i.method.fillRequest(request)
+		if errors.Is(err, ErrNoKeyHistory) {
+			err = i.startMethod(true)
+		} else if err == nil && !isNeeded {
+			i.request, i.isComplete = nil, true
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+	}
+	var err error
+	i.request, err = request.MarshalVT()
+	return err
+}
+
+// startMethod discards the staged rows and starts over.
+func (i *Import) startMethod(usesDigests bool) (err error) {
+	if i.batch != nil {
+		i.batch.Abort()
+	}
+	i.progress, i.method = ImportProgress{UsesDigests: usesDigests}, &changedRowsMethod{own: i.own, since: i.since}
+	if usesDigests {
+		i.method = &digestMethod{own: i.own}
+	}
+	// Digests miss a key that changed and changed back, which a third replica may
+	// need, so they cannot continue the key history.
+	i.batch, err = i.base.NewBatch(!usesDigests)
+	return err
+}
+
+// Accept stages the response to the last request. Each request must have exactly
+// one response accepted. It does not retain encodedResponse.
+func (i *Import) Accept(encodedResponse []byte) error {
+	if i.request == nil {
+		return errors.New("row diff response without a request")
+	}
+	var response diffpb.Response
+	if err := response.UnmarshalVTUnsafe(encodedResponse); err != nil {
+		return fmt.Errorf("decode row diff response: %w", err)
+	}
+	err := i.checkSource(&response)
+	switch {
+	case err != nil:
+	case i.method == nil:
+		err = i.acceptMeta(&response)
+	case response.NoKeyHistory:
+		err = i.startMethod(true)
+	default:
+		err = i.method.accept(&response, i.stage)
+	}
+	if err != nil {
+		return fmt.Errorf("accept row diff response: %w", err)
+	}
+	return i.prepareRequest()
+}
+
+func (i *Import) checkSource(response *diffpb.Response) error {
+	if err := checkDiffFormat(response.FormatVersion); err != nil {
+		return err
+	}
+	timestamp := kv.Timestamp(response.Timestamp)
+	if i.hasTimestamp && timestamp != i.timestamp {
+		return fmt.Errorf("%w: from %v to %v", ErrSourceChanged, i.timestamp, timestamp)
+	}
+	// A source that is behind since has the common history only up to its own timestamp.
+	i.timestamp, i.hasTimestamp, i.since = timestamp, true, min(i.since, timestamp)
+	return nil
+}
+
+func (i *Import) acceptMeta(response *diffpb.Response) error {
+	for _, received := range response.Meta {
+		entry := Meta{Key: string(received.Key), Value: bytes.Clone(received.Value)}
+		if entry.Value == nil {
+			index := slices.IndexFunc(i.ownMeta, func(own Meta) bool { return own.Key == entry.Key })
+			if index < 0 {
+				return fmt.Errorf("metadata entry %q has no value", entry.Key)
+			}
+			entry = i.ownMeta[index]
+		}
+		i.meta = append(i.meta, entry)
+	}
+	if i.metaStart = bytes.Clone(response.ResumeKey); i.metaStart != nil {
+		return nil
+	}
+	i.ownMeta = nil
+	return i.startMethod(i.since == 0)
+}
+
+func (i *Import) stage(change Change) error {
+	i.progress.RowCount++
+	i.progress.RowBytes += uint64(len(change.Key) + len(change.Value))
+	return i.batch.Append(change)
+}
+
+// Install makes the staged rows, the source's timestamp and meta, which replaces
+// all metadata, durable in one step. No checkpoint may be running. On success the
+// caller must call FinishImport or close the Store.
+func (i *Import) Install(meta []Meta) error {
+	if !i.isComplete {
+		return errors.New("the import is not complete")
+	}
+	updates, err := i.listMetaDeletions()
+	if err == nil {
+		err = i.batch.Commit(i.timestamp, append(updates, meta...))
+	}
+	if err == nil {
+		i.installed, err = i.base.NewView()
+	}
+	if err != nil {
+		return fmt.Errorf("install row diff at %v: %w", i.timestamp, err)
+	}
+	i.own.Close()
+	return nil
+}
+
+// listMetaDeletions returns a deletion for each metadata entry of the base, after
+// checking that its rows are still those that the diff was computed against.
+func (i *Import) listMetaDeletions() ([]Meta, error) {
+	current, err := i.base.NewView()
+	if err != nil {
+		return nil, err
+	}
+	defer current.Close()
+	if current.Timestamp() != i.own.Timestamp() {
+		return nil, fmt.Errorf("%w: from %v to %v", ErrBaseChanged, i.own.Timestamp(), current.Timestamp())
+	}
+	meta, err := current.ReadMeta()
+	for index := range meta {
+		meta[index].Value = nil
+	}
+	return meta, err
+}
+
+// Abort discards the staged rows. It does nothing after a successful Install.
+func (i *Import) Abort() {
+	if i.batch != nil {
+		i.batch.Abort()
+	}
+	i.own.Close()
+}
+
+// FinishImport switches the Store to the installed base and empties its delta.
+// Jobs and snapshots that were created earlier still see the earlier state.
+func (s *Store) FinishImport(installed *Import) {
+	s.view.release()
+	*s = *newStore(s.base, installed.installed, s.options)
+}
+
+// newChange converts a received row.
+func newChange(row *diffpb.Row) Change {
+	if row.Version == 0 {
+		return Change{Kind: kv.Delete, Key: row.Key}
+	}
+	return Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: kv.Timestamp(row.Version)}
+}
