@@ -15,6 +15,8 @@ import (
 const (
 	// maxPendingCalls bounds the unanswered requests of one connection.
 	maxPendingCalls = 1 << 17
+	// From underLoadCallCount pending calls on, a cancellation takes up to one tick.
+	underLoadCallCount = 32
 	// probeID is the request ID of get_topology. At most one is outstanding.
 	probeID = 1
 )
@@ -22,11 +24,13 @@ const (
 // call is one request that waits for its response. Whoever removes it from
 // connection.pending sets response or failure, and signals done.
 type call struct {
+	ctx      context.Context
 	done     chan struct{}
 	response *pb.Response
 	failure  *Error
 	// startTick is the value of connection.tickCount when the call was queued.
 	startTick uint64
+	underLoad bool
 }
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
@@ -80,22 +84,14 @@ func (conn *connection) roundTrip(ctx context.Context, request *pb.Request) (*pb
 	}
 	waiter := callPool.Get().(*call)
 	defer func() {
-		waiter.response, waiter.failure = nil, nil
+		*waiter = call{done: waiter.done}
 		callPool.Put(waiter)
 	}()
+	waiter.ctx = ctx
 	if failure := conn.enqueue(request, waiter); failure != nil {
 		return nil, failure
 	}
-	select {
-	case <-waiter.done:
-	case <-ctx.Done():
-		if conn.abandon(request.Id) {
-			failure := newContextError(ctx)
-			failure.replyLost = true
-			return nil, failure
-		}
-		<-waiter.done
-	}
+	conn.waitForCall(ctx, request.Id, waiter)
 	if waiter.failure != nil {
 		return nil, waiter.failure
 	}
@@ -106,6 +102,28 @@ func (conn *connection) roundTrip(ctx context.Context, request *pb.Request) (*pb
 		return nil, &Error{Kind: ErrUnavailable, Message: "node " + conn.address + " sent a response of the wrong type", replyLost: true}
 	}
 	return waiter.response, nil
+}
+
+// waitForCall returns when waiter is complete. Under load it leaves the context
+// to expireCalls: a select would make all callers that share a context contend
+// for the lock of its Done channel.
+func (conn *connection) waitForCall(ctx context.Context, id uint64, waiter *call) {
+	if !waiter.underLoad || hasImminentDeadline(ctx) {
+		select {
+		case <-waiter.done:
+			return
+		case <-ctx.Done():
+			conn.mutex.Lock()
+			conn.failCall(id, newContextError(ctx))
+			conn.mutex.Unlock()
+		}
+	}
+	<-waiter.done
+}
+
+func hasImminentDeadline(ctx context.Context) bool {
+	deadline, hasDeadline := ctx.Deadline()
+	return hasDeadline && time.Until(deadline) < 10*tickInterval
 }
 
 func matchesRequest(response *pb.Response, request *pb.Request) bool {
@@ -128,7 +146,7 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	conn.lastID++
 	request.Id = conn.lastID
 	if waiter != nil {
-		waiter.startTick = conn.tickCount
+		waiter.startTick, waiter.underLoad = conn.tickCount, len(conn.pending) >= underLoadCallCount
 		conn.pending[request.Id] = waiter
 	}
 	wake := conn.batch.add(request, len(conn.pending))
@@ -155,15 +173,6 @@ func (conn *connection) signalSender() {
 	case conn.wakeSender <- struct{}{}:
 	default:
 	}
-}
-
-// abandon removes a pending call. It returns false if the call is being completed.
-func (conn *connection) abandon(id uint64) bool {
-	conn.mutex.Lock()
-	defer conn.mutex.Unlock()
-	_, found := conn.pending[id]
-	delete(conn.pending, id)
-	return found
 }
 
 // sendProbe requests the node's topology, unless a request is outstanding.
@@ -287,15 +296,20 @@ func (conn *connection) failPendingCalls(message string) {
 	defer conn.mutex.Unlock()
 	conn.closed = true
 	for id := range conn.pending {
-		conn.failCall(id, message)
+		conn.failCall(id, &Error{Kind: ErrUnavailable, Message: message})
 	}
 }
 
-// failCall completes a pending call without a response. The caller holds the mutex.
-func (conn *connection) failCall(id uint64, message string) {
+// failCall completes a call without a response, if it is still pending. The
+// caller holds the mutex.
+func (conn *connection) failCall(id uint64, failure *Error) {
 	waiter := conn.pending[id]
+	if waiter == nil {
+		return
+	}
 	delete(conn.pending, id)
 	// A queued request of an open connection will still be sent.
-	waiter.failure = &Error{Kind: ErrUnavailable, Message: message, replyLost: id <= conn.lastSentID || !conn.closed}
+	failure.replyLost = id <= conn.lastSentID || !conn.closed
+	waiter.failure = failure
 	waiter.done <- struct{}{}
 }

@@ -122,15 +122,18 @@ func (conn *connection) checkProbeTimeout() {
 	}
 }
 
-// expireCalls counts one tick and fails the calls that are older than callTimeoutTicks.
+// expireCalls counts one tick, and fails the calls whose context has ended or
+// that are older than callTimeoutTicks.
 func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	if conn.tickCount++; conn.tickCount%refreshTicks == 0 {
-		for id, waiter := range conn.pending {
-			if conn.tickCount-waiter.startTick >= callTimeoutTicks {
-				conn.failCall(id, fmt.Sprintf("node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
-			}
+	conn.tickCount++
+	for id, waiter := range conn.pending {
+		switch {
+		case waiter.ctx.Err() != nil:
+			conn.failCall(id, newContextError(waiter.ctx))
+		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
+			conn.failCall(id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
 		}
 	}
 	return conn.tickCount, len(conn.pending)

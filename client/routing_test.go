@@ -183,6 +183,26 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 	requireNoError(t, callers.Wait())
 }
 
+func TestCancellationEndsCallsUnderLoad(t *testing.T) {
+	const callerCount = 4 * underLoadCallCount
+	cluster, db := startScriptedClient(t, func(*fakeNode, *pb.Request) *pb.Response { return noResponse })
+	ctx, cancel := context.WithCancel(t.Context())
+	outcomes := make(chan error)
+	for range callerCount {
+		go func() {
+			_, err := db.Get(ctx, []byte("key"))
+			outcomes <- err
+		}()
+	}
+	waitUntil(t, "all requests have arrived", func() bool { return len(cluster.listRequests(isGet)) >= callerCount })
+	cancel()
+	for range callerCount {
+		if failure := requireErrorKind(t, <-outcomes, context.Canceled); strings.Contains(failure.Message, "no response for 20s") {
+			t.Fatalf("the call ended by its timeout: %v", failure)
+		}
+	}
+}
+
 func TestBatchSizeFollowsLoad(t *testing.T) {
 	for pendingCount, expectedSize := range map[int]int{1: 1, 15: 1, 80: 10, 100_000: readyBatchCount} {
 		var pending batch
