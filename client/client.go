@@ -81,6 +81,13 @@ func (c *Client) Close() error {
 // ShardCount returns the deployment's number of shards, which never changes.
 func (c *Client) ShardCount() int { return c.shardCount }
 
+// DeploymentID returns the identifier that both sites of the deployment share.
+func (c *Client) DeploymentID() string {
+	c.pool.mutex.Lock()
+	defer c.pool.mutex.Unlock()
+	return c.pool.deploymentID
+}
+
 // ShardOfKey returns the shard that stores key.
 func (c *Client) ShardOfKey(key []byte) int { return int(kv.ShardOfKey(key, c.shardCount)) }
 

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"context"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/backup"
+	"github.com/jinhai-freight/plimsoll/internal/bulk"
+)
+
+func init() {
+	registerCommand(groupData, newBackupCommand)
+	registerCommand(groupData, newRestoreCommand)
+}
+
+func newBackupCommand(a *app) *cobra.Command {
+	var options client.SnapshotOptions
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Write a consistent backup of all shards",
+		Long:  "Write a consistent, compressed and checksummed backup to a new or empty directory. Writes continue meanwhile.",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (backup.Summary, error) {
+					return backup.Create(ctx, db, arguments[0], options, progress)
+				})
+			})
+		},
+	}
+	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site")
+	return command
+}
+
+func newRestoreCommand(a *app) *cobra.Command {
+	var dryRun bool
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Load a backup into an empty deployment",
+		Long: `Verify a backup, then load it into a running, empty deployment. Keep applications
+away until it has finished. An interrupted restore can be run again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			if dryRun {
+				return a.runBackupTransfer("verified", func(progress *bulk.Progress) (backup.Summary, error) {
+					return backup.Verify(command.Context(), arguments[0], progress)
+				})
+			}
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				return a.runBackupTransfer("restored", func(progress *bulk.Progress) (backup.Summary, error) {
+					return backup.Restore(ctx, db, arguments[0], progress)
+				})
+			})
+		},
+	}
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify the backup; needs no deployment")
+	return command
+}
+
+func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (backup.Summary, error)) error {
+	var summary backup.Summary
+	_, err := a.trackProgress(verb, func(progress *bulk.Progress) (err error) {
+		summary, err = transfer(progress)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return a.printLine(summary, "%s %s as of %s (timestamp %d); %.1f MB compressed", verb, formatCounts(summary.Counts),
+		summary.SnapshotTime.Format(time.RFC3339), summary.Timestamp, float64(summary.CompressedBytes)/1e6)
+}

@@ -1,0 +1,252 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+)
+
+func init() {
+	registerCommand(groupData, newGetCommand)
+	registerCommand(groupData, newPutCommand)
+	registerCommand(groupData, newDeleteCommand)
+}
+
+// dataFlags are shared by the commands that run one transaction.
+type dataFlags struct {
+	timeout  time.Duration
+	isBase64 bool
+}
+
+// dataAction is the body of such a command. Its arguments are decoded.
+type dataAction func(ctx context.Context, db *client.Client, arguments [][]byte) error
+
+// bind registers the flags on command and makes it run action.
+func (f *dataFlags) bind(a *app, command *cobra.Command, action dataAction) *cobra.Command {
+	registerTimeoutFlag(command, &f.timeout)
+	command.Flags().BoolVar(&f.isBase64, "base64", false, "keys and values on the command line are in base64")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		decoded, err := f.decodeAll(arguments...)
+		if err != nil {
+			return err
+		}
+		return a.runTransaction(command.Context(), f.timeout, func(ctx context.Context, db *client.Client) error { return action(ctx, db, decoded) })
+	}
+	return command
+}
+
+func registerTimeoutFlag(command *cobra.Command, timeout *time.Duration) {
+	command.Flags().DurationVar(timeout, "timeout", 15*time.Second, "time limit, retries included")
+}
+
+func (f *dataFlags) decodeAll(arguments ...string) ([][]byte, error) {
+	decoded := make([][]byte, len(arguments))
+	for index, argument := range arguments {
+		decoded[index] = []byte(argument)
+		if f.isBase64 {
+			var err error
+			if decoded[index], err = base64.StdEncoding.DecodeString(argument); err != nil {
+				return nil, fmt.Errorf("--base64: %.80q: %w", argument, err)
+			}
+		}
+	}
+	return decoded, nil
+}
+
+// withClient runs action with a data client.
+func (a *app) withClient(ctx context.Context, action func(context.Context, *client.Client) error) error {
+	db, err := a.openClient(ctx)
+	if err != nil {
+		return err
+	}
+	defer db.Close()
+	return action(ctx, db)
+}
+
+// runTransaction is withClient with a timeout.
+func (a *app) runTransaction(ctx context.Context, timeout time.Duration, action func(context.Context, *client.Client) error) error {
+	if timeout <= 0 {
+		return fmt.Errorf("--timeout is %s, expected a positive duration", timeout)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return a.withClient(ctx, action)
+}
+
+// openInput opens a file, or standard input for "-".
+func (a *app) openInput(path string) (io.ReadCloser, error) {
+	if path == "-" {
+		return io.NopCloser(a.stdin), nil
+	}
+	return os.Open(path)
+}
+
+// readInput reads a file, or standard input for "-", of at most maxBytes bytes.
+func (a *app) readInput(path string, maxBytes int) ([]byte, error) {
+	input, err := a.openInput(path)
+	if err != nil {
+		return nil, err
+	}
+	defer input.Close()
+	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
+	if len(data) > maxBytes {
+		return nil, fmt.Errorf("the input has more than the limit of %d bytes", maxBytes)
+	}
+	return data, err
+}
+
+// formatField returns printable text as it is, and anything else as a quoted
+// string, so that stored data cannot send control sequences to the terminal.
+func formatField(data []byte) string {
+	text := string(data)
+	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// standbyAge is part of the output of a read.
+type standbyAge struct {
+	StandbyAgeMs *int64 `json:"standby_age_ms,omitempty"`
+}
+
+// viewSite runs read on the selected site.
+func viewSite(ctx context.Context, db *client.Client, standby bool, read func(*client.Txn) error) (age standbyAge, err error) {
+	if !standby {
+		return age, db.View(ctx, read)
+	}
+	err = db.ViewStandby(ctx, func(txn *client.Txn) error {
+		err := read(txn)
+		age.StandbyAgeMs = new(txn.ReadPoint().Age.Milliseconds())
+		return err
+	})
+	return age, err
+}
+
+func newGetCommand(a *app) *cobra.Command {
+	var standby, raw bool
+	command := &cobra.Command{
+		Use:   "get KEY",
+		Short: "Print the value of a key",
+		Long:  "Print the value of a key. A value that is not printable text is quoted. An absent key is an error.",
+		Args:  cobra.ExactArgs(1),
+	}
+	command.Flags().BoolVar(&standby, "standby", false, "read from the standby site")
+	command.Flags().BoolVar(&raw, "raw", false, "write exactly the bytes of the value")
+	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, arguments [][]byte) error {
+		if raw && a.isJSON() {
+			return errors.New("--raw and --output json cannot be combined")
+		}
+		var value client.Value
+		age, err := viewSite(ctx, db, standby, func(txn *client.Txn) (err error) {
+			value, err = txn.Get(arguments[0])
+			return err
+		})
+		switch {
+		case err != nil:
+			return err
+		case !value.Found:
+			return fmt.Errorf("key %q not found", arguments[0])
+		case raw:
+			_, err := a.stdout.Write(value.Data)
+			return err
+		}
+		result := struct {
+			jsonl.Record
+			standbyAge
+		}{jsonl.NewRecord(client.Row{Key: arguments[0], Value: value.Data, Version: value.Version}), age}
+		return a.printLine(result, "%s", formatField(value.Data))
+	})
+}
+
+func newPutCommand(a *app) *cobra.Command {
+	var valuePath string
+	var ifAbsent bool
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Set the value of a key",
+		Example: `  plimsoll put 'shipment/{42}' booked
+  plimsoll put 'document/{42}' --file manifest.pdf
+  plimsoll put -- 'account/{7}' -500`,
+		Args: func(_ *cobra.Command, arguments []string) error {
+			if (valuePath == "" && len(arguments) != 2) || (valuePath != "" && len(arguments) != 1) {
+				return errors.New("expected KEY VALUE, or KEY with --file")
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&valuePath, "file", "", "read the value from `file`, or from standard input for -")
+	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the key exists")
+	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, arguments [][]byte) error {
+		if valuePath != "" {
+			value, err := a.readInput(valuePath, client.MaxValueBytes)
+			if err != nil {
+				return fmt.Errorf("--file: %w", err)
+			}
+			arguments = append(arguments, value)
+		}
+		var transaction client.OneShot
+		if ifAbsent {
+			transaction.RequireAbsent(arguments[0])
+		}
+		transaction.Put(arguments[0], arguments[1])
+		return a.commitAndPrint(ctx, db, &transaction)
+	})
+}
+
+func newDeleteCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "delete KEY...",
+		Short: "Delete keys in one transaction",
+		Long:  "Delete keys in one transaction. An absent key is not an error.",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, keys [][]byte) error {
+		var transaction client.OneShot
+		for _, key := range keys {
+			transaction.Delete(key)
+		}
+		return a.commitAndPrint(ctx, db, &transaction)
+	})
+}
+
+// commitOutput is empty for a transaction that wrote nothing.
+type commitOutput struct {
+	CommitTimestamp client.Timestamp `json:"commit_timestamp,omitempty,string"`
+	TransactionID   string           `json:"transaction_id,omitempty"`
+}
+
+func newCommitOutput(result client.Result) commitOutput {
+	if result.CommitTimestamp == 0 {
+		return commitOutput{}
+	}
+	return commitOutput{CommitTimestamp: result.CommitTimestamp, TransactionID: result.TransactionID.String()}
+}
+
+func (output commitOutput) writeText(w io.Writer) {
+	if output.CommitTimestamp != 0 {
+		fmt.Fprintf(w, "committed at timestamp %d\n", output.CommitTimestamp)
+	}
+}
+
+func (a *app) commitAndPrint(ctx context.Context, db *client.Client, transaction *client.OneShot) error {
+	result, err := db.Commit(ctx, transaction)
+	if err != nil {
+		return err
+	}
+	output := newCommitOutput(result)
+	return a.print(output, output.writeText)
+}

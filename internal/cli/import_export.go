@@ -1,0 +1,162 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+)
+
+func init() {
+	registerCommand(groupData, newImportCommand)
+	registerCommand(groupData, newExportCommand)
+}
+
+func formatCounts(counts bulk.Counts) string {
+	return fmt.Sprintf("%d rows (%.1f MB)", counts.RowCount, float64(counts.ByteCount)/1e6)
+}
+
+// trackProgress runs transfer, reports its progress every second, and returns the totals.
+func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (bulk.Counts, error) {
+	var progress bulk.Progress
+	var reporter sync.WaitGroup
+	done := make(chan struct{})
+	reporter.Go(func() {
+		for ticks := time.Tick(time.Second); ; {
+			select {
+			case <-done:
+				return
+			case <-ticks:
+				a.reportProgress("%s %s so far", verb, formatCounts(progress.GetCounts()))
+			}
+		}
+	})
+	err := transfer(&progress)
+	close(done)
+	reporter.Wait()
+	return progress.GetCounts(), err
+}
+
+func newImportCommand(a *app) *cobra.Command {
+	var dryRun bool
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Load rows from JSON Lines",
+		Long: `Load rows from a JSON Lines file, or from standard input for -.
+
+Each line is {"key":"...","value":"..."}, with key_base64 or value_base64 for binary
+data. Existing keys are overwritten, and the last line of a key wins. The import is
+not one transaction: after an error or an interruption, run it again.`,
+		Args: cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			input, err := a.openInput(arguments[0])
+			if err != nil {
+				return err
+			}
+			defer input.Close()
+			verb, transfer := "imported", a.importRows
+			if dryRun {
+				verb, transfer = "checked", checkRows
+			}
+			counts, err := a.trackProgress(verb, func(progress *bulk.Progress) error { return transfer(command.Context(), input, progress) })
+			if err != nil {
+				return err
+			}
+			return a.printLine(counts, "%s %s", verb, formatCounts(counts))
+		},
+	}
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and write nothing")
+	return command
+}
+
+func checkRows(ctx context.Context, input io.Reader, progress *bulk.Progress) error {
+	return jsonl.Read(input, func(key, value []byte) error {
+		progress.Add(bulk.CountRow(key, value))
+		return ctx.Err()
+	})
+}
+
+func (a *app) importRows(ctx context.Context, input io.Reader, progress *bulk.Progress) error {
+	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
+		loader := bulk.NewLoader(ctx, db, progress)
+		readErr := jsonl.Read(input, loader.Put)
+		commitErr := loader.Finish()
+		if _, isLineError := errors.AsType[*jsonl.LineError](readErr); isLineError && commitErr == nil {
+			return fmt.Errorf("%w; the %d rows before it were imported", readErr, progress.GetCounts().RowCount)
+		}
+		if err := cmp.Or(commitErr, readErr); err != nil {
+			return fmt.Errorf("the import is incomplete, run it again: %w", err)
+		}
+		return nil
+	})
+}
+
+func newExportCommand(a *app) *cobra.Command {
+	var prefix string
+	var options client.SnapshotOptions
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write one snapshot as JSON Lines",
+		Long: `Write the rows of one snapshot as JSON Lines, in key order, to a new file or to
+standard output. The file appears only when it is complete.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			export := func(output io.Writer) (bulk.Counts, error) {
+				return a.trackProgress("exported", func(progress *bulk.Progress) error {
+					return a.exportRows(command.Context(), output, client.PrefixRange([]byte(prefix)), options, progress)
+				})
+			}
+			if len(arguments) == 0 || arguments[0] == "-" {
+				_, err := export(a.stdout)
+				return err
+			}
+			counts, err := exportToNewFile(arguments[0], export)
+			if err != nil {
+				return err
+			}
+			return a.printLine(counts, "exported %s to %s", formatCounts(counts), arguments[0])
+		},
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", "export only the keys that start with `prefix`")
+	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site")
+	return command
+}
+
+func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.Range, options client.SnapshotOptions, progress *bulk.Progress) error {
+	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
+		snapshot, err := db.OpenSnapshot(ctx, options)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		return jsonl.Write(output, snapshot.Scan(ctx, keyRange), progress)
+	})
+}
+
+func exportToNewFile(path string, export func(io.Writer) (bulk.Counts, error)) (bulk.Counts, error) {
+	if _, err := os.Lstat(path); err == nil {
+		return bulk.Counts{}, fmt.Errorf("%s exists: remove it or choose another name", path)
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return bulk.Counts{}, err
+	}
+	defer func() { _ = file.Cleanup() }()
+	counts, err := export(file)
+	if err != nil {
+		return bulk.Counts{}, err
+	}
+	return counts, file.CloseAtomicallyReplace()
+}

@@ -1,0 +1,145 @@
+// Package txnscript parses and runs the statements of the txn command. A script
+// is parsed completely before anything runs, and runs as one transaction.
+package txnscript
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"strings"
+	"unicode"
+)
+
+// Syntax lists the statements, for help texts.
+const Syntax = `  get KEY
+  put KEY VALUE
+  delete KEY
+  add KEY AMOUNT [min MINIMUM] [max MAXIMUM]
+  if-absent KEY
+  if-present KEY
+  if-value KEY VALUE
+  if-version KEY VERSION`
+
+type verb string
+
+const (
+	verbGet       verb = "get"
+	verbPut       verb = "put"
+	verbDelete    verb = "delete"
+	verbAdd       verb = "add"
+	verbIfAbsent  verb = "if-absent"
+	verbIfPresent verb = "if-present"
+	verbIfValue   verb = "if-value"
+	verbIfVersion verb = "if-version"
+)
+
+// operandCounts excludes the bounds of add.
+var operandCounts = map[verb]int{
+	verbGet: 1, verbPut: 2, verbDelete: 1, verbAdd: 2, verbIfAbsent: 1, verbIfPresent: 1, verbIfValue: 2, verbIfVersion: 2,
+}
+
+type statement struct {
+	verb                     verb
+	key, value               []byte
+	amount, minimum, maximum int64
+	version                  uint64
+}
+
+// Script is a list of statements.
+type Script []statement
+
+// Parse parses one statement per line, and skips blank lines and lines that start with #.
+func Parse(lines []string) (Script, error) {
+	var script Script
+	for index, line := range lines {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		parsed, err := parseStatement(line)
+		if err != nil {
+			return nil, fmt.Errorf("statement %d (%.60q): %w", index+1, line, err)
+		}
+		script = append(script, parsed)
+	}
+	if len(script) == 0 {
+		return nil, errors.New("the transaction has no statements")
+	}
+	return script, nil
+}
+
+func parseStatement(line string) (statement, error) {
+	tokens, err := splitTokens(line)
+	if err != nil {
+		return statement{}, err
+	}
+	parsed, operands := statement{verb: verb(strings.ToLower(tokens[0]))}, tokens[1:]
+	count, known := operandCounts[parsed.verb]
+	if !known {
+		return statement{}, fmt.Errorf("unknown statement %.40q, expected one of:\n%s", tokens[0], Syntax)
+	}
+	if len(operands) < count || (len(operands) > count && parsed.verb != verbAdd) {
+		return statement{}, fmt.Errorf("%s takes %d operands, found %d: write each statement as one argument or line, "+
+			"and put an operand with spaces in double quotes", parsed.verb, count, len(operands))
+	}
+	parsed.key = []byte(operands[0])
+	switch parsed.verb {
+	case verbPut, verbIfValue:
+		parsed.value = []byte(operands[1])
+	case verbIfVersion:
+		if parsed.version, err = strconv.ParseUint(operands[1], 10, 64); err != nil {
+			err = fmt.Errorf("the version %q is not an unsigned 64-bit integer", operands[1])
+		}
+	case verbAdd:
+		err = parsed.parseAddOperands(operands[1], operands[2:])
+	default:
+	}
+	return parsed, err
+}
+
+func (s *statement) parseAddOperands(amount string, bounds []string) (err error) {
+	s.minimum, s.maximum = math.MinInt64, math.MaxInt64
+	s.amount, err = parseInteger(amount)
+	for ; err == nil && len(bounds) > 0; bounds = bounds[2:] {
+		switch {
+		case len(bounds) >= 2 && strings.EqualFold(bounds[0], "min"):
+			s.minimum, err = parseInteger(bounds[1])
+		case len(bounds) >= 2 && strings.EqualFold(bounds[0], "max"):
+			s.maximum, err = parseInteger(bounds[1])
+		default:
+			return fmt.Errorf("unexpected %q, expected min MINIMUM or max MAXIMUM", bounds[0])
+		}
+	}
+	return err
+}
+
+func parseInteger(text string) (int64, error) {
+	integer, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		return 0, fmt.Errorf("%q is not a 64-bit integer in decimal", text)
+	}
+	return integer, nil
+}
+
+// splitTokens splits line at white space. A token that starts with a double
+// quote is a Go string literal.
+func splitTokens(line string) ([]string, error) {
+	var tokens []string
+	for ; line != ""; line = strings.TrimSpace(line) {
+		if line[0] != '"' {
+			length := strings.IndexFunc(line, unicode.IsSpace)
+			if length < 0 {
+				length = len(line)
+			}
+			tokens, line = append(tokens, line[:length]), line[length:]
+			continue
+		}
+		quoted, err := strconv.QuotedPrefix(line)
+		if err != nil {
+			return nil, errors.New("unterminated string or invalid escape sequence")
+		}
+		token, _ := strconv.Unquote(quoted) // QuotedPrefix has validated it.
+		tokens, line = append(tokens, token), line[len(quoted):]
+	}
+	return tokens, nil
+}

@@ -1,0 +1,38 @@
+package txnscript
+
+import (
+	"math"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+func TestParseAcceptsQuotesCommentsAndBounds(t *testing.T) {
+	script, err := Parse([]string{"# comment", "", "PUT  \"a b\"\t\"\\x00\\n\"\r", `put k {"a":1}`, "add n -5 max 9", "if-version k 7"})
+	expected := Script{
+		{verb: verbPut, key: []byte("a b"), value: []byte("\x00\n")},
+		{verb: verbPut, key: []byte("k"), value: []byte(`{"a":1}`)},
+		{verb: verbAdd, key: []byte("n"), amount: -5, minimum: math.MinInt64, maximum: 9},
+		{verb: verbIfVersion, key: []byte("k"), version: 7},
+	}
+	if err != nil || !reflect.DeepEqual(script, expected) {
+		t.Fatalf("got %v and error %v, expected %v", script, err, expected)
+	}
+}
+
+func TestParseNamesStatementAndCause(t *testing.T) {
+	for line, expectedMessage := range map[string]string{
+		"set k v":         `unknown statement "set"`,
+		"put k two words": "takes 2 operands, found 3",
+		"get":             "takes 1 operands, found 0",
+		`put k "open`:     "unterminated string",
+		"add k 1.5":       `"1.5" is not a 64-bit integer`,
+		"add k 1 min":     `unexpected "min"`,
+		"if-version k -1": "not an unsigned",
+	} {
+		_, err := Parse([]string{"get k", line})
+		if err == nil || !strings.HasPrefix(err.Error(), "statement 2 ") || !strings.Contains(err.Error(), expectedMessage) {
+			t.Errorf("%q: got error %v, expected %q for statement 2", line, err, expectedMessage)
+		}
+	}
+}
