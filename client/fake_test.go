@@ -24,6 +24,7 @@ const (
 	fakeReadTimestamp   = (fakeEpoch + 1) << 16
 	fakeCommitTimestamp = fakeReadTimestamp + 7
 	firstTimeline       = 11
+	fakePinID           = 5
 	secondTimeline      = 22
 	// fakePageRowCount makes every scan span several pages.
 	fakePageRowCount = 3
@@ -187,7 +188,7 @@ func (node *fakeNode) answer(request *pb.Request) *pb.Response {
 			return response
 		}
 	}
-	point := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: getTimeline(node.topology)}
+	point := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: getTimeline(node.topology), PinId: fakePinID}
 	switch {
 	case request.Begin != nil:
 		return &pb.Response{Begin: &pb.BeginResponse{ReadPoint: point}}

@@ -29,6 +29,8 @@ type reader struct {
 	// point has a zero timestamp until the first response.
 	point           ReadPoint
 	standby, pinned bool
+	// pinID tells this holder of a pinned timestamp from others.
+	pinID uint64
 	// minimum is a lower bound on the timestamp of a standby read.
 	minimum Timestamp
 }
@@ -108,7 +110,8 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 	point.Standby = r.standby
 	if r.point.Timestamp != 0 {
-		point.Timestamp, point.Timeline, point.Pinned = uint64(r.point.Timestamp), uint64(r.point.Timeline), r.pinned
+		point.Timestamp, point.Timeline = uint64(r.point.Timestamp), uint64(r.point.Timeline)
+		point.Pinned, point.PinId = r.pinned, r.pinID
 		return
 	}
 	point.Timeline = uint64(routeTimeline)
@@ -126,6 +129,7 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 		Timeline:  TimelineID(point.GetTimeline()),
 		Age:       time.Duration(point.GetAgeMs()) * time.Millisecond,
 	}
+	r.pinID = point.GetPinId()
 	if r.standby {
 		r.client.standbyFloor.raise(r.point, TimelineID(r.client.pool.routes.Load().standby.timeline))
 	}

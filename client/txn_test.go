@@ -208,7 +208,7 @@ func TestSnapshotIsRenewedAndReleased(t *testing.T) {
 	}
 	snapshot, err := db.OpenSnapshot(newTestContext(t), SnapshotOptions{TTL: time.Second})
 	requireNoError(t, err)
-	pinned := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: firstTimeline, Pinned: true}
+	pinned := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: firstTimeline, Pinned: true, PinId: fakePinID}
 	_, err = snapshot.Get(newTestContext(t), []byte("key"))
 	requireNoError(t, err)
 	requireEqual(t, "read point", cluster.listRequests(isGet)[0].Get.ReadPoint, pinned)
