@@ -1,13 +1,44 @@
 // Package gateway serves client requests by exchanging messages with shard leaders.
+//
+// The gateway is an actor that stores nothing, so its death blocks nobody. It
+// keeps these invariants:
+//
+//   - A timestamp that the gateway chooses comes from an epoch fetch that was sent
+//     after the request arrived (T1). One from a client is used only if the
+//     sequencer has issued its epoch (T4).
+//   - A transaction's outcome is derived from replicated votes alone. A timeout
+//     makes the gateway ask for a refusal, or report an unknown outcome (C1).
+//   - A commit is acknowledged only while the standby's lag is within the limit,
+//     or if the standby has confirmed it.
+//   - Every submitted call gets exactly one response.
+//
+// Routing and admission affect only progress: any message may be lost, repeated
+// or sent to a former leader.
 package gateway
 
 import (
+	"cmp"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	defaultLagLimit         = 10 * time.Second
+	defaultMaxInFlightCalls = 100_000
+	defaultMaxInFlightBytes = 256 << 20
+
+	// callTimeout exceeds prepareTimeout plus queryTimeout.
+	callTimeout = 5 * time.Second
+	// pinTimeout covers the wait for a checkpoint at the pinned timestamp.
+	pinTimeout    = time.Minute
+	digestTimeout = 10 * time.Minute
+	// holdTimeout exceeds the time for which participants honor wire.Prepare.Hold.
+	holdTimeout = 10 * time.Second
 )
 
 // Config holds a gateway's fixed settings.
@@ -21,74 +52,132 @@ type Config struct {
 	MaxInFlightCalls, MaxInFlightBytes int
 }
 
-// Sink receives the responses of calls.
-type Sink interface {
-	// Reply runs on the gateway's loop, once per submitted call, and must not block.
-	Reply(response *pb.Response)
+// Gateway is an actor.Actor. Its methods run on its loop unless they say otherwise.
+type Gateway struct {
+	env    actor.Env
+	config Config
+	stats  Stats
+
+	// site is nil until the agent has sent it.
+	site *wire.SiteState
+	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
+	progress, latestProgress *wire.SiteProgress
+	deadNodes                []uint32
+	isCutOff                 bool
+
+	epochs   epochFetcher
+	router   router
+	lag      lagMeter
+	backlog  backlogLimiter
+	overload overloadLimiter
+
+	// Every unfinished call is in one of these queues.
+	calls, pinCalls, digestCalls, heldCalls timeoutQueue[Call]
+	// Calls that wait for the standby's cut to rise, and commits that wait for the lag to fall.
+	cutWaiters, lagWaiters list[Call]
+
+	requests         map[uint64]*shardRequest
+	nextRequestID    uint64
+	lastPinTimestamp kv.Timestamp
+
+	transactions map[kv.TxnID]*transaction
+	// Every element of transactions is in one of these queues.
+	preparing, querying timeoutQueue[transaction]
+	holdCount           int
+
+	isTopologyStale bool
+	topology        atomic.Pointer[pb.GetTopologyResponse]
+	topologyVersion atomic.Uint64
+	publishedEpoch  atomic.Uint64
 }
-
-// SinkFunc adapts a function to a Sink.
-type SinkFunc func(response *pb.Response)
-
-// Reply implements Sink.
-func (function SinkFunc) Reply(response *pb.Response) { function(response) }
-
-// CallOptions describes the origin of a call.
-type CallOptions struct {
-	// Internal permits writes to system keys, and scans that reach them.
-	Internal bool
-	// ArrivalTime is when the request reached this node, on the clock of actor.Env.Now. Zero means at Submit.
-	ArrivalTime time.Duration
-}
-
-// Call is a validated request.
-type Call struct{}
-
-// ReplicaDigest is one replica's digest of a snapshot.
-type ReplicaDigest struct {
-	Shard    kv.ShardID
-	Node     kv.NodeID
-	Digest   []byte
-	RowCount uint64
-	// Failure says why there is no digest. It is empty on success.
-	Failure string
-}
-
-// Gateway is an actor.Actor.
-type Gateway struct{ stats Stats }
 
 // New returns a gateway that serves requests once it has received a wire.SiteState.
-func New(actor.Env, Config) *Gateway { return &Gateway{} }
-
-// NewCall validates request. Any goroutine may call it.
-func (*Gateway) NewCall(*pb.Request, Sink, CallOptions) *Call { return &Call{} }
-
-// Submit starts call. It must run on the loop.
-func (*Gateway) Submit(*Call) {}
-
-// CollectDigests asks every replica of this site for its digest of a pinned snapshot. It must run on the loop.
-func (*Gateway) CollectDigests(kv.Timestamp, func([]ReplicaDigest)) {}
-
-// HoldCommits leaves the next count cross-shard commits in doubt. It must run on the loop.
-func (*Gateway) HoldCommits(int) {}
-
-// GetEpoch returns the newest epoch. Any goroutine may call it.
-func (*Gateway) GetEpoch() kv.Epoch { return 0 }
-
-// GetTopologyVersion returns BatchResponse.topology_version. Any goroutine may call it.
-func (*Gateway) GetTopologyVersion() uint64 { return 0 }
-
-// GetTopology answers a GetTopologyRequest. Any goroutine may call it.
-func (*Gateway) GetTopology() *pb.GetTopologyResponse { return &pb.GetTopologyResponse{} }
+func New(env actor.Env, config Config) *Gateway {
+	config.LagLimit = cmp.Or(config.LagLimit, defaultLagLimit)
+	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, defaultMaxInFlightCalls)
+	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
+	g := &Gateway{
+		env:          env,
+		config:       config,
+		router:       router{env: env, routes: make([]route, config.ShardCount)},
+		backlog:      newBacklogLimiter(config.ShardCount, config.LagLimit),
+		overload:     newOverloadLimiter(config),
+		calls:        timeoutQueue[Call]{timeout: callTimeout},
+		pinCalls:     timeoutQueue[Call]{timeout: pinTimeout},
+		digestCalls:  timeoutQueue[Call]{timeout: digestTimeout},
+		heldCalls:    timeoutQueue[Call]{timeout: holdTimeout},
+		preparing:    timeoutQueue[transaction]{timeout: prepareTimeout},
+		querying:     timeoutQueue[transaction]{timeout: queryTimeout},
+		requests:     make(map[uint64]*shardRequest),
+		transactions: make(map[kv.TxnID]*transaction),
+		// Random starting values keep answers to an earlier process from matching.
+		nextRequestID: env.Random(),
+		epochs:        epochFetcher{sequence: env.Random()},
+	}
+	g.topologyVersion.Store(env.Random() >> 32)
+	g.publishTopology()
+	return g
+}
 
 // GetStats returns the live counters. Any goroutine may call it.
 func (g *Gateway) GetStats() *Stats { return &g.stats }
 
 // Receive implements actor.Actor.
-func (*Gateway) Receive(kv.NodeID, wire.Message) {}
+func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Vote:
+		g.handleVote(from, message)
+	case *wire.ReadResult:
+		g.handleReadResult(from, message)
+	case *wire.DigestResult:
+		g.handleDigestResult(message)
+	case *wire.InDoubt:
+		g.handleInDoubt(message)
+	case *wire.EpochResponse:
+		g.handleEpochResponse(message)
+	case *wire.FreshEpochRequest:
+		g.epochs.addWorkerRequest(message)
+	case *wire.Leaders:
+		g.handleLeaders(from, message)
+	case *wire.Liveness:
+		g.handleLiveness(message)
+	case *wire.SiteState:
+		g.handleSiteState(message)
+	case *wire.SiteProgress:
+		g.latestProgress = message
+		g.applyProgress()
+	}
+}
 
 // Tick implements actor.Actor.
-func (*Gateway) Tick() {}
+func (g *Gateway) Tick() {
+	now := g.env.Now()
+	g.tickEpochFetch()
+	g.detectCutOff()
+	g.expireTransactions()
+	for _, queue := range g.listCallQueues() {
+		for call := queue.popExpired(now); call != nil; call = queue.popExpired(now) {
+			g.abandonCall(call, newError(pb.Error_UNAVAILABLE,
+				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
+		}
+	}
+	g.router.retransmitExpired()
+	g.tickAdmission()
+	g.overload.adjustLimit(now)
+}
 
 // Flush implements actor.Actor.
-func (*Gateway) Flush() {}
+func (g *Gateway) Flush() {
+	if g.epochs.hasDemand() {
+		g.startEpochFetch()
+	}
+	if g.isTopologyStale {
+		g.publishTopology()
+	}
+	g.stats.InFlightCount.Store(int64(g.overload.callCount))
+	g.stats.InFlightBytes.Store(int64(g.overload.byteCount))
+}
+
+func (g *Gateway) listCallQueues() [4]*timeoutQueue[Call] {
+	return [...]*timeoutQueue[Call]{&g.calls, &g.pinCalls, &g.digestCalls, &g.heldCalls}
+}

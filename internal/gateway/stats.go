@@ -33,7 +33,7 @@ type Stats struct {
 	// SlowedShardCount is the number of shards whose backlog limits their write rate.
 	SlowedShardCount atomic.Int64
 
-	// The time from Submit to the reply, for successful calls.
+	// The time from arrival to the reply, for successful calls.
 	CommitLatency, ReadLatency Histogram
 }
 

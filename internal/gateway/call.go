@@ -1,0 +1,186 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Sink receives the responses of calls.
+type Sink interface {
+	// Reply runs on the gateway's loop, once per submitted call. It must not block
+	// or call Submit, and must not modify the fields that response points to.
+	Reply(response *pb.Response)
+}
+
+// SinkFunc adapts a function to a Sink.
+type SinkFunc func(response *pb.Response)
+
+// Reply implements Sink.
+func (function SinkFunc) Reply(response *pb.Response) { function(response) }
+
+// CallOptions describes the origin of a call.
+type CallOptions struct {
+	// Internal permits writes to system keys, and scans that reach them.
+	Internal bool
+	// ArrivalTime is when the request reached this node, on the clock of
+	// actor.Env.Now. Zero means at Submit.
+	ArrivalTime time.Duration
+}
+
+// operation is the part of a call that depends on the kind of request.
+type operation interface {
+	// start runs once, after the call has passed the checks of Submit.
+	start(g *Gateway, call *Call)
+	// resume runs when what the call waited for may be available. Call.timestamp is set by then.
+	resume(g *Gateway, call *Call)
+}
+
+// Call is a request that has been validated and split by shard.
+type Call struct {
+	sink      Sink
+	response  pb.Response
+	operation operation
+	// rejection is set in place of operation if the request is invalid.
+	rejection *pb.Error
+	// readPoint is as requested, and may be nil.
+	readPoint   *pb.ReadPoint
+	priority    callPriority
+	byteCount   int
+	arrivalTime time.Duration
+
+	// timestamp is the read or start timestamp in use.
+	timestamp kv.Timestamp
+	requests  []shardRequest
+	// pendingCount is the number of requests that await an answer.
+	pendingCount int
+	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
+	mayHaveCommitted bool
+	isFinished       bool
+
+	timeoutLink link[Call]
+	// waitLink is in the list of calls that wait for the same event.
+	waitLink link[Call]
+}
+
+// NewCall validates request and splits it by shard. Submit reports a validation
+// error through sink. The call aliases request, which must not be modified
+// afterwards. Any goroutine may call NewCall, which keeps its cost off the loop.
+func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
+	call := &Call{sink: sink, byteCount: request.SizeVT(), arrivalTime: options.ArrivalTime}
+	call.response.Id = request.GetId()
+	planner := planner{shardCount: g.config.ShardCount, isInternal: options.Internal}
+	switch count := countOperations(request); {
+	case count != 1:
+		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "the request sets %d operation fields, expected 1", count)
+	case request.Commit != nil:
+		call.rejection = planner.planCommit(call, request.Commit)
+	case request.Get != nil:
+		call.rejection = planner.planGet(call, request.Get)
+	case request.Scan != nil:
+		call.rejection = planner.planScan(call, request.Scan)
+	case request.Resolve != nil:
+		call.rejection = planner.planResolve(call, request.Resolve)
+	case request.PinSnapshot != nil:
+		call.rejection = planner.planPin(call, request.PinSnapshot)
+	case request.Begin != nil:
+		call.readPoint, call.operation = request.Begin.ReadPoint, beginOperation{}
+	default:
+		call.response.GetTopology = g.GetTopology()
+	}
+	if call.rejection == nil && call.readPoint.GetPinned() && call.readPoint.Timestamp == 0 {
+		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "read_point.pinned is set without read_point.timestamp")
+	}
+	return call
+}
+
+func countOperations(request *pb.Request) (count int) {
+	for _, isSet := range [...]bool{
+		request.GetBegin() != nil, request.GetGet() != nil, request.GetScan() != nil, request.GetCommit() != nil,
+		request.GetResolve() != nil, request.GetPinSnapshot() != nil, request.GetGetTopology() != nil,
+	} {
+		if isSet {
+			count++
+		}
+	}
+	return count
+}
+
+// Submit starts call. The sink may get the response before Submit returns.
+func (g *Gateway) Submit(call *Call) {
+	if call.rejection == nil && call.operation != nil {
+		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
+		if call.rejection = g.checkSite(call); call.rejection == nil {
+			call.rejection = g.checkOverload(call)
+		}
+	}
+	if call.rejection != nil || call.operation == nil {
+		g.sendResponse(call, call.rejection)
+		return
+	}
+	g.overload.addCall(call)
+	g.calls.schedule(&call.timeoutLink, call, g.env.Now())
+	call.operation.start(g, call)
+}
+
+// finishCall releases what call holds and replies with err or, if err is nil, with call.response.
+func (g *Gateway) finishCall(call *Call, err *pb.Error) {
+	if call.isFinished {
+		return
+	}
+	call.isFinished = true
+	call.timeoutLink.unlink()
+	call.waitLink.unlink()
+	for index := range call.requests {
+		g.cancelRequest(&call.requests[index])
+	}
+	g.overload.removeCall(call)
+	g.sendResponse(call, err)
+}
+
+func (g *Gateway) sendResponse(call *Call, err *pb.Error) {
+	if err != nil {
+		call.response.Error = err
+		g.stats.ErrorCounts[err.Code].Add(1)
+	}
+	call.sink.Reply(&call.response)
+}
+
+// abandonCall fails call with err, or with OUTCOME_UNKNOWN if it is a commit that may have taken effect.
+func (g *Gateway) abandonCall(call *Call, err *pb.Error) {
+	if call.mayHaveCommitted {
+		err = &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: err.Message}
+	}
+	g.finishCall(call, err)
+}
+
+// recordLatency adds a successful call to histogram and, unless its latency
+// includes a wait for something other than capacity, to overload control.
+func (g *Gateway) recordLatency(call *Call, histogram *Histogram, indicatesLoad bool) {
+	latency := max(0, g.env.Now()-call.arrivalTime)
+	histogram.recordLatency(latency)
+	if indicatesLoad {
+		g.overload.recordLatency(latency)
+	}
+}
+
+// describeWait names what call is waiting for, for its timeout error.
+func (g *Gateway) describeWait(call *Call) string {
+	switch call.waitLink.list {
+	case &g.epochs.waiting, &g.epochs.served:
+		return "the sequencer"
+	case &g.cutWaiters:
+		return "the primary that raises the standby's cut to the read point"
+	case &g.lagWaiters:
+		return "the standby, whose lag exceeds the limit,"
+	}
+	for index := range call.requests {
+		if request := &call.requests[index]; request.isPending() {
+			return fmt.Sprintf("shard %d", request.shard)
+		}
+	}
+	return "a shard leader"
+}

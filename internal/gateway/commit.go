@@ -1,0 +1,191 @@
+package gateway
+
+import (
+	"cmp"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// outcomeHandler is an operation that waits for a transaction.
+type outcomeHandler interface {
+	handleOutcome(g *Gateway, call *Call, result outcome)
+}
+
+// commitOperation serves Commit.
+type commitOperation struct {
+	transaction transaction
+	hasID       bool
+	// prepares is parallel to transaction.participants.
+	prepares []wire.Prepare
+	// result.CommitTimestamp is set once the transaction has committed.
+	result pb.CommitResponse
+}
+
+// HoldCommits is a fault hook: the next count cross-shard commits are prepared,
+// and then neither decided nor acknowledged. Stats.HeldCount counts them.
+func (g *Gateway) HoldCommits(count int) { g.holdCount = count }
+
+func (*commitOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
+
+func (commit *commitOperation) resume(g *Gateway, call *Call) {
+	if commit.result.CommitTimestamp != 0 {
+		commit.acknowledge(g, call)
+		return
+	}
+	t := &commit.transaction
+	if !commit.hasID {
+		t.id = g.newTxnID(call.timestamp.Epoch())
+	}
+	switch running := g.transactions[t.id]; {
+	case t.id.Epoch() > call.timestamp.Epoch():
+		g.finishCall(call, newError(pb.Error_SNAPSHOT_EXPIRED, "this timeline has not issued the epoch %d of transaction_id", t.id.Epoch()))
+	case len(t.participants) == 0:
+		commit.result.CommitTimestamp = uint64(call.timestamp)
+		call.response.Commit = &commit.result
+		g.finishCall(call, nil)
+	case running != nil && !running.hasSameParticipants(t):
+		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "transaction_id %v is in use by a transaction with other keys", t.id))
+	case running != nil:
+		running.addWaiter(call)
+	case commit.hasID && t.id.Epoch() < g.epochs.expired:
+		// The request may repeat one that committed, so only the participants can refuse it.
+		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
+		t.addWaiter(call)
+		g.startResolution(t, g.getTimeline())
+	default:
+		commit.prepare(g, call)
+	}
+}
+
+// prepare sends the prepares if the commit is admitted. It first waits for every
+// participant to have a leader: a prepare that cannot be decided holds locks and
+// the watermark, and a call that has sent none can fail with a definite error.
+func (commit *commitOperation) prepare(g *Gateway, call *Call) {
+	t := &commit.transaction
+	for index := range t.participants {
+		if route := &g.router.routes[t.participants[index].shard]; !route.isActive {
+			route.waiters.pushBack(&call.waitLink, call)
+			return
+		}
+	}
+	if err := g.admitCommit(commit.prepares); err != nil {
+		g.finishCall(call, err)
+		return
+	}
+	var participants kv.ShardList
+	if len(t.participants) > 1 {
+		participants = make(kv.ShardList, 0, 2*len(t.participants))
+		for index := range t.participants {
+			participants = participants.Append(t.participants[index].shard)
+		}
+		if g.holdCount > 0 {
+			g.holdCount--
+			t.isHeld = true
+			g.heldCalls.schedule(&call.timeoutLink, call, g.env.Now())
+		}
+	}
+	t.timeline, t.mayDecide = g.getTimeline(), true
+	t.addWaiter(call)
+	g.transactions[t.id] = t
+	g.preparing.schedule(&t.link, t, g.env.Now())
+	for index := range commit.prepares {
+		prepare := &commit.prepares[index]
+		prepare.IdHigh, prepare.IdLow, prepare.Timeline = t.id.High, t.id.Low, t.timeline
+		prepare.StartTimestamp, prepare.Participants, prepare.Hold = uint64(call.timestamp), participants, t.isHeld
+		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
+		g.router.startExchange(&t.participants[index].exchange, prepare)
+	}
+}
+
+func (commit *commitOperation) handleOutcome(g *Gateway, call *Call, result outcome) {
+	if result.commitTimestamp == 0 {
+		g.finishCall(call, result.err)
+		return
+	}
+	commit.result.CommitTimestamp = uint64(result.commitTimestamp)
+	commit.acknowledge(g, call)
+}
+
+func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
+	if !g.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
+		g.lagWaiters.pushBack(&call.waitLink, call)
+		return
+	}
+	if len(commit.prepares) == 1 {
+		g.stats.OneShardCommitCount.Add(1)
+	} else {
+		g.stats.CrossShardCommitCount.Add(1)
+	}
+	g.recordLatency(call, &g.stats.CommitLatency, true)
+	call.response.Commit = &commit.result
+	g.finishCall(call, nil)
+}
+
+// resolveOperation serves Resolve. It queries the current timeline, which has
+// the outcomes of its ancestors up to each fork.
+type resolveOperation struct {
+	transaction     transaction
+	commitTimestamp kv.Timestamp
+}
+
+func (resolve *resolveOperation) start(g *Gateway, call *Call) {
+	if resolve.transaction.id.Epoch() > g.epochs.newest {
+		// A refusal is kept until the horizon passes the ID's epoch, so the epoch is checked first (T4).
+		g.awaitFreshEpoch(call)
+		return
+	}
+	resolve.resume(g, call)
+}
+
+func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
+	t := &resolve.transaction
+	switch running := g.transactions[t.id]; {
+	case resolve.commitTimestamp != 0:
+		resolve.acknowledge(g, call)
+	case t.id.Epoch() > g.epochs.newest && g.mayHaveLostCommits(call.readPoint.Timeline):
+		g.finishCall(call, newLostInFailoverError(call))
+	case t.id.Epoch() > g.epochs.newest:
+		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
+	case running == nil:
+		t.addWaiter(call)
+		g.startResolution(t, g.getTimeline())
+	case running.mayDecide || running.hasSameParticipants(t):
+		running.addWaiter(call)
+	default:
+		g.finishCall(call, newError(pb.Error_UNAVAILABLE, "transaction %v is being resolved with other keys", t.id))
+	}
+}
+
+func (resolve *resolveOperation) handleOutcome(g *Gateway, call *Call, result outcome) {
+	switch {
+	case result.commitTimestamp != 0:
+		resolve.commitTimestamp = result.commitTimestamp
+		resolve.acknowledge(g, call)
+	case result.err.Code == pb.Error_OUTCOME_UNKNOWN:
+		g.finishCall(call, result.err)
+	case g.mayHaveLostCommits(call.readPoint.Timeline):
+		g.finishCall(call, newLostInFailoverError(call))
+	default:
+		call.response.Resolve = &pb.ResolveResponse{}
+		g.finishCall(call, nil)
+	}
+}
+
+func (resolve *resolveOperation) acknowledge(g *Gateway, call *Call) {
+	if !g.mayAcknowledge(resolve.commitTimestamp) {
+		g.lagWaiters.pushBack(&call.waitLink, call)
+		return
+	}
+	call.response.Resolve = &pb.ResolveResponse{Committed: true, CommitTimestamp: uint64(resolve.commitTimestamp)}
+	g.finishCall(call, nil)
+}
+
+func newLostInFailoverError(call *Call) *pb.Error {
+	reason := "the transaction is not in this timeline, but may have committed before a forced failover; see the reconciliation log"
+	if call.readPoint.Timeline == 0 {
+		reason += " (set read_point.timeline to exclude earlier timelines)"
+	}
+	return newPermanentlyUnknownError(reason)
+}

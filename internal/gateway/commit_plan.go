@@ -1,0 +1,215 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// maxRangeCopyCount bounds a commit's read ranges, counted once per shard that each covers.
+const maxRangeCopyCount = 1 << 20
+
+func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
+	if err := checkCommit(request); err != nil {
+		return err
+	}
+	writes := make([]write, 0, 8)
+	for index, mutation := range request.Mutations {
+		parsed, err := p.parseMutation(mutation)
+		if err != nil {
+			return err
+		}
+		parsed.index = int32(index)
+		writes = append(writes, parsed)
+	}
+	writes, err := coalesceWrites(writes)
+	if err != nil {
+		return err
+	}
+	shards, ranges, err := p.addReadShards(make(shardSet, 0, 8), request)
+	if err != nil {
+		return err
+	}
+	for index := range writes {
+		shards = shards.addShard(writes[index].shard)
+	}
+
+	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards))}
+	commit.transaction.setParticipants(shards)
+	commit.transaction.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
+	for index, shard := range shards {
+		prepare := &commit.prepares[index]
+		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
+	}
+	packWrites(writes, shards, commit.prepares)
+	p.splitReads(request, ranges, shards, commit.prepares)
+
+	call.operation, call.readPoint = commit, request.ReadPoint
+	if hasReads(request) {
+		call.priority = continuingWork
+	} else if request.ReadPoint.GetTimestamp() != 0 {
+		// With nothing to validate, a fresh start timestamp orders the commit after all acknowledged ones.
+		call.readPoint = &pb.ReadPoint{Timeline: request.ReadPoint.Timeline}
+	}
+	return nil
+}
+
+func hasReads(request *pb.CommitRequest) bool {
+	return len(request.ReadKeys)+len(request.ReadRanges) > 0
+}
+
+func checkCommit(request *pb.CommitRequest) *pb.Error {
+	id, hasID := kv.DecodeTxnID(request.TransactionId)
+	readTimestamp := kv.Timestamp(request.ReadPoint.GetTimestamp())
+	switch {
+	case !hasID && len(request.TransactionId) > 0:
+		return newMalformedIDError(request.TransactionId)
+	case hasID && id.Epoch() == 0:
+		return newError(pb.Error_INVALID_ARGUMENT, "transaction_id %v has the epoch 0; use the ID or epoch from Begin or GetTopology", id)
+	case request.ReadPoint.GetStandby():
+		return newError(pb.Error_INVALID_ARGUMENT, "a commit cannot use read_point.standby")
+	case hasReads(request) && readTimestamp == 0:
+		return newError(pb.Error_INVALID_ARGUMENT, "read_keys and read_ranges need read_point.timestamp")
+	case hasReads(request) && id.Epoch() > readTimestamp.Epoch():
+		return newError(pb.Error_INVALID_ARGUMENT,
+			"the epoch %d of transaction_id is above the epoch %d of read_point.timestamp", id.Epoch(), readTimestamp.Epoch())
+	}
+	byteCount := 0
+	for _, key := range request.ReadKeys {
+		byteCount += len(key)
+	}
+	for _, keyRange := range request.ReadRanges {
+		byteCount += len(keyRange.GetStart()) + len(keyRange.GetEnd())
+	}
+	for _, condition := range request.Conditions {
+		if kind := condition.GetKind(); kind < pb.Condition_ABSENT || kind > pb.Condition_VERSION_EQUALS {
+			return newKeyError(pb.Error_INVALID_ARGUMENT, condition.GetKey(),
+				"the condition kind is %v, expected ABSENT, PRESENT, VALUE_EQUALS or VERSION_EQUALS", kind)
+		}
+		if err := checkValue(condition.Key, condition.Value); err != nil {
+			return err
+		}
+		byteCount += len(condition.Key) + len(condition.Value)
+	}
+	for _, mutation := range request.Mutations {
+		byteCount += len(mutation.GetKey()) + len(mutation.GetValue())
+	}
+	return checkRequestSize(countKeys(request), byteCount)
+}
+
+// countKeys returns the length of the longest list, because a key may be read, checked and written.
+func countKeys(request *pb.CommitRequest) int {
+	return max(len(request.ReadKeys)+len(request.ReadRanges), len(request.Conditions), len(request.Mutations))
+}
+
+func newMalformedIDError(id []byte) *pb.Error {
+	return newError(pb.Error_INVALID_ARGUMENT, "transaction_id has %d bytes, expected %d", len(id), kv.TxnIDBytes)
+}
+
+// addReadShards adds the shards of request's read keys, read ranges and conditions to shards.
+func (p planner) addReadShards(shards shardSet, request *pb.CommitRequest) (shardSet, []shardRange, *pb.Error) {
+	for _, key := range request.ReadKeys {
+		if err := checkKey(key); err != nil {
+			return nil, nil, err
+		}
+		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
+	}
+	for _, condition := range request.Conditions {
+		if err := checkKey(condition.GetKey()); err != nil {
+			return nil, nil, err
+		}
+		shards = shards.addShard(kv.ShardOfKey(condition.Key, p.shardCount))
+	}
+	var ranges []shardRange
+	copyCount := 0
+	for _, requested := range request.ReadRanges {
+		planned, err := p.planRange(requested)
+		if err != nil {
+			return nil, nil, err
+		}
+		if copyCount += int(planned.endShard - planned.firstShard); copyCount > maxRangeCopyCount {
+			return nil, nil, newError(pb.Error_LIMIT_EXCEEDED,
+				"read_ranges, counted once per shard that each covers, exceed the limit of %d", maxRangeCopyCount)
+		}
+		shards, ranges = shards.addRange(planned.firstShard, planned.endShard), append(ranges, planned)
+	}
+	return shards, ranges, nil
+}
+
+// splitReads distributes request's read set and conditions over prepares, which is parallel to shards.
+func (p planner) splitReads(request *pb.CommitRequest, ranges []shardRange, shards shardSet, prepares []wire.Prepare) {
+	for _, planned := range ranges {
+		for shard := planned.firstShard; shard < planned.endShard; shard++ {
+			prepare := &prepares[shards.findIndex(shard)]
+			prepare.ReadRanges = append(prepare.ReadRanges, planned.bounds)
+		}
+	}
+	if len(shards) == 1 {
+		prepares[0].ReadKeys, prepares[0].Conditions = request.ReadKeys, request.Conditions
+		return
+	}
+	for _, key := range request.ReadKeys {
+		prepare := &prepares[shards.findIndex(kv.ShardOfKey(key, p.shardCount))]
+		prepare.ReadKeys = append(prepare.ReadKeys, key)
+	}
+	for _, condition := range request.Conditions {
+		prepare := &prepares[shards.findIndex(kv.ShardOfKey(condition.Key, p.shardCount))]
+		prepare.Conditions = append(prepare.Conditions, condition)
+	}
+}
+
+// packWrites encodes writes, which are sorted by shard, into one buffer that the prepares share.
+func packWrites(writes []write, shards shardSet, prepares []wire.Prepare) {
+	const maxHeaderBytes, maxOperandBytes = 1 + 2 + 4, 3 * binary.MaxVarintLen64
+	capacity := 0
+	for index := range writes {
+		capacity += maxHeaderBytes + len(writes[index].key) + cmp.Or(len(writes[index].value), maxOperandBytes)
+	}
+	packed, start := make(kv.Mutations, 0, capacity), 0
+	for index := range writes {
+		w := &writes[index]
+		var operand [maxOperandBytes]byte
+		payload := w.value
+		if w.kind == kv.Add {
+			payload = w.operand.Append(operand[:0])
+		}
+		packed = packed.Append(kv.Mutation{Kind: w.kind, Key: w.key, Payload: payload})
+		if index+1 == len(writes) || writes[index+1].shard != w.shard {
+			prepares[shards.findIndex(w.shard)].Mutations = packed[start:len(packed):len(packed)]
+			start = len(packed)
+		}
+	}
+}
+
+func (p planner) planResolve(call *Call, resolve *pb.ResolveRequest) *pb.Error {
+	request := resolve.Request
+	id, hasID := kv.DecodeTxnID(request.GetTransactionId())
+	if !hasID {
+		return newMalformedIDError(request.GetTransactionId())
+	}
+	if err := checkRequestSize(countKeys(request), 0); err != nil {
+		return err
+	}
+	shards, _, err := p.addReadShards(nil, request)
+	if err != nil {
+		return err
+	}
+	for _, mutation := range request.Mutations {
+		if err := checkKey(mutation.GetKey()); err != nil {
+			return err
+		}
+		shards = shards.addShard(kv.ShardOfKey(mutation.Key, p.shardCount))
+	}
+	if len(shards) == 0 {
+		return newError(pb.Error_INVALID_ARGUMENT, "the request to resolve has no keys or ranges")
+	}
+	operation := &resolveOperation{}
+	operation.transaction.id = id
+	operation.transaction.setParticipants(shards)
+	call.operation, call.priority = operation, recoveryWork
+	call.readPoint = &pb.ReadPoint{Timeline: request.ReadPoint.GetTimeline()}
+	return nil
+}

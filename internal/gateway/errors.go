@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func newError(code pb.Error_Code, format string, arguments ...any) *pb.Error {
+	return &pb.Error{Code: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+func newKeyError(code pb.Error_Code, key []byte, format string, arguments ...any) *pb.Error {
+	err := newError(code, format, arguments...)
+	err.Key = key
+	return err
+}
+
+func newPermanentlyUnknownError(reason string) *pb.Error {
+	return &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: reason, Permanent: true}
+}
+
+// convertFailure returns the client error for a shard's failure, which may name a key.
+func convertFailure(failure wire.Failure, key []byte) *pb.Error {
+	code, message := pb.Error_CONFLICT, "a concurrent transaction or a leader change aborted the transaction"
+	switch failure {
+	case wire.Failure_FAILURE_WRONG_MODE:
+		code, message = pb.Error_WRONG_SITE, "the site is changing its role or timeline"
+	case wire.Failure_FAILURE_CONFLICT:
+		message = "a concurrent transaction wrote or locked the key"
+	case wire.Failure_FAILURE_CONDITION:
+		code, message = pb.Error_CONDITION_FAILED, "a condition does not hold"
+	case wire.Failure_FAILURE_OUT_OF_BOUNDS:
+		code, message = pb.Error_CONDITION_FAILED, "the result of an ADD is outside its minimum and maximum"
+	case wire.Failure_FAILURE_NOT_INTEGER:
+		code, message = pb.Error_INVALID_ARGUMENT, "ADD on a value that is not a decimal 64-bit integer"
+	case wire.Failure_FAILURE_OVERFLOW:
+		code, message = pb.Error_INVALID_ARGUMENT, "ADD overflows a 64-bit integer"
+	case wire.Failure_FAILURE_EXPIRED:
+		code, message = pb.Error_SNAPSHOT_EXPIRED, "the read point or transaction ID is too old"
+	case wire.Failure_FAILURE_OVERLOADED:
+		code, message = pb.Error_THROTTLED, "a shard is overloaded"
+	case wire.Failure_FAILURE_LOW_DISK_SPACE:
+		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space"
+	}
+	return &pb.Error{Code: code, Message: message, Key: key}
+}

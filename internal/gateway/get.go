@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// maxGetResponseBytes ends a GetResponse after a prefix of the keys.
+	maxGetResponseBytes = 32 << 20
+	// minReadBytes is the lowest byte limit of one shard's share of a read.
+	minReadBytes = 32 << 10
+)
+
+// getOperation serves Get. With a lock owner it first takes the advisory locks,
+// one shard at a time in ascending order so that two callers cannot deadlock.
+type getOperation struct {
+	// parts is parallel to Call.requests.
+	parts []getPart
+	// partOfKey has an index into parts for each requested key.
+	partOfKey []uint16
+	lockOwner uint64
+	isUnlock  bool
+	// values holds the answered prefix of the requested keys, and byteCount its size.
+	values    []*pb.Value
+	byteCount int
+}
+
+// getPart is one shard's share of a Get.
+type getPart struct {
+	// keys have not been read yet. values have been read, and not yet moved to the response.
+	keys   [][]byte
+	values []*pb.Value
+}
+
+func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
+	byteCount := 0
+	for _, key := range request.Keys {
+		if err := checkKey(key); err != nil {
+			return err
+		}
+		byteCount += len(key)
+	}
+	if err := checkRequestSize(len(request.Keys), byteCount); err != nil {
+		return err
+	}
+	if request.Unlock && request.LockOwner == 0 {
+		return newError(pb.Error_INVALID_ARGUMENT, "unlock is set without lock_owner")
+	}
+	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
+		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
+	}
+	get := &getOperation{lockOwner: request.LockOwner, isUnlock: request.Unlock, partOfKey: make([]uint16, len(request.Keys))}
+	shards := make(shardSet, 0, 8)
+	for _, key := range request.Keys {
+		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
+	}
+	get.parts = make([]getPart, len(shards))
+	if len(shards) == 1 {
+		get.parts[0].keys = request.Keys
+	} else {
+		for keyIndex, key := range request.Keys {
+			index := shards.findIndex(kv.ShardOfKey(key, p.shardCount))
+			get.partOfKey[keyIndex], get.parts[index].keys = uint16(index), append(get.parts[index].keys, key)
+		}
+	}
+	call.allocateRequests(shards)
+	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
+	if request.Unlock {
+		call.priority = recoveryWork
+	}
+	return nil
+}
+
+func (get *getOperation) start(g *Gateway, call *Call) {
+	switch {
+	case get.isUnlock:
+		// A lost unlock costs only the lock's expiry time, so it is sent once.
+		for index, part := range get.parts {
+			shard := call.requests[index].shard
+			g.router.sendToLeader(shard, &wire.Lock{Shard: uint32(shard), Owner: get.lockOwner, Keys: part.keys, Unlock: true})
+		}
+		call.response.Get = &pb.GetResponse{}
+		g.finishCall(call, nil)
+	case get.lockOwner != 0:
+		get.lockPart(g, call, 0)
+	default:
+		g.acquireTimestamp(call)
+	}
+}
+
+// lockPart requests the locks of parts[index] or, after the last part, the timestamp.
+func (get *getOperation) lockPart(g *Gateway, call *Call, index int) {
+	if index == len(get.parts) {
+		g.acquireTimestamp(call)
+		return
+	}
+	request := &call.requests[index]
+	g.router.startExchange(&request.exchange, &wire.Lock{
+		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Owner: get.lockOwner, Keys: get.parts[index].keys,
+	})
+}
+
+func (get *getOperation) resume(g *Gateway, call *Call) {
+	for index, part := range get.parts {
+		byteLimit := max(maxGetResponseBytes/len(get.parts), minReadBytes)
+		g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: uint32(byteLimit)})
+	}
+	if len(get.parts) == 0 {
+		get.collectValues(g, call)
+	}
+}
+
+func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+	call, part := request.call, &get.parts[request.index]
+	if call.timestamp == 0 {
+		get.lockPart(g, call, request.index+1)
+		return
+	}
+	if len(result.Values) == 0 || len(result.Values) > len(part.keys) {
+		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
+			"shard %d returned %d values for %d keys", request.shard, len(result.Values), len(part.keys)))
+		return
+	}
+	part.keys, part.values = part.keys[len(result.Values):], result.Values
+	if call.pendingCount == 0 {
+		get.collectValues(g, call)
+	}
+}
+
+// collectValues extends the answered prefix. It replies, or reads on from the shard that ends the prefix.
+func (get *getOperation) collectValues(g *Gateway, call *Call) {
+	if get.values == nil {
+		get.values = make([]*pb.Value, 0, len(get.partOfKey))
+	}
+	for len(get.values) < len(get.partOfKey) && get.byteCount <= maxGetResponseBytes {
+		index := get.partOfKey[len(get.values)]
+		part := &get.parts[index]
+		if len(part.values) == 0 {
+			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys})
+			return
+		}
+		get.byteCount += len(part.values[0].GetValue())
+		get.values, part.values = append(get.values, part.values[0]), part.values[1:]
+	}
+	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: g.newReadPoint(call)}
+	g.finishRead(call, get.lockOwner == 0 && call.readPoint.GetMinTimestamp() == 0)
+}

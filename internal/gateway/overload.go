@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// callPriority orders calls by how late overload control refuses them.
+type callPriority uint8
+
+const (
+	newWork callPriority = iota
+	// continuingWork belongs to a transaction that has already read. Refusing it wastes those reads.
+	continuingWork
+	// recoveryWork releases locks or settles an outcome.
+	recoveryWork
+)
+
+const (
+	// overloadInterval is the period of the limit's adjustment. Under overload the
+	// limit is the number of calls completed per period, so it is also the latency.
+	overloadInterval = 100 * time.Millisecond
+	// An interval is slow if most of its calls took longer than slowLatency.
+	slowLatency = 50 * time.Millisecond
+	// slowIntervalLimit exceeds the burst of late completions after a leader change.
+	slowIntervalLimit = 3
+	// minCallLimit keeps a site with slow disks, and no queue, from being throttled.
+	minCallLimit = 512
+	// maxQueueDelay bounds the time that new work may have waited before Submit.
+	maxQueueDelay = 500 * time.Millisecond
+)
+
+// overloadLimiter bounds the calls in flight. Beyond the fixed bounds on memory,
+// it lowers the limit while the median latency shows a standing queue anywhere
+// in the site. The median ignores a minority of stalled shards.
+type overloadLimiter struct {
+	maxCallCount, maxByteCount int
+	callCount, byteCount       int
+	callLimit                  int
+
+	intervalStart                          time.Duration
+	completedCount, sampleCount, slowCount int
+	slowIntervalCount                      int
+}
+
+func newOverloadLimiter(config Config) overloadLimiter {
+	return overloadLimiter{maxCallCount: config.MaxInFlightCalls, maxByteCount: config.MaxInFlightBytes, callLimit: config.MaxInFlightCalls}
+}
+
+func (l *overloadLimiter) addCall(call *Call) {
+	l.callCount++
+	l.byteCount += call.byteCount
+}
+
+func (l *overloadLimiter) removeCall(call *Call) {
+	l.callCount--
+	l.byteCount -= call.byteCount
+	l.completedCount++
+}
+
+func (l *overloadLimiter) recordLatency(latency time.Duration) {
+	l.sampleCount++
+	if latency > slowLatency {
+		l.slowCount++
+	}
+}
+
+func (l *overloadLimiter) adjustLimit(now time.Duration) {
+	elapsed := now - l.intervalStart
+	if elapsed < overloadInterval {
+		return
+	}
+	if 2*l.slowCount > l.sampleCount {
+		l.slowIntervalCount++
+	} else {
+		l.slowIntervalCount = 0
+	}
+	switch {
+	case l.slowIntervalCount >= slowIntervalLimit:
+		// Halving at most keeps one interval with few completions from refusing almost everything.
+		completedPerInterval := int(time.Duration(l.completedCount) * overloadInterval / elapsed)
+		l.callLimit = max(completedPerInterval, min(l.callLimit, l.callCount)/2, minCallLimit)
+	case l.slowIntervalCount == 0:
+		l.callLimit += l.callLimit/4 + 1
+	}
+	l.callLimit = min(l.callLimit, l.maxCallCount)
+	l.intervalStart, l.completedCount, l.sampleCount, l.slowCount = now, 0, 0, 0
+}
+
+// getLimits returns the call and byte counts at which a call of the given priority is refused.
+func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit int) {
+	switch priority {
+	case newWork:
+		return l.callLimit, l.maxByteCount
+	case continuingWork:
+		return min(2*l.callLimit, l.maxCallCount), l.maxByteCount
+	default:
+		return 2 * l.maxCallCount, 2 * l.maxByteCount
+	}
+}
+
+// checkOverload returns a THROTTLED error if call must not start.
+func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
+	callLimit, byteLimit := g.overload.getLimits(call.priority)
+	// Held commits are a fault injection, not load.
+	switch callCount, queueDelay := g.overload.callCount-g.heldCalls.length, g.env.Now()-call.arrivalTime; {
+	case callCount >= callLimit:
+		err = errTooManyCalls
+	case g.overload.byteCount >= byteLimit:
+		err = errTooManyBytes
+	case call.priority == newWork && queueDelay > maxQueueDelay:
+		err = errQueueDelay
+	default:
+		return nil
+	}
+	g.stats.OverloadRefusalCount.Add(1)
+	return err
+}
+
+// The refusals are shared, because they must be cheaper than the work they refuse.
+var (
+	errTooManyCalls = newError(pb.Error_THROTTLED, "the node is overloaded: too many requests are in flight")
+	errTooManyBytes = newError(pb.Error_THROTTLED, "the node is overloaded: too many request bytes are in flight")
+	errQueueDelay   = newError(pb.Error_THROTTLED, "the node is overloaded: the request was queued for more than %v", maxQueueDelay)
+)

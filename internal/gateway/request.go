@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// shardRequest is a call's exchange with one shard, matched to its answer by a
+// request ID. A call uses it for successive messages, each under a new ID.
+type shardRequest struct {
+	exchange
+	call *Call
+	// index is the position in call.requests.
+	index int
+	id    uint64
+}
+
+// resultHandler is an operation that sends shardRequests.
+type resultHandler interface {
+	handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult)
+}
+
+// allocateRequests gives call one shardRequest for each of shards.
+func (call *Call) allocateRequests(shards []kv.ShardID) {
+	call.requests = make([]shardRequest, len(shards))
+	for index, shard := range shards {
+		request := &call.requests[index]
+		request.shard, request.call, request.index = shard, call, index
+	}
+}
+
+// registerRequest returns the request ID for the message that the caller sends next.
+func (g *Gateway) registerRequest(request *shardRequest) uint64 {
+	g.nextRequestID++
+	request.id = g.nextRequestID
+	request.call.pendingCount++
+	g.requests[request.id] = request
+	return request.id
+}
+
+func (g *Gateway) cancelRequest(request *shardRequest) {
+	if request.isPending() {
+		request.stop()
+		request.call.pendingCount--
+		delete(g.requests, request.id)
+	}
+}
+
+// startRead completes read with its call's read point and sends it.
+func (g *Gateway) startRead(request *shardRequest, read *wire.Read) {
+	call := request.call
+	read.Shard, read.RequestId = uint32(request.shard), g.registerRequest(request)
+	read.Timestamp, read.Timeline = uint64(call.timestamp), g.getTimeline()
+	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
+	g.router.startExchange(&request.exchange, read)
+}
+
+func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
+	request := g.requests[result.RequestId]
+	if request == nil || request.includesFollowers && from != g.router.routes[request.shard].leader {
+		return
+	}
+	if result.Failure == wire.Failure_FAILURE_NOT_LEADER {
+		g.invalidateRoute(request.shard, from)
+		return
+	}
+	g.cancelRequest(request)
+	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {
+		g.finishCall(request.call, convertFailure(result.Failure, nil))
+		return
+	}
+	request.call.operation.(resultHandler).handleResult(g, request, result)
+}
+
+// finishRead replies to a successful Get or Scan.
+func (g *Gateway) finishRead(call *Call, indicatesLoad bool) {
+	g.stats.ReadCount.Add(1)
+	g.recordLatency(call, &g.stats.ReadLatency, indicatesLoad)
+	g.finishCall(call, nil)
+}

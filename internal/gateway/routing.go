@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// retransmitTimeout covers lost messages. A leader change does not wait for it.
+	retransmitTimeout = 200 * time.Millisecond
+	// maxRetransmitBackoff is the longest interval, in multiples of retransmitTimeout.
+	maxRetransmitBackoff = 8
+	// announcementLifetime is how long a leader's term excludes lower ones. Terms
+	// start again when a group is re-formed.
+	announcementLifetime = 3 * time.Second
+)
+
+// exchange is a message to a shard that is repeated until it is stopped.
+type exchange struct {
+	link    link[exchange]
+	message wire.Message
+	shard   kv.ShardID
+	// replica, unless it is zero, gets the message in place of the leader.
+	replica kv.NodeID
+	// includesFollowers sends the message to all of the shard's placement as well.
+	includesFollowers bool
+	timeoutCount      uint
+}
+
+func (e *exchange) isPending() bool { return e.link.list != nil }
+
+func (e *exchange) stop() { e.link.unlink() }
+
+// route is what this node knows about a shard's leader.
+type route struct {
+	// leader made the latest announcement. It is zero before the first.
+	leader           kv.NodeID
+	term             uint64
+	announcementTime time.Duration
+	// isActive is false once leader is dead or has denied being the leader.
+	isActive bool
+	// exchanges is ordered by retransmission deadline.
+	exchanges list[exchange]
+	// waiters are commits that send no prepare while the route is inactive.
+	waiters list[Call]
+}
+
+// router delivers exchanges to shard leaders.
+type router struct {
+	env        actor.Env
+	routes     []route
+	placements []*wire.Placement
+}
+
+// startExchange sends message, and repeats it until e is stopped or started again.
+func (r *router) startExchange(e *exchange, message wire.Message) {
+	e.message, e.timeoutCount = message, 0
+	r.transmit(e)
+	r.scheduleRetransmission(e)
+}
+
+func (r *router) scheduleRetransmission(e *exchange) {
+	r.routes[e.shard].exchanges.pushBack(&e.link, e)
+	e.link.deadline = r.env.Now() + retransmitTimeout
+}
+
+func (r *router) transmit(e *exchange) {
+	switch {
+	case e.replica != 0:
+		r.env.Send(e.replica, e.message)
+	case e.includesFollowers:
+		r.sendToReplicas(e.shard, e.message)
+	default:
+		r.sendToLeader(e.shard, e.message)
+	}
+}
+
+// sendToLeader also uses an inactive route, because the suspicion may be false.
+func (r *router) sendToLeader(shard kv.ShardID, message wire.Message) {
+	if leader := r.routes[shard].leader; leader != 0 {
+		r.env.Send(leader, message)
+	}
+}
+
+func (r *router) sendToReplicas(shard kv.ShardID, message wire.Message) {
+	nodes := r.listReplicas(shard)
+	for _, node := range nodes {
+		r.env.Send(kv.NodeID(node), message)
+	}
+	if !slices.Contains(nodes, uint32(r.routes[shard].leader)) {
+		r.sendToLeader(shard, message)
+	}
+}
+
+func (r *router) listReplicas(shard kv.ShardID) []uint32 {
+	if int(shard) >= len(r.placements) {
+		return nil
+	}
+	return r.placements[shard].GetNodes()
+}
+
+// retransmitExpired backs off exponentially, so that it does not add to an overload.
+func (r *router) retransmitExpired() {
+	now := r.env.Now()
+	for shard := range r.routes {
+		exchanges := &r.routes[shard].exchanges
+		for e := exchanges.popExpired(now); e != nil; e = exchanges.popExpired(now) {
+			e.timeoutCount++
+			if bits.OnesCount(e.timeoutCount) == 1 || e.timeoutCount%maxRetransmitBackoff == 0 {
+				r.transmit(e)
+			}
+			r.scheduleRetransmission(e)
+		}
+	}
+}
+
+func (g *Gateway) handleLeaders(from kv.NodeID, leaders *wire.Leaders) {
+	now := g.env.Now()
+	for index, shard := range leaders.Shards[:min(len(leaders.Shards), len(leaders.Terms))] {
+		if int(shard) >= g.config.ShardCount {
+			continue
+		}
+		route, term := &g.router.routes[shard], leaders.Terms[index]
+		if term < route.term && now-route.announcementTime < announcementLifetime {
+			continue
+		}
+		isNew := route.leader != from || route.term != term || !route.isActive
+		route.leader, route.term, route.announcementTime = from, term, now
+		if isNew {
+			g.activateRoute(kv.ShardID(shard))
+		}
+	}
+}
+
+// activateRoute sends everything that is waiting for shard to its leader.
+func (g *Gateway) activateRoute(shard kv.ShardID) {
+	route := &g.router.routes[shard]
+	route.isActive, g.isTopologyStale = true, true
+	route.exchanges.drain(func(e *exchange) { g.router.startExchange(e, e.message) })
+	route.waiters.drain(func(call *Call) { call.operation.resume(g, call) })
+}
+
+// invalidateRoute records that node does not serve as the leader of shard.
+func (g *Gateway) invalidateRoute(shard kv.ShardID, node kv.NodeID) {
+	if route := &g.router.routes[shard]; route.leader == node && route.isActive {
+		route.isActive, g.isTopologyStale = false, true
+	}
+}

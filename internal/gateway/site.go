@@ -1,0 +1,162 @@
+package gateway
+
+import (
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A node is cut off once its epoch fetch has been unanswered for this many
+// ticks. Counting ticks instead of time excludes a pause of this process.
+const (
+	cutOffTickCount                = 100
+	cutOffTickCountWithoutMajority = 10
+)
+
+func (g *Gateway) getRole() wire.Role { return g.site.GetMode().GetRole() }
+
+func (g *Gateway) getTimeline() uint64 { return g.site.GetMode().GetTimeline() }
+
+func (g *Gateway) handleSiteState(site *wire.SiteState) {
+	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
+	g.site, g.router.placements = site, site.Shards
+	g.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
+	g.isTopologyStale = true
+	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
+		g.leaveTimeline()
+	}
+	g.applyProgress()
+}
+
+// leaveTimeline drops everything that was derived from the previous timeline or role.
+func (g *Gateway) leaveTimeline() {
+	g.abandonCalls(newError(pb.Error_WRONG_SITE, "site %q changed its role or timeline", g.site.Site))
+	g.preparing.drain(g.removeTransaction)
+	g.querying.drain(g.removeTransaction)
+	g.epochs.reset()
+	g.publishedEpoch.Store(0)
+	g.lag = lagMeter{isEnforced: g.lag.isEnforced}
+	g.backlog = newBacklogLimiter(g.config.ShardCount, g.config.LagLimit)
+	g.isCutOff, g.lastPinTimestamp = false, 0
+}
+
+func (g *Gateway) abandonCalls(err *pb.Error) {
+	for _, queue := range g.listCallQueues() {
+		queue.drain(func(call *Call) { g.abandonCall(call, err) })
+	}
+}
+
+// applyProgress acts on latestProgress, which may arrive before or after the SiteState of its timeline.
+func (g *Gateway) applyProgress() {
+	g.progress = nil
+	if g.latestProgress.GetTimeline() == g.getTimeline() {
+		g.progress = g.latestProgress
+	}
+	visibleCut := kv.Timestamp(g.progress.GetVisibleCut())
+	if g.getRole().IsPrimary() {
+		g.lag.advanceCut(visibleCut)
+		g.lagWaiters.drain(func(call *Call) { call.operation.resume(g, call) })
+		return
+	}
+	g.publishedEpoch.Store(uint64(visibleCut.Epoch()))
+	g.cutWaiters.drain(g.acquireStandbyTimestamp)
+}
+
+func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
+	previouslyDead := g.deadNodes
+	g.deadNodes = liveness.Dead
+	for shard := range g.router.routes {
+		leader := g.router.routes[shard].leader
+		switch {
+		case g.isDead(leader):
+			g.invalidateRoute(kv.ShardID(shard), leader)
+		case slices.Contains(previouslyDead, uint32(leader)):
+			g.activateRoute(kv.ShardID(shard))
+		}
+	}
+	for element := g.digestCalls.front; element != nil; {
+		call := element.owner
+		element = element.next
+		call.operation.resume(g, call)
+	}
+}
+
+func (g *Gateway) isDead(node kv.NodeID) bool { return slices.Contains(g.deadNodes, uint32(node)) }
+
+func (g *Gateway) isControlMajorityDead() bool {
+	nodes, deadCount := g.site.GetControl().GetNodes(), 0
+	for _, node := range nodes {
+		if g.isDead(kv.NodeID(node)) {
+			deadCount++
+		}
+	}
+	return len(nodes)-deadCount <= len(nodes)/2
+}
+
+// detectCutOff fails all calls as soon as the sequencer is unreachable, so that
+// their clients move to another node instead of waiting for callTimeout.
+func (g *Gateway) detectCutOff() {
+	tickCount := g.epochs.unansweredTickCount
+	wasCutOff := g.isCutOff
+	g.isCutOff = tickCount >= cutOffTickCount || tickCount >= cutOffTickCountWithoutMajority && g.isControlMajorityDead()
+	if g.isCutOff && !wasCutOff {
+		g.env.Logger().Warn("refusing requests until a majority of the control group answers")
+		err := g.newCutOffError()
+		g.calls.drain(func(call *Call) { g.abandonCall(call, err) })
+	}
+}
+
+func (g *Gateway) newCutOffError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach a majority of the control group", g.config.NodeID)
+}
+
+// checkSite returns an error unless this site's role and timeline can serve call.
+func (g *Gateway) checkSite(call *Call) *pb.Error {
+	if g.site == nil {
+		return newError(pb.Error_UNAVAILABLE, "node %d is starting", g.config.NodeID)
+	}
+	expectedRole := wire.Role_ROLE_PRIMARY
+	if call.readPoint.GetStandby() {
+		expectedRole = wire.Role_ROLE_STANDBY
+	}
+	if role := g.getRole(); role != expectedRole {
+		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
+			g.site.Site, convertRole(role), convertRole(expectedRole))
+	}
+	_, isResolve := call.operation.(*resolveOperation)
+	// Resolution does not need the sequencer (C5).
+	if g.isCutOff && (!isResolve || g.isControlMajorityDead()) {
+		return g.newCutOffError()
+	}
+	timeline := call.readPoint.GetTimeline()
+	if timeline == 0 || timeline == g.getTimeline() {
+		return nil
+	}
+	descendants, isAncestor := g.listDescendants(timeline)
+	if !isAncestor {
+		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", timeline, g.site.Site)
+	}
+	_, isCommit := call.operation.(*commitOperation)
+	isLost := func(descendant *wire.Timeline) bool { return descendant.ForkTimestamp < call.readPoint.MinTimestamp }
+	if !isResolve && (isCommit || call.readPoint.Timestamp != 0 || slices.ContainsFunc(descendants, isLost)) {
+		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", timeline, g.getTimeline())
+	}
+	return nil
+}
+
+// listDescendants returns the timelines after timeline, and false if it is not in the site's history.
+func (g *Gateway) listDescendants(timeline uint64) ([]*wire.Timeline, bool) {
+	index := slices.IndexFunc(g.site.Timelines, func(candidate *wire.Timeline) bool { return candidate.Id == timeline })
+	return g.site.Timelines[index+1:], index >= 0
+}
+
+// mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.
+func (g *Gateway) mayHaveLostCommits(timeline uint64) bool {
+	if timeline == 0 && len(g.site.Timelines) > 0 {
+		timeline = g.site.Timelines[0].Id
+	}
+	descendants, _ := g.listDescendants(timeline)
+	return slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
+}

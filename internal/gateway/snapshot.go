@@ -1,0 +1,176 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// maxPinTTL bounds how long an abandoned snapshot keeps disk space.
+const maxPinTTL = 24 * time.Hour
+
+// pinOperation serves PinSnapshot. Every replica gets the pin, so that the
+// snapshot survives a leader change, but only the leaders' answers are awaited.
+type pinOperation struct{ ttlMilliseconds uint64 }
+
+func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
+	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
+		return newError(pb.Error_LIMIT_EXCEEDED, "ttl_ms is %d, and the limit is %d", request.TtlMs, maxPinTTL.Milliseconds())
+	}
+	if request.TtlMs == 0 && request.ReadPoint.GetTimestamp() == 0 {
+		return newError(pb.Error_INVALID_ARGUMENT, "ttl_ms is 0, which releases a snapshot, but read_point.timestamp is not set")
+	}
+	call.allocateRequests(shardSet{}.addRange(0, kv.ShardID(p.shardCount)))
+	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
+	call.operation = pinOperation{ttlMilliseconds: request.TtlMs}
+	return nil
+}
+
+func (pin pinOperation) start(g *Gateway, call *Call) {
+	if call.readPoint.GetStandby() && call.readPoint.Timestamp != 0 {
+		// The pin must arrive before a checkpoint passes it, so it does not wait for the cut.
+		call.timestamp = kv.Timestamp(call.readPoint.Timestamp)
+		pin.resume(g, call)
+		return
+	}
+	g.acquireTimestamp(call)
+}
+
+func (pin pinOperation) resume(g *Gateway, call *Call) {
+	if !call.readPoint.GetStandby() && call.readPoint.GetTimestamp() == 0 {
+		// The timestamp names the snapshot. Sharing it would let one caller release another's.
+		if call.timestamp == g.lastPinTimestamp {
+			g.awaitFreshEpoch(call)
+			return
+		}
+		g.lastPinTimestamp = call.timestamp
+	}
+	g.pinCalls.schedule(&call.timeoutLink, call, g.env.Now())
+	for index := range call.requests {
+		request := &call.requests[index]
+		request.includesFollowers = true
+		g.startPin(request, pin.ttlMilliseconds)
+	}
+	if pin.ttlMilliseconds == 0 {
+		// A lost release costs only the remaining TTL, so it is not awaited.
+		pin.finish(g, call)
+	}
+}
+
+func (g *Gateway) startPin(request *shardRequest, ttlMilliseconds uint64) {
+	g.router.startExchange(&request.exchange, &wire.Pin{
+		Shard: uint32(request.shard), RequestId: g.registerRequest(request),
+		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: ttlMilliseconds,
+	})
+}
+
+func (pin pinOperation) handleResult(g *Gateway, request *shardRequest, _ *wire.ReadResult) {
+	if request.call.pendingCount == 0 {
+		pin.finish(g, request.call)
+	}
+}
+
+func (pinOperation) finish(g *Gateway, call *Call) {
+	point := g.newReadPoint(call)
+	point.Pinned = true
+	call.response.PinSnapshot = &pb.PinSnapshotResponse{ReadPoint: point}
+	g.finishCall(call, nil)
+}
+
+// ReplicaDigest is one replica's digest of a snapshot.
+type ReplicaDigest struct {
+	Shard    kv.ShardID
+	Node     kv.NodeID
+	Digest   []byte
+	RowCount uint64
+	// Failure says why there is no digest. It is empty on success.
+	Failure string
+}
+
+// digestOperation waits for each replica to hold a snapshot, and then asks for its digest.
+type digestOperation struct {
+	// digests is parallel to Call.requests.
+	digests []ReplicaDigest
+}
+
+// CollectDigests pins timestamp on every replica of this site and passes their
+// digests to done, on the loop, ordered by shard. The timestamp comes from a
+// PinSnapshot call on either site, and the caller releases it.
+func (g *Gateway) CollectDigests(timestamp kv.Timestamp, done func([]ReplicaDigest)) {
+	digest := &digestOperation{}
+	var shards []kv.ShardID
+	for shard := range kv.ShardID(g.config.ShardCount) {
+		for _, node := range g.router.listReplicas(shard) {
+			shards = append(shards, shard)
+			digest.digests = append(digest.digests, ReplicaDigest{Shard: shard, Node: kv.NodeID(node)})
+		}
+	}
+	call := &Call{operation: digest, timestamp: timestamp}
+	call.sink = SinkFunc(func(response *pb.Response) {
+		for index := range digest.digests {
+			if replica := &digest.digests[index]; replica.Digest == nil && replica.Failure == "" {
+				replica.Failure = response.Error.GetMessage()
+			}
+		}
+		done(digest.digests)
+	})
+	call.allocateRequests(shards)
+	g.overload.addCall(call)
+	digest.start(g, call)
+}
+
+func (digest *digestOperation) start(g *Gateway, call *Call) {
+	g.digestCalls.schedule(&call.timeoutLink, call, g.env.Now())
+	for index := range call.requests {
+		call.requests[index].replica = digest.digests[index].Node
+		g.startPin(&call.requests[index], uint64(digestTimeout.Milliseconds()))
+	}
+	digest.resume(g, call)
+}
+
+// resume gives up on the replicas of dead nodes, and replies if no other is pending.
+func (digest *digestOperation) resume(g *Gateway, call *Call) {
+	for index := range call.requests {
+		if request := &call.requests[index]; request.isPending() && g.isDead(request.replica) {
+			g.cancelRequest(request)
+			digest.digests[index].Failure = "the node is down"
+		}
+	}
+	if call.pendingCount == 0 {
+		g.finishCall(call, nil)
+	}
+}
+
+func (digest *digestOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+	if result.Failure != wire.Failure_FAILURE_NONE {
+		digest.recordResult(g, request, &wire.DigestResult{Failure: result.Failure})
+		return
+	}
+	g.router.startExchange(&request.exchange, &wire.Digest{
+		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Timestamp: uint64(request.call.timestamp),
+	})
+}
+
+func (digest *digestOperation) recordResult(g *Gateway, request *shardRequest, result *wire.DigestResult) {
+	replica := &digest.digests[request.index]
+	replica.Digest, replica.RowCount = result.Digest, result.RowCount
+	if result.Failure != wire.Failure_FAILURE_NONE {
+		replica.Failure = "the replica does not hold the snapshot: " + result.Failure.String()
+	}
+	if request.call.pendingCount == 0 {
+		g.finishCall(request.call, nil)
+	}
+}
+
+func (g *Gateway) handleDigestResult(result *wire.DigestResult) {
+	request := g.requests[result.RequestId]
+	if request == nil {
+		return
+	}
+	if digest, isDigest := request.call.operation.(*digestOperation); isDigest {
+		g.cancelRequest(request)
+		digest.recordResult(g, request, result)
+	}
+}

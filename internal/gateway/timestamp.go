@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// acquireTimestamp sets call.timestamp from its read point and resumes it, now or later.
+func (g *Gateway) acquireTimestamp(call *Call) {
+	requested := kv.Timestamp(call.readPoint.GetTimestamp())
+	switch {
+	case call.readPoint.GetStandby():
+		g.acquireStandbyTimestamp(call)
+	case requested != 0 && g.epochs.newest != 0 && requested.Epoch() <= g.epochs.newest:
+		call.timestamp = requested
+		call.operation.resume(g, call)
+	default:
+		g.awaitFreshEpoch(call)
+	}
+}
+
+// useFreshEpoch resumes call with an epoch from a fetch that was sent after call arrived.
+func (g *Gateway) useFreshEpoch(call *Call, epoch kv.Epoch) {
+	call.timestamp = cmp.Or(kv.Timestamp(call.readPoint.GetTimestamp()), epoch.Timestamp())
+	if call.timestamp.Epoch() > epoch {
+		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT,
+			"read_point.timestamp %d is above the newest timestamp %d of this timeline", call.timestamp, epoch.Timestamp()))
+		return
+	}
+	call.operation.resume(g, call)
+}
+
+func (g *Gateway) acquireStandbyTimestamp(call *Call) {
+	requested, visibleCut := call.readPoint.Timestamp, g.progress.GetVisibleCut()
+	switch {
+	case requested != 0 && requested <= g.progress.GetCut():
+		call.timestamp = kv.Timestamp(requested)
+	case requested == 0 && visibleCut != 0 && visibleCut >= call.readPoint.MinTimestamp:
+		call.timestamp = kv.Timestamp(visibleCut)
+	default:
+		g.cutWaiters.pushBack(&call.waitLink, call)
+		return
+	}
+	call.operation.resume(g, call)
+}
+
+// newReadPoint returns the read point for call's response.
+func (g *Gateway) newReadPoint(call *Call) *pb.ReadPoint {
+	point := &pb.ReadPoint{
+		Timestamp: uint64(call.timestamp),
+		Timeline:  g.getTimeline(),
+		Standby:   call.readPoint.GetStandby(),
+		Pinned:    call.readPoint.GetPinned(),
+	}
+	if wallTime := g.progress.GetVisibleWallTime(); point.Standby && wallTime != 0 {
+		age := max(0, g.env.WallTime().Sub(time.Unix(0, wallTime)))
+		point.AgeMs = max(uint64(age.Milliseconds()), call.readPoint.AgeMs)
+	}
+	return point
+}
+
+func (g *Gateway) newTxnID(epoch kv.Epoch) kv.TxnID {
+	return kv.NewTxnID(epoch, uint16(g.config.NodeID), g.env.Random())
+}
+
+// beginOperation serves Begin.
+type beginOperation struct{}
+
+func (beginOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
+
+func (beginOperation) resume(g *Gateway, call *Call) {
+	call.response.Begin = &pb.BeginResponse{
+		ReadPoint:     g.newReadPoint(call),
+		TransactionId: g.newTxnID(call.timestamp.Epoch()).Append(nil),
+	}
+	g.finishCall(call, nil)
+}

@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// GetEpoch returns the newest epoch that this node has seen in its timeline, or
+// zero. On a standby it is the epoch of the visible cut. Any goroutine may call it.
+func (g *Gateway) GetEpoch() kv.Epoch { return kv.Epoch(g.publishedEpoch.Load()) }
+
+// GetTopologyVersion returns BatchResponse.topology_version. Any goroutine may call it.
+func (g *Gateway) GetTopologyVersion() uint64 { return g.topologyVersion.Load() }
+
+// GetTopology answers a GetTopologyRequest. The slices of the result are shared
+// and must not be modified. Any goroutine may call it.
+func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
+	topology := g.topology.Load()
+	return &pb.GetTopologyResponse{
+		DeploymentId: g.config.DeploymentID,
+		NodeId:       uint32(g.config.NodeID),
+		Site:         topology.Site,
+		Role:         topology.Role,
+		Timelines:    topology.Timelines,
+		Nodes:        topology.Nodes,
+		ShardLeaders: topology.ShardLeaders,
+		Epoch:        uint64(g.GetEpoch()),
+	}
+}
+
+func (g *Gateway) publishTopology() {
+	topology := &pb.GetTopologyResponse{
+		Site:         g.site.GetSite(),
+		Role:         convertRole(g.getRole()),
+		ShardLeaders: make([]uint32, g.config.ShardCount),
+	}
+	for _, timeline := range g.site.GetTimelines() {
+		topology.Timelines = append(topology.Timelines, timeline.Id)
+	}
+	for _, member := range g.site.GetMembers() {
+		topology.Nodes = append(topology.Nodes, &pb.NodeAddress{Id: member.Id, Site: member.Site, ClientAddress: member.ClientAddress})
+	}
+	for shard := range g.router.routes {
+		if route := &g.router.routes[shard]; route.isActive {
+			topology.ShardLeaders[shard] = uint32(route.leader)
+		}
+	}
+	g.topology.Store(topology)
+	g.topologyVersion.Add(1)
+	g.isTopologyStale = false
+}
+
+func convertRole(role wire.Role) pb.SiteRole {
+	switch role {
+	case wire.Role_ROLE_PRIMARY:
+		return pb.SiteRole_PRIMARY
+	case wire.Role_ROLE_STANDBY:
+		return pb.SiteRole_STANDBY
+	case wire.Role_ROLE_UNSPECIFIED:
+		return pb.SiteRole_SITE_ROLE_UNSPECIFIED
+	default:
+		return pb.SiteRole_FENCED
+	}
+}

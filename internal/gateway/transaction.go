@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// prepareTimeout is how long prepares are repeated before queries replace them.
+	prepareTimeout = 2 * time.Second
+	// queryTimeout is how long queries are repeated before the outcome is reported as unknown.
+	queryTimeout = 2 * time.Second
+)
+
+// transaction collects the votes for one ID. Coordinating and resolving differ
+// only in the message that asks for a vote: a Prepare or a Query. Both are
+// idempotent, and a vote is a replicated fact, so any number of gateways reach
+// the same decision.
+type transaction struct {
+	link         link[transaction]
+	id           kv.TxnID
+	timeline     uint64
+	participants []participant
+	// waiters are the calls that get the outcome.
+	waiters list[Call]
+
+	// mayDecide is false if the participant list came from a client's Resolve. A
+	// decision derived from a wrong list would break atomicity, so such an entry
+	// only reports, and leaves the decision to the participants' wire.InDoubt.
+	mayDecide bool
+	isHeld    bool
+	// defaultFailure is reported for an abort whose vote names no reason.
+	defaultFailure wire.Failure
+}
+
+type participant struct {
+	exchange
+	state wire.TxnState
+	vote  kv.Timestamp
+}
+
+// outcome has either a commit timestamp or an error. Any error but OUTCOME_UNKNOWN means aborted.
+type outcome struct {
+	commitTimestamp kv.Timestamp
+	err             *pb.Error
+}
+
+func (t *transaction) setParticipants(shards []kv.ShardID) {
+	t.participants = make([]participant, len(shards))
+	for index, shard := range shards {
+		t.participants[index].shard = shard
+	}
+}
+
+func (t *transaction) hasSameParticipants(other *transaction) bool {
+	return slices.EqualFunc(t.participants, other.participants, func(a, b participant) bool { return a.shard == b.shard })
+}
+
+func (t *transaction) findParticipant(shard kv.ShardID) *participant {
+	for index := range t.participants {
+		if t.participants[index].shard == shard {
+			return &t.participants[index]
+		}
+	}
+	return nil
+}
+
+func (t *transaction) addWaiter(call *Call) {
+	call.mayHaveCommitted = true
+	t.waiters.pushBack(&call.waitLink, call)
+}
+
+// summarizeVotes returns the highest vote, and how many participants are in each state.
+func (t *transaction) summarizeVotes() (highestVote kv.Timestamp, counts [wire.TxnState_TXN_STATE_FORGOTTEN + 1]int) {
+	for index := range t.participants {
+		highestVote = max(highestVote, t.participants[index].vote)
+		counts[t.participants[index].state]++
+	}
+	return highestVote, counts
+}
+
+func (g *Gateway) startResolution(t *transaction, timeline uint64) {
+	t.timeline = timeline
+	g.transactions[t.id] = t
+	g.sendQueries(t)
+}
+
+// sendQueries makes every participant that has not voted replicate a vote or a refusal.
+func (g *Gateway) sendQueries(t *transaction) {
+	g.querying.schedule(&t.link, t, g.env.Now())
+	for index := range t.participants {
+		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_UNKNOWN {
+			g.router.startExchange(&p.exchange, &wire.Query{Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Timeline: t.timeline})
+		}
+	}
+}
+
+func (g *Gateway) handleInDoubt(inDoubt *wire.InDoubt) {
+	running := g.transactions[inDoubt.TxnID()]
+	if running != nil && running.mayDecide {
+		return
+	}
+	t := &transaction{id: inDoubt.TxnID(), mayDecide: true}
+	t.setParticipants(slices.Collect(kv.ShardList(inDoubt.Participants).All()))
+	if running != nil {
+		running.waiters.drain(t.addWaiter)
+		g.removeTransaction(running)
+	}
+	g.startResolution(t, inDoubt.Timeline)
+}
+
+func (g *Gateway) handleVote(from kv.NodeID, vote *wire.Vote) {
+	t := g.transactions[vote.TxnID()]
+	if t == nil {
+		return
+	}
+	p := t.findParticipant(kv.ShardID(vote.Shard))
+	if p == nil {
+		return
+	}
+	switch vote.State {
+	case wire.TxnState_TXN_STATE_COMMITTED:
+		p.state = vote.State
+		g.decide(t, outcome{commitTimestamp: kv.Timestamp(vote.Timestamp)})
+	case wire.TxnState_TXN_STATE_ABORTED:
+		p.state = vote.State
+		g.decide(t, outcome{err: convertFailure(cmp.Or(vote.Failure, t.defaultFailure), vote.Key)})
+	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
+		p.stop()
+		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
+		g.countVotes(t)
+	default:
+		g.handleMissingVote(from, t, p, vote.Failure)
+	}
+}
+
+// countVotes acts once every participant is prepared or has forgotten the ID.
+func (g *Gateway) countVotes(t *transaction) {
+	highestVote, counts := t.summarizeVotes()
+	switch {
+	case counts[wire.TxnState_TXN_STATE_UNKNOWN] > 0:
+	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
+		// A commit is forgotten only after every participant has decided, so one
+		// that is still undecided aborts. The client cannot be told which it was (C4).
+		g.decide(t, outcome{err: newPermanentlyUnknownError("the transaction ID is older than the shards' record of outcomes")})
+	case t.isHeld:
+		g.stats.HeldCount.Add(1)
+		g.removeTransaction(t)
+	default:
+		g.decide(t, outcome{commitTimestamp: highestVote})
+	}
+}
+
+// handleMissingVote handles an answer that says nothing about the transaction.
+func (g *Gateway) handleMissingVote(from kv.NodeID, t *transaction, p *participant, failure wire.Failure) {
+	switch {
+	case !p.isPending():
+	case failure == wire.Failure_FAILURE_NOT_LEADER:
+		g.invalidateRoute(p.shard, from)
+	case t.link.list == &g.preparing.list:
+		// A fenced shard refuses prepares but still answers queries.
+		t.defaultFailure = failure
+		g.sendQueries(t)
+	default:
+		g.reportOutcome(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "shard %d did not report the transaction's state: %v", p.shard, failure)})
+	}
+}
+
+// decide sends the decision to the participants that may be undecided, and reports it.
+func (g *Gateway) decide(t *transaction, result outcome) {
+	if t.link.list == &g.querying.list {
+		g.stats.ResolutionCount.Add(1)
+	}
+	if t.mayDecide && len(t.participants) > 1 {
+		decisions := make([]wire.Decide, len(t.participants))
+		for index := range t.participants {
+			p, decision := &t.participants[index], &decisions[index]
+			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.state == wire.TxnState_TXN_STATE_PREPARED {
+				decision.Shard, decision.IdHigh, decision.IdLow = uint32(p.shard), t.id.High, t.id.Low
+				decision.CommitTimestamp = uint64(result.commitTimestamp)
+				g.router.sendToLeader(p.shard, decision)
+			}
+		}
+	}
+	g.reportOutcome(t, result)
+}
+
+func (g *Gateway) reportOutcome(t *transaction, result outcome) {
+	if t.isHeld {
+		// This transaction does not stay in doubt, so another is held in its place.
+		g.holdCount++
+	}
+	g.removeTransaction(t)
+	t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g, call, result) })
+}
+
+func (g *Gateway) removeTransaction(t *transaction) {
+	t.link.unlink()
+	for index := range t.participants {
+		t.participants[index].stop()
+	}
+	delete(g.transactions, t.id)
+}
+
+// expireTransactions never decides (C1). Prepared participants report a
+// transaction that is dropped here as wire.InDoubt again.
+func (g *Gateway) expireTransactions() {
+	now := g.env.Now()
+	for t := g.preparing.popExpired(now); t != nil; t = g.preparing.popExpired(now) {
+		g.sendQueries(t)
+	}
+	for t := g.querying.popExpired(now); t != nil; t = g.querying.popExpired(now) {
+		index := slices.IndexFunc(t.participants, func(p participant) bool { return p.state == wire.TxnState_TXN_STATE_UNKNOWN })
+		g.reportOutcome(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN,
+			"shard %d did not report the transaction's state within %v", t.participants[index].shard, queryTimeout)})
+	}
+}
