@@ -136,3 +136,6 @@ func (r *Runtime) RunInParallel(constructors []func() error) error {
 	running.Wait()
 	return errors.Join(append(errs, context.Cause(r.lifetime))...)
 }
+
+// CountLoops returns the number of actors.
+func (r *Runtime) CountLoops() int { return len(r.loops) }

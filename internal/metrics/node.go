@@ -1,0 +1,98 @@
+package metrics
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/transport"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func (s scrape) collectGateway(stats *gateway.Stats) {
+	for shards, count := range map[string]uint64{"one": stats.OneShardCommitCount.Load(), "several": stats.CrossShardCommitCount.Load()} {
+		s.addCounter("commits_total", "Commits that this node coordinated and acknowledged.", float64(count), "shards", shards)
+	}
+	s.addCounter("reads_total", "Successful Get and Scan requests.", float64(stats.ReadCount.Load()))
+	for code := pb.Error_CONFLICT; int(code) < len(stats.ErrorCounts); code++ {
+		s.addCounter("request_errors_total", "Requests that failed.", float64(stats.ErrorCounts[code].Load()), "code", strings.ToLower(code.String()))
+	}
+	for cause, count := range map[string]uint64{
+		"lag": stats.LagRefusalCount.Load(), "backlog": stats.BacklogRefusalCount.Load(), "overload": stats.OverloadRefusalCount.Load(),
+	} {
+		s.addCounter("throttled_requests_total", "Requests that admission control refused.", float64(count), "cause", cause)
+	}
+	s.addCounter("resolutions_total", "Transactions decided by resolution.", float64(stats.ResolutionCount.Load()))
+	s.addGauge("in_flight_requests", "Requests that await a response.", float64(stats.InFlightCount.Load()))
+	s.addGauge("in_flight_request_bytes", "Size of the requests that await a response.", float64(stats.InFlightBytes.Load()))
+	s.addGauge("slowed_shards", "Shards whose standby backlog limits their write rate.", float64(stats.SlowedShardCount.Load()))
+	s.addHistogram("commit_duration_seconds", "Time in the gateway of successful commits.", &stats.CommitLatency)
+	s.addHistogram("read_duration_seconds", "Time in the gateway of successful reads.", &stats.ReadLatency)
+}
+
+func (s scrape) collectShards(stats *shard.Stats) {
+	s.addGauge("replicas", "Shard replicas on this node.", float64(stats.ReplicaCount.Load()))
+	s.addGauge("leaders", "Shards that this node leads.", float64(stats.LeaderCount.Load()))
+	s.addGauge("in_doubt_transactions", "Prepared transactions without a decision, in the shards that this node leads.", float64(stats.InDoubtCount.Load()))
+	s.addGauge("delta_bytes", "Memory for commits above the checkpoint.", float64(stats.DeltaBytes.Load()))
+	s.addGauge("backlog_bytes", "Memory for change batches that are not yet confirmed or applied.", float64(stats.BacklogBytes.Load()))
+	s.addCounter("elections_total", "Shard elections that this node started.", float64(stats.ElectionCount.Load()))
+	s.addCounter("checkpoints_total", "Checkpoints written.", float64(stats.CheckpointCount.Load()))
+	s.addCounter("catch_up_bytes_total", "Bytes transferred to catch replicas up.", float64(stats.CatchUpBytes.Load()))
+}
+
+func (s scrape) collectLog(stats wal.Stats) {
+	s.addCounter("log_syncs_total", "Synced writes to the write-ahead log.", float64(stats.SyncCount))
+	s.addCounter("log_written_bytes_total", "Bytes written to the write-ahead log.", float64(stats.BytesWritten))
+	s.addGauge("log_disk_bytes", "Size of the write-ahead log.", float64(stats.DiskBytes))
+	s.addGauge("log_pending_bytes", "Bytes that wait to be synced.", float64(stats.PendingBytes))
+	s.addGauge("log_sync_stall_seconds", "How long the write in progress has been running.", stats.SyncStall.Seconds())
+	s.addGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(stats.FreeBytes))
+	s.addFlag("disk_space_low", "1 while writes are refused for lack of disk space.", stats.LowSpace)
+}
+
+func (s scrape) collectEngine(stats pebblebase.Stats) {
+	s.addGauge("base_disk_bytes", "Size of the tables and changed-key lists.", float64(stats.TableBytes+stats.KeyListBytes))
+	s.addCounter("base_written_bytes_total", "Bytes written by checkpoints and compactions.", float64(stats.WrittenBytes))
+	s.addGauge("base_compaction_debt_bytes", "Estimated compaction work that is due.", float64(stats.CompactionDebtBytes))
+	s.addGauge("base_read_amplification", "Highest number of sorted runs in one shard.", float64(stats.MaxReadAmplification))
+	s.addCounter("block_cache_hits_total", "Block reads served from memory.", float64(stats.CacheHits))
+	s.addCounter("block_cache_misses_total", "Block reads passed to the file system.", float64(stats.CacheMisses))
+}
+
+func (s scrape) collectTransport(source *transport.Transport) {
+	for lane, name := range map[wire.Lane]string{wire.ControlLane: "control", wire.DataLane: "data", wire.BulkLane: "bulk"} {
+		stats := source.GetStats(lane)
+		s.addCounter("peer_sent_bytes_total", "Bytes sent to other nodes.", float64(stats.SentBytes.Load()), "lane", name)
+		s.addCounter("peer_received_bytes_total", "Bytes received from other nodes.", float64(stats.ReceivedBytes.Load()), "lane", name)
+		s.addCounter("peer_dropped_bytes_total", "Bytes discarded for a full queue or a failed connection.", float64(stats.DroppedBytes.Load()), "lane", name)
+		s.addCounter("peer_writes_total", "Socket writes to other nodes.", float64(stats.WriteCount.Load()), "lane", name)
+		s.addCounter("peer_connections_total", "Connections established to other nodes.", float64(stats.DialCount.Load()), "lane", name)
+	}
+}
+
+func (s scrape) collectLoops(runtime *eventloop.Runtime) {
+	for id := range actor.ID(runtime.CountLoops()) {
+		stats, name := &runtime.GetLoop(id).Stats, formatActorName(id)
+		s.addCounter("loop_busy_seconds_total", "Time that an event loop spent on events.", time.Duration(stats.BusyNanoseconds.Load()).Seconds(), "actor", name)
+		s.addCounter("loop_batches_total", "Batches of events that a loop handled.", float64(stats.BatchCount.Load()), "actor", name)
+		s.addCounter("loop_events_total", "Events that a loop handled.", float64(stats.EventCount.Load()), "actor", name)
+	}
+}
+
+func formatActorName(id actor.ID) string {
+	switch id {
+	case actor.Gateway:
+		return "gateway"
+	case actor.Agent:
+		return "agent"
+	}
+	return fmt.Sprintf("worker-%d", id-actor.FirstWorker)
+}

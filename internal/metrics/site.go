@@ -1,0 +1,47 @@
+package metrics
+
+import (
+	"strings"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// collectSite exports the node's view of its site. status may be nil.
+func (s scrape) collectSite(status *pb.SiteStatus) {
+	s.addFlag("site_available", "1 while every shard has a leader and this node serves requests.", status.GetAvailable())
+	if status == nil {
+		return
+	}
+	s.addGauge("site_info", "The node's site and its role.", 1, "site", status.Site, "role", strings.ToLower(status.Role.String()))
+	var deadCount, leaderlessCount, underReplicatedCount float64
+	for _, node := range status.Nodes {
+		if !node.Alive {
+			deadCount++
+		}
+	}
+	for _, shard := range status.Shards {
+		if shard.Leader == 0 {
+			leaderlessCount++
+		} else if len(shard.Synchronized) < int(status.ReplicaCount) {
+			underReplicatedCount++
+		}
+	}
+	s.addGauge("site_dead_nodes", "Nodes of the site that this node considers dead.", deadCount)
+	s.addGauge("site_leaderless_shards", "Shards without a leader.", leaderlessCount)
+	s.addGauge("site_under_replicated_shards", "Shards with fewer current voters than the site's replica count.", underReplicatedCount)
+	if status.Standby != nil && status.Role == pb.SiteRole_PRIMARY {
+		s.collectStandby(status.Standby)
+	}
+}
+
+func (s scrape) collectStandby(standby *pb.StandbyStatus) {
+	s.addGauge("standby_lag_seconds", "Age of the standby's visible cut.", convertMilliseconds(standby.LagMs))
+	s.addGauge("standby_lag_limit_seconds", "The configured lag limit.", convertMilliseconds(standby.LagLimitMs))
+	s.addFlag("standby_limit_lifted", "1 while the lag limit is not enforced.", standby.LimitLiftedReason != "")
+	s.addFlag("writes_refused", "1 while the lag limit refuses every write.", standby.WritesRefused)
+}
+
+func convertMilliseconds(milliseconds uint64) (seconds float64) {
+	return (time.Duration(milliseconds) * time.Millisecond).Seconds()
+}

@@ -1,0 +1,126 @@
+// Package node assembles the actors of one node. It is the only place where they
+// are configured and connected, so the server and the simulator run the same
+// node. Like the actors, it has no goroutines, clocks or sockets.
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Config holds a node's settings.
+type Config struct {
+	Self         kv.NodeID
+	DeploymentID string
+	// InitialState is the result of control.NewInitialState for the node's site.
+	InitialState *wire.SiteState
+	LagLimit     time.Duration
+	WorkerCount  int
+	// WorkerMemoryBytes is divided among the workers.
+	WorkerMemoryBytes int64
+}
+
+// Host provides what a node needs from the outside world.
+type Host struct {
+	GetEnv func(id actor.ID) actor.Env
+	Log    wal.Log
+	Engine storage.Engine
+	// RunInParallel, which may be nil, runs the actors' constructors, which block
+	// on the disk, and joins their errors.
+	RunInParallel func(constructors []func() error) error
+}
+
+// Node holds the actors. Each may be used only on its own loop.
+type Node struct {
+	Gateway *gateway.Gateway
+	Agent   *control.Agent
+	Workers []*shard.Worker
+	// ShardStats is shared by the workers. Any goroutine may read it.
+	ShardStats *shard.Stats
+}
+
+// Bootstrap returns the log batch that makes self an initial member of a new site.
+func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
+	batch, shards := control.Bootstrap(self, state), shard.Bootstrap(self, state)
+	batch.Updates = append(batch.Updates, shards.Updates...)
+	batch.Metadata = append(batch.Metadata, shards.Metadata...)
+	return batch
+}
+
+// New restores a node's actors from its log and bases.
+func New(config Config, host Host) (*Node, error) {
+	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: &shard.Stats{}}
+	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
+		NodeID: config.Self, DeploymentID: config.DeploymentID,
+		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit,
+	})
+	constructors := []func() error{func() error { return n.createAgent(config, host) }}
+	for index := range n.Workers {
+		constructors = append(constructors, func() error { return n.createWorker(config, host, index) })
+	}
+	run := host.RunInParallel
+	if run == nil {
+		run = runInSequence
+	}
+	if err := run(constructors); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) createAgent(config Config, host Host) (err error) {
+	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
+		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
+	})
+	if err != nil {
+		return fmt.Errorf("restore the control agent: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) createWorker(config Config, host Host, index int) (err error) {
+	id := actor.FirstWorker + actor.ID(index)
+	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
+		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount,
+		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats,
+	})
+	if err != nil {
+		return fmt.Errorf("restore shard worker %d: %w", index, err)
+	}
+	return nil
+}
+
+func runInSequence(constructors []func() error) error {
+	for _, construct := range constructors {
+		if err := construct(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) getCounters() control.Counters {
+	stats := n.Gateway.GetStats()
+	return control.Counters{
+		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
+		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
+	}
+}
+
+// ListActors returns the actors, indexed by actor.ID.
+func (n *Node) ListActors() []actor.Actor {
+	actors := []actor.Actor{actor.Gateway: n.Gateway, actor.Agent: n.Agent}
+	for _, worker := range n.Workers {
+		actors = append(actors, worker)
+	}
+	return actors
+}

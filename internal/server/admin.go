@@ -1,0 +1,35 @@
+package server
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+)
+
+// adminService implements plimsoll.v1.Admin. Its methods need the admin role
+// unless methodRoles says otherwise, and reach the agent through callAgent.
+type adminService struct {
+	pb.UnimplementedAdminServer
+	server *server
+}
+
+func (a adminService) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.SiteStatus, error) {
+	return a.server.getSiteStatus(ctx)
+}
+
+// getSiteStatus combines the agent's view of the site with the gateway's measurements.
+func (s *server) getSiteStatus(ctx context.Context) (*pb.SiteStatus, error) {
+	siteStatus, err := queryAgent(ctx, s, (*control.Agent).GetStatus)
+	if err != nil {
+		return nil, err
+	}
+	stats := s.node.Gateway.GetStats()
+	if siteStatus.Role == pb.SiteRole_PRIMARY && siteStatus.Standby != nil {
+		siteStatus.Standby.LagMs = uint64(time.Duration(stats.LagNanoseconds.Load()).Milliseconds())
+		siteStatus.Standby.WritesRefused = stats.WritesRefused.Load()
+	}
+	siteStatus.Available = siteStatus.Available && !s.frontend.isDraining.Load()
+	return siteStatus, nil
+}

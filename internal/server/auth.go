@@ -1,0 +1,139 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+)
+
+// revalidationInterval bounds how long a revoked token keeps working on an open stream.
+const revalidationInterval = time.Second
+
+// noRole marks a method that needs no authentication.
+const noRole security.Role = 0
+
+// methodRoles maps prefixes of gRPC method names to the role that they need.
+// KeyValue checks each request as well. All other methods need security.RoleAdmin.
+var methodRoles = []struct {
+	prefix string
+	role   security.Role
+}{
+	{"/plimsoll.v1.KeyValue/", security.RoleRead},
+	{pb.Admin_GetStatus_FullMethodName, security.RoleRead},
+	{"/grpc.reflection.", security.RoleRead},
+	{"/grpc.health.v1.Health/", noRole},
+}
+
+func getMethodRole(method string) security.Role {
+	for _, entry := range methodRoles {
+		if strings.HasPrefix(method, entry.prefix) {
+			return entry.role
+		}
+	}
+	return security.RoleAdmin
+}
+
+// caller is the authenticated sender of a call. It is nil without TLS, and then
+// permits everything.
+type caller struct {
+	credentials   *security.Credentials
+	connection    *tls.ConnectionState
+	authorization string
+	identity      security.Identity
+	validatedAt   time.Time
+}
+
+type callerKey struct{}
+
+func getCaller(ctx context.Context) *caller {
+	found, _ := ctx.Value(callerKey{}).(*caller)
+	return found
+}
+
+// authenticate returns ctx with its caller, or a status error unless the caller has role.
+func (s *server) authenticate(ctx context.Context, connection *tls.ConnectionState, authorization string, role security.Role) (context.Context, error) {
+	if s.credentials == nil || role == noRole {
+		return ctx, nil
+	}
+	c := &caller{credentials: s.credentials, connection: connection, authorization: authorization}
+	if err := c.revalidate(); err != nil {
+		return nil, err
+	}
+	if failure := c.authorize(role); failure != nil {
+		return nil, convertError(failure)
+	}
+	return context.WithValue(ctx, callerKey{}, c), nil
+}
+
+// revalidate checks the credentials, unless that was done within revalidationInterval.
+func (c *caller) revalidate() (err error) {
+	if c == nil || time.Since(c.validatedAt) < revalidationInterval {
+		return nil
+	}
+	if c.identity, err = c.credentials.Authenticate(c.connection, c.authorization); err != nil {
+		return status.Error(codes.Unauthenticated, err.Error())
+	}
+	c.validatedAt = time.Now()
+	return nil
+}
+
+func (c *caller) authorize(role security.Role) *pb.Error {
+	if err := c.identity.Authorize(role); err != nil {
+		return &pb.Error{Code: pb.Error_PERMISSION_DENIED, Message: err.Error()}
+	}
+	return nil
+}
+
+// authorizeRequest requires the write role for a request that can affect
+// writers: Resolve can abort a transaction, and an advisory lock can delay one.
+func (c *caller) authorizeRequest(request *pb.Request) *pb.Error {
+	if c == nil || request.Commit == nil && request.Resolve == nil && request.Get.GetLockOwner() == 0 {
+		return nil
+	}
+	return c.authorize(security.RoleWrite)
+}
+
+func (s *server) authenticateCall(ctx context.Context, method string) (context.Context, error) {
+	var connection *tls.ConnectionState
+	if remote, ok := peer.FromContext(ctx); ok {
+		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
+			connection = &info.State
+		}
+	}
+	authorization := strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ",")
+	return s.authenticate(ctx, connection, authorization, getMethodRole(method))
+}
+
+func (s *server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	ctx, err := s.authenticateCall(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	return handler(ctx, request)
+}
+
+func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	ctx, err := s.authenticateCall(stream.Context(), info.FullMethod)
+	if err != nil {
+		return err
+	}
+	return handler(service, authenticatedStream{stream, ctx})
+}
+
+type authenticatedStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s authenticatedStream) Context() context.Context { return s.ctx }

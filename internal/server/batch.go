@@ -1,0 +1,300 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+)
+
+// Limits of one stream.
+const (
+	// Above pauseUnsentBytes of unsent responses, no more requests are read.
+	pauseUnsentBytes = 32 << 20
+	// Above maxUnsentBytes, the results of reads are replaced by THROTTLED errors.
+	// While the node's budget is exhausted, that happens above minUnsentBytes.
+	maxUnsentBytes = 128 << 20
+	minUnsentBytes = 256 << 10
+	// A stream whose client accepts no message for sendTimeout is closed.
+	sendTimeout = 30 * time.Second
+
+	maxCallsPerPost = 1024
+	// A BatchResponse ends with the response that takes it to this size.
+	targetResponseBytes = 1 << 20
+)
+
+// sizedResponse is a response with the memory that it is charged.
+type sizedResponse struct {
+	response  *pb.Response
+	byteCount int
+}
+
+// batchStream serves one Batch call with two goroutines. The receiver validates
+// requests and posts them to the gateway; the sender encodes whatever responses
+// have accumulated, so messages grow with the load.
+type batchStream struct {
+	frontend *frontend
+	stream   pb.KeyValue_BatchServer
+	caller   *caller
+
+	// unansweredCount counts the requests that were read and whose response is not yet sent.
+	unansweredCount atomic.Int64
+	// isFinishing is set once the stream may end with its last response.
+	isFinishing atomic.Bool
+	// senderWakeup and receiverWakeup have capacity one.
+	senderWakeup, receiverWakeup chan struct{}
+
+	// staged holds the responses of the gateway's current batch, and belongs to its loop.
+	staged        []sizedResponse
+	publishStaged func()
+
+	mutex       sync.Mutex
+	ready       []sizedResponse
+	unsentBytes int
+	isClosed    bool
+}
+
+func (f *frontend) serveBatch(stream pb.KeyValue_BatchServer) error {
+	b := &batchStream{
+		frontend: f, stream: stream, caller: getCaller(stream.Context()),
+		senderWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
+	}
+	b.publishStaged = func() {
+		b.publish(b.staged)
+		clear(b.staged)
+		b.staged = b.staged[:0]
+	}
+	f.mutex.Lock()
+	f.streams[b] = struct{}{}
+	f.mutex.Unlock()
+	defer b.close()
+	return b.run()
+}
+
+// run returns when the stream must end. That cancels the stream's context, which
+// unblocks the receiver and the sender.
+func (b *batchStream) run() error {
+	stalled := time.NewTimer(sendTimeout)
+	stalled.Stop()
+	receiverResult, senderResult := make(chan error, 1), make(chan error, 1)
+	go func() { receiverResult <- b.receiveRequests() }()
+	go func() { senderResult <- b.sendResponses(stalled) }()
+	var finalError error
+	for stopping := b.frontend.stopping; ; {
+		select {
+		case err := <-receiverResult:
+			if !errors.Is(err, io.EOF) {
+				return err
+			}
+		case <-stopping:
+			stopping, finalError = nil, errStopping
+		case err := <-senderResult:
+			if err == nil {
+				err = finalError
+			}
+			return err
+		case <-stalled.C:
+			return status.Errorf(codes.ResourceExhausted, "the client has read no response for %s", sendTimeout)
+		}
+		b.isFinishing.Store(true)
+		b.wakeSender()
+	}
+}
+
+func (b *batchStream) close() {
+	b.frontend.mutex.Lock()
+	delete(b.frontend.streams, b)
+	b.frontend.mutex.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.frontend.unsentBytes.Add(-int64(b.unsentBytes))
+	b.ready, b.unsentBytes, b.isClosed = nil, 0, true
+}
+
+func (b *batchStream) receiveRequests() error {
+	ctx := b.stream.Context()
+	for {
+		batch, err := b.stream.Recv()
+		if err != nil {
+			return err
+		}
+		if err := b.caller.revalidate(); err != nil {
+			return err
+		}
+		options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
+		b.unansweredCount.Add(int64(len(batch.Requests)))
+		for requests := range slices.Chunk(batch.Requests, maxCallsPerPost) {
+			if err := b.waitForClient(ctx); err != nil {
+				return err
+			}
+			if err := b.submitRequests(ctx, requests, options); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// waitForClient blocks while the client is behind with reading responses.
+func (b *batchStream) waitForClient(ctx context.Context) error {
+	for {
+		b.mutex.Lock()
+		isBehind := b.exceedsLimit(b.unsentBytes, pauseUnsentBytes)
+		b.mutex.Unlock()
+		if !isBehind {
+			return nil
+		}
+		select {
+		case <-b.receiverWakeup:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// exceedsLimit compares a stream's unsent bytes with limit, or with
+// minUnsentBytes while the node's budget for responses is exhausted.
+func (b *batchStream) exceedsLimit(unsentBytes, limit int) bool {
+	return unsentBytes > limit || unsentBytes > minUnsentBytes && b.frontend.unsentBytes.Load() > b.frontend.responseBudget
+}
+
+func (b *batchStream) submitRequests(ctx context.Context, requests []*pb.Request, options gateway.CallOptions) error {
+	calls := make([]*gateway.Call, 0, len(requests))
+	var answered []sizedResponse
+	byteCount := 0
+	for _, request := range requests {
+		if response := b.answerDirectly(request); response != nil {
+			answered = append(answered, measureResponse(response))
+			continue
+		}
+		calls = append(calls, b.frontend.gateway.NewCall(request, b, options))
+		byteCount += request.SizeVT() + messageOverheadBytes
+	}
+	if len(answered) > 0 {
+		b.publish(answered)
+	}
+	if len(calls) == 0 {
+		return nil
+	}
+	return b.frontend.submitCalls(ctx, byteCount, calls...)
+}
+
+// answerDirectly returns the response to a request that does not go to the gateway, or nil.
+func (b *batchStream) answerDirectly(request *pb.Request) *pb.Response {
+	if failure := b.caller.authorizeRequest(request); failure != nil {
+		return &pb.Response{Id: request.Id, Error: failure}
+	}
+	if b.isFinishing.Load() {
+		return &pb.Response{Id: request.Id, Error: &pb.Error{Code: pb.Error_UNAVAILABLE, Message: "the node is stopping"}}
+	}
+	// Clients probe liveness with this request, so it must not wait in the mailbox.
+	if request.GetTopology != nil && request.SizeVT() == (&pb.Request{Id: request.Id, GetTopology: request.GetTopology}).SizeVT() {
+		return &pb.Response{Id: request.Id, GetTopology: b.frontend.gateway.GetTopology()}
+	}
+	return nil
+}
+
+func measureResponse(response *pb.Response) sizedResponse {
+	return sizedResponse{response, response.SizeVT() + messageOverheadBytes}
+}
+
+// Reply implements gateway.Sink.
+func (b *batchStream) Reply(response *pb.Response) {
+	if len(b.staged) == 0 {
+		b.frontend.loop.RunAfterFlush(b.publishStaged)
+	}
+	b.staged = append(b.staged, measureResponse(response))
+}
+
+// publish copies responses to the sender's queue.
+func (b *batchStream) publish(responses []sizedResponse) {
+	defer b.wakeSender()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isClosed {
+		return
+	}
+	previousBytes := b.unsentBytes
+	for _, next := range responses {
+		// Only reads are large, and a client can repeat them safely.
+		isRead := next.response.Get != nil || next.response.Scan != nil
+		if isRead && b.exceedsLimit(b.unsentBytes+next.byteCount, maxUnsentBytes) {
+			next = measureResponse(&pb.Response{Id: next.response.Id, Error: &pb.Error{
+				Code: pb.Error_THROTTLED, Message: "too many response bytes are waiting to be read by clients",
+			}})
+		}
+		b.ready = append(b.ready, next)
+		b.unsentBytes += next.byteCount
+	}
+	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
+}
+
+func (b *batchStream) wakeSender() { notify(b.senderWakeup) }
+
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+// sendResponses returns nil once the stream is finishing and every request is
+// answered. stalled runs while a send is blocked.
+func (b *batchStream) sendResponses(stalled *time.Timer) error {
+	var taken []sizedResponse
+	message := &pb.BatchResponse{TopologyVersion: b.frontend.gateway.GetTopologyVersion()}
+	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
+		select {
+		case <-b.senderWakeup:
+		case <-b.stream.Context().Done():
+			return b.stream.Context().Err()
+		}
+		b.mutex.Lock()
+		taken, b.ready = b.ready, taken[:0]
+		b.mutex.Unlock()
+		for remaining := taken; len(remaining) > 0 || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
+			stalled.Reset(sendTimeout)
+			sentCount, err := b.sendMessage(message, remaining)
+			stalled.Stop()
+			if err != nil {
+				return err
+			}
+			clear(remaining[:sentCount])
+			remaining = remaining[sentCount:]
+		}
+	}
+	return nil
+}
+
+// sendMessage sends a prefix of responses in message, which it reuses, and returns the prefix's length.
+func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse) (int, error) {
+	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
+	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
+	count, byteCount := 0, 0
+	for ; count < len(responses) && byteCount < targetResponseBytes; count++ {
+		message.Responses = append(message.Responses, responses[count].response)
+		byteCount += responses[count].byteCount
+	}
+	// The codec encodes the message before Send returns, and no stats handler retains it.
+	err := b.stream.Send(message)
+	clear(message.Responses)
+	message.Responses = message.Responses[:0]
+
+	b.unansweredCount.Add(-int64(count))
+	b.mutex.Lock()
+	if !b.isClosed {
+		b.unsentBytes -= byteCount
+		b.frontend.unsentBytes.Add(-int64(byteCount))
+	}
+	b.mutex.Unlock()
+	notify(b.receiverWakeup)
+	return count, err
+}

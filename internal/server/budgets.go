@@ -1,0 +1,104 @@
+package server
+
+import (
+	"context"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+const (
+	minDefaultMemory      = 256 * config.MiB
+	maxDefaultWorkerCount = 16
+	// The heap may grow to five times its live size, within the memory limit.
+	garbageCollectionPercent = 400
+)
+
+// budgets divides a node's resources among its parts.
+type budgets struct {
+	config.Budgets
+	// blockCacheBytes is for the storage engine, workerBytes for all workers
+	// together, and responseBytes for responses that clients have not read yet.
+	// The rest of Memory is for requests, connections and garbage.
+	blockCacheBytes, workerBytes, responseBytes int64
+}
+
+// resolveBudgets derives the values that the configuration leaves zero from the
+// machine, shared among the nodes that have the same host.
+func resolveBudgets(deployment *config.Config, self config.Node) budgets {
+	resolved := deployment.BudgetsOf(self)
+	if resolved.Memory == 0 {
+		// Half of the machine is left to the page cache.
+		share := measureMachineMemory() / 2 / config.ByteSize(countNodesOnHost(deployment.Nodes, self))
+		resolved.Memory = max(share, minDefaultMemory)
+	}
+	if resolved.WorkerCount == 0 {
+		// Half of the cores are left to the gateway, connections, the log and compactions.
+		coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()/countNodesOnHost(deployment.NodesOf(self.Site), self))
+		resolved.WorkerCount = min(max(coreCount/2, 1), maxDefaultWorkerCount)
+	}
+	memory := int64(resolved.Memory)
+	return budgets{Budgets: resolved, blockCacheBytes: memory / 5, workerBytes: memory * 2 / 5, responseBytes: max(memory/16, maxUnsentBytes)}
+}
+
+// measureMachineMemory returns the lower of the physical memory and the cgroup's limit, or zero.
+func measureMachineMemory() config.ByteSize {
+	total, _ := memlimit.FromSystem() // Zero on failure.
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return config.ByteSize(total)
+}
+
+func countNodesOnHost(nodes []config.Node, self config.Node) int {
+	ownHost, _, _ := net.SplitHostPort(self.PeerAddress) // Validated by config.Load.
+	count := 0
+	for _, other := range nodes {
+		if host, _, _ := net.SplitHostPort(other.PeerAddress); host == ownHost {
+			count++
+		}
+	}
+	return count
+}
+
+// tuneGarbageCollector trades memory within the budget for fewer collections,
+// until ctx ends. The GOGC and GOMEMLIMIT environment variables turn it off.
+func tuneGarbageCollector(ctx context.Context, limits budgets) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	debug.SetGCPercent(garbageCollectionPercent)
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	currentLimit := int64(0)
+	runPeriodically(ctx, time.Second, func() {
+		// A limit close to the live heap would make the collector run continuously,
+		// and turn an exceeded budget into an outage.
+		metrics.Read(liveHeap)
+		limit := max(int64(limits.Memory)-limits.blockCacheBytes, int64(liveHeap[0].Value.Uint64())*3/2+int64(64*config.MiB))
+		if limit != currentLimit {
+			debug.SetMemoryLimit(limit)
+			currentLimit = limit
+		}
+	})
+}
+
+// runPeriodically calls task at once and then every interval, until ctx ends.
+func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		task()
+		select {
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

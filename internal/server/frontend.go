@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+)
+
+const (
+	// maxQueuedRequestBytes bounds the requests in the gateway's mailbox. Once
+	// submitted, requests are bounded by the gateway's admission control.
+	maxQueuedRequestBytes = 32 << 20
+	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
+	messageOverheadBytes = 512
+)
+
+// frontend connects client requests to the gateway's loop.
+type frontend struct {
+	gateway *gateway.Gateway
+	runtime *eventloop.Runtime
+	loop    *eventloop.Loop
+
+	queuedRequestBytes *semaphore.Weighted
+	// unsentBytes is the size of the responses that wait in all streams.
+	unsentBytes    atomic.Int64
+	responseBudget int64
+
+	// isDraining fails health checks. stopping is closed later, when streams must finish.
+	isDraining atomic.Bool
+	stopping   chan struct{}
+	// shutdowns stop the gRPC and HTTP servers, gracefully until their context ends.
+	shutdowns []func(context.Context) error
+
+	mutex   sync.Mutex
+	streams map[*batchStream]struct{}
+
+	// announcedTopologyVersion belongs to the gateway's loop.
+	announcedTopologyVersion uint64
+}
+
+func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, responseBytes int64) *frontend {
+	return &frontend{
+		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway), responseBudget: responseBytes,
+		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
+		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
+	}
+}
+
+func (s *server) startFrontend() error {
+	s.serveGRPC()
+	return s.serveHTTP()
+}
+
+// serveInBackground runs serve, and fails the node if it returns an error other than expected.
+func (s *server) serveInBackground(expected error, serve func() error) {
+	go func() {
+		if err := serve(); err != nil && !errors.Is(err, expected) {
+			s.runtime.Abort(err)
+		}
+	}()
+}
+
+// shutDown refuses new requests, and waits until the accepted ones are answered or ctx ends.
+func (f *frontend) shutDown(ctx context.Context) error {
+	close(f.stopping)
+	var group errgroup.Group
+	for _, shutdown := range f.shutdowns {
+		group.Go(func() error { return shutdown(ctx) })
+	}
+	return group.Wait()
+}
+
+// submitCalls passes calls, whose requests take byteCount bytes, to the gateway.
+// It waits while the gateway's mailbox is full, and submits nothing if it fails.
+func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gateway.Call) error {
+	weight := int64(min(byteCount, maxQueuedRequestBytes))
+	if err := f.queuedRequestBytes.Acquire(ctx, weight); err != nil {
+		return err
+	}
+	f.loop.Post(func() {
+		for _, call := range calls {
+			f.gateway.Submit(call)
+		}
+		f.queuedRequestBytes.Release(weight)
+	})
+	return nil
+}
+
+// callGateway serves one request. A response with an error becomes a gRPC status
+// error. internal permits system keys.
+func (f *frontend) callGateway(ctx context.Context, request *pb.Request, internal bool) (*pb.Response, error) {
+	responses := make(chan *pb.Response, 1)
+	sink := gateway.SinkFunc(func(response *pb.Response) { responses <- response })
+	call := f.gateway.NewCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
+	if err := f.submitCalls(ctx, request.SizeVT()+messageOverheadBytes, call); err != nil {
+		return nil, convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()})
+	}
+	response, err := receiveResult(ctx, f.runtime, responses)
+	if failure := response.GetError(); failure != nil {
+		return nil, convertError(failure)
+	}
+	return response, err
+}
+
+// topologyWatcher is the gateway's actor. It also tells idle streams of a new
+// topology version, so that clients reroute before their next request.
+type topologyWatcher struct {
+	actor.Actor
+	frontend *frontend
+}
+
+func (w topologyWatcher) Tick() {
+	w.Actor.Tick()
+	f := w.frontend
+	version := f.gateway.GetTopologyVersion()
+	if version == f.announcedTopologyVersion {
+		return
+	}
+	f.announcedTopologyVersion = version
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for stream := range f.streams {
+		stream.wakeSender()
+	}
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"context"
+	"runtime"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/health"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	// Fixed windows avoid the ping that gRPC's window estimation adds to each burst.
+	streamWindowBytes     = 4 << 20
+	connectionWindowBytes = 16 << 20
+	maxConcurrentStreams  = 4096
+	socketBufferBytes     = 128 << 10
+	healthCheckInterval   = 250 * time.Millisecond
+)
+
+// newGRPCServer returns a server with the KeyValue and Admin services.
+func (s *server) newGRPCServer(options ...grpc.ServerOption) *grpc.Server {
+	options = append(options,
+		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.MaxRecvMsgSize(kv.MaxMessageBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes))
+	if s.credentials != nil {
+		options = append(options, grpc.ChainUnaryInterceptor(s.interceptUnaryCall), grpc.ChainStreamInterceptor(s.interceptStream))
+	}
+	grpcServer := grpc.NewServer(options...)
+	pb.RegisterKeyValueServer(grpcServer, keyValueService{frontend: s.frontend})
+	pb.RegisterAdminServer(grpcServer, adminService{server: s})
+	s.addCleanup(grpcServer.Stop)
+	return grpcServer
+}
+
+func (s *server) serveGRPC() {
+	options := []grpc.ServerOption{
+		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.MaxConcurrentStreams(maxConcurrentStreams),
+		grpc.WriteBufferSize(socketBufferBytes), grpc.SharedWriteBuffer(true),
+		grpc.NumStreamWorkers(uint32(4 * runtime.GOMAXPROCS(0))),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	}
+	if s.credentials != nil {
+		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())))
+	}
+	grpcServer := s.newGRPCServer(options...)
+	reflection.Register(grpcServer)
+	healthpb.RegisterHealthServer(grpcServer, s.startHealthService())
+	s.frontend.shutdowns = append(s.frontend.shutdowns, func(ctx context.Context) error {
+		defer context.AfterFunc(ctx, grpcServer.Stop)()
+		grpcServer.GracefulStop()
+		return ctx.Err()
+	})
+	s.serveInBackground(grpc.ErrServerStopped, func() error { return grpcServer.Serve(s.clientListener) })
+}
+
+// startHealthService reports the node as a whole, and the KeyValue service, as
+// serving while the site is available through it.
+func (s *server) startHealthService() *health.Server {
+	service := health.NewServer()
+	setStatus := func(servingStatus healthpb.HealthCheckResponse_ServingStatus) {
+		service.SetServingStatus("", servingStatus)
+		service.SetServingStatus(pb.KeyValue_ServiceDesc.ServiceName, servingStatus)
+	}
+	setStatus(healthpb.HealthCheckResponse_NOT_SERVING)
+	go runPeriodically(s.runtime.Context(), healthCheckInterval, func() {
+		if s.isReady(s.runtime.Context()) {
+			setStatus(healthpb.HealthCheckResponse_SERVING)
+		} else {
+			setStatus(healthpb.HealthCheckResponse_NOT_SERVING)
+		}
+	})
+	return service
+}
+
+func (s *server) isReady(ctx context.Context) bool {
+	siteStatus, err := s.getSiteStatus(ctx)
+	return err == nil && siteStatus.Available
+}

@@ -1,0 +1,90 @@
+package server
+
+import (
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+)
+
+const (
+	httpHeaderTimeout = 10 * time.Second
+	httpReadTimeout   = 2 * time.Minute
+	httpIdleTimeout   = 2 * time.Minute
+)
+
+func (s *server) serveHTTP() error {
+	mux := http.NewServeMux()
+	if err := s.addAPIRoutes(mux); err != nil {
+		return err
+	}
+	s.addMonitoringRoutes(mux)
+	s.addDebugRoutes(mux)
+
+	httpServer := &http.Server{
+		Handler:           s.rejectForeignRequests(mux),
+		ReadHeaderTimeout: httpHeaderTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+	s.frontend.shutdowns = append(s.frontend.shutdowns, httpServer.Shutdown)
+	s.addCleanup(func() { httpServer.Close() })
+	s.serveInBackground(http.ErrServerClosed, func() error {
+		if s.credentials == nil {
+			return httpServer.Serve(s.httpListener)
+		}
+		httpServer.TLSConfig = s.credentials.ClientServerConfig()
+		return httpServer.ServeTLS(s.httpListener, "", "")
+	})
+	return nil
+}
+
+func (s *server) addDebugRoutes(mux *http.ServeMux) {
+	if s.deployment.Debug.Profiling {
+		for path, handler := range map[string]http.HandlerFunc{"": pprof.Index, "profile": pprof.Profile, "trace": pprof.Trace} {
+			mux.Handle("GET /debug/pprof/"+path, s.requireRole(security.RoleAdmin, handler))
+		}
+	}
+	if s.deployment.Debug.FaultControls {
+		mux.Handle("PUT "+faults.Path, s.requireRole(security.RoleAdmin, faults.NewHandler(s.applyFaults)))
+	}
+}
+
+// requireRole passes on only the requests of a caller that has role.
+func (s *server) requireRole(role security.Role, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		ctx, err := s.authenticate(request.Context(), request.TLS, request.Header.Get("Authorization"), role)
+		if err != nil {
+			writeHTTPError(writer, err)
+			return
+		}
+		next.ServeHTTP(writer, request.WithContext(ctx))
+	})
+}
+
+// rejectForeignRequests keeps a web page of another origin from using the node
+// through a browser. On loopback without TLS, nothing else would stop it.
+func (s *server) rejectForeignRequests(next http.Handler) http.Handler {
+	next = http.NewCrossOriginProtection().Handler(next)
+	checksHost := s.credentials == nil && !s.deployment.Security.AllowInsecure
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		writer.Header().Set("X-Content-Type-Options", "nosniff")
+		// DNS rebinding gives a foreign page this node's address under the page's own host name.
+		if checksHost && isDomainName(request.Host) {
+			http.Error(writer, "without TLS, the Host header must be localhost or an IP address", http.StatusMisdirectedRequest)
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
+}
+
+// isDomainName reports whether the host of authority is neither localhost nor an IP address.
+func isDomainName(authority string) bool {
+	host := (&url.URL{Host: authority}).Hostname()
+	return !strings.EqualFold(host, "localhost") && net.ParseIP(host) == nil
+}

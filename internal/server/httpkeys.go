@@ -1,0 +1,116 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	// keyPattern addresses one key, whose value is the raw body. It spares a
+	// shell user the base64 encoding that JSON needs for bytes.
+	keyPattern = "/v1/keys/{key...}"
+	// versionHeader holds the commit timestamp of the key's last write.
+	versionHeader = "Plimsoll-Version"
+)
+
+func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
+	get := &pb.GetRequest{Keys: [][]byte{[]byte(request.PathValue("key"))}}
+	if request.URL.RawQuery == "standby=true" {
+		get.ReadPoint = &pb.ReadPoint{Standby: true}
+	} else if !checkQueryIsEmpty(writer, request) {
+		return
+	}
+	response, err := f.callGateway(request.Context(), &pb.Request{Get: get}, false)
+	if err == nil && !response.Get.Values[0].Found {
+		err = status.Error(codes.NotFound, "the key does not exist")
+	}
+	if err != nil {
+		writeHTTPError(writer, err)
+		return
+	}
+	value := response.Get.Values[0]
+	writer.Header().Set("Content-Type", "application/octet-stream")
+	writer.Header().Set(versionHeader, strconv.FormatUint(value.Version, 10))
+	_, _ = writer.Write(value.Value) // A failure means that the client has gone.
+}
+
+func (f *frontend) serveKeyPut(writer http.ResponseWriter, request *http.Request) {
+	value, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, kv.MaxValueBytes))
+	if err == nil {
+		f.commitMutation(writer, request, pb.Mutation_PUT, value)
+		return
+	}
+	failure := &pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the value: " + err.Error()}
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		failure = &pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the value exceeds the limit of %d bytes", kv.MaxValueBytes)}
+	}
+	writeHTTPError(writer, convertError(failure))
+}
+
+func (f *frontend) serveKeyDelete(writer http.ResponseWriter, request *http.Request) {
+	f.commitMutation(writer, request, pb.Mutation_DELETE, nil)
+}
+
+func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Request, kind pb.Mutation_Kind, value []byte) {
+	if !checkQueryIsEmpty(writer, request) {
+		return
+	}
+	commit := &pb.CommitRequest{Mutations: []*pb.Mutation{{Kind: kind, Key: []byte(request.PathValue("key")), Value: value}}}
+	response, err := f.callGateway(request.Context(), &pb.Request{Commit: commit}, false)
+	if err != nil {
+		writeHTTPError(writer, err)
+		return
+	}
+	writer.Header().Set(versionHeader, strconv.FormatUint(response.Commit.CommitTimestamp, 10))
+	writer.WriteHeader(http.StatusNoContent)
+}
+
+// checkQueryIsEmpty keeps a key with an unescaped "?" from being cut short without notice.
+func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request) bool {
+	if request.URL.RawQuery == "" && !request.URL.ForceQuery {
+		return true
+	}
+	writeHTTPError(writer, convertError(&pb.Error{
+		Code: pb.Error_INVALID_ARGUMENT, Message: `the only query is standby=true, for GET; write "?" in a key as %3F`,
+	}))
+	return false
+}
+
+// httpStatuses follows google.rpc.Code, as the JSON interface does.
+var httpStatuses = map[codes.Code]int{
+	codes.InvalidArgument:    http.StatusBadRequest,
+	codes.FailedPrecondition: http.StatusBadRequest,
+	codes.OutOfRange:         http.StatusBadRequest,
+	codes.Unauthenticated:    http.StatusUnauthorized,
+	codes.PermissionDenied:   http.StatusForbidden,
+	codes.NotFound:           http.StatusNotFound,
+	codes.Aborted:            http.StatusConflict,
+	codes.ResourceExhausted:  http.StatusTooManyRequests,
+	codes.Unavailable:        http.StatusServiceUnavailable,
+}
+
+// writeHTTPError writes a gRPC status error as a google.rpc.Status in JSON.
+func writeHTTPError(writer http.ResponseWriter, err error) {
+	failure := status.Convert(err)
+	httpStatus, isKnown := httpStatuses[failure.Code()]
+	if !isKnown {
+		httpStatus = http.StatusInternalServerError
+	}
+	if httpStatus == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(httpStatus)
+	body, _ := protojson.Marshal(failure.Proto()) // Without a body, the HTTP status still applies.
+	_, _ = writer.Write(append(body, '\n'))
+}

@@ -1,0 +1,58 @@
+package server
+
+import (
+	"context"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// keyValueService implements plimsoll.v1.KeyValue.
+type keyValueService struct {
+	pb.UnimplementedKeyValueServer
+	frontend *frontend
+}
+
+func (k keyValueService) serveRequest(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if failure := getCaller(ctx).authorizeRequest(request); failure != nil {
+		return nil, convertError(failure)
+	}
+	return k.frontend.callGateway(ctx, request, false)
+}
+
+func (k keyValueService) Begin(ctx context.Context, request *pb.BeginRequest) (*pb.BeginResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{Begin: request})
+	return response.GetBegin(), err
+}
+
+func (k keyValueService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{Get: request})
+	return response.GetGet(), err
+}
+
+func (k keyValueService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{Scan: request})
+	return response.GetScan(), err
+}
+
+func (k keyValueService) Commit(ctx context.Context, request *pb.CommitRequest) (*pb.CommitResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{Commit: request})
+	return response.GetCommit(), err
+}
+
+func (k keyValueService) Resolve(ctx context.Context, request *pb.ResolveRequest) (*pb.ResolveResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{Resolve: request})
+	return response.GetResolve(), err
+}
+
+func (k keyValueService) PinSnapshot(ctx context.Context, request *pb.PinSnapshotRequest) (*pb.PinSnapshotResponse, error) {
+	response, err := k.serveRequest(ctx, &pb.Request{PinSnapshot: request})
+	return response.GetPinSnapshot(), err
+}
+
+func (k keyValueService) GetTopology(context.Context, *pb.GetTopologyRequest) (*pb.GetTopologyResponse, error) {
+	return k.frontend.gateway.GetTopology(), nil
+}
+
+func (k keyValueService) Batch(stream pb.KeyValue_BatchServer) error {
+	return k.frontend.serveBatch(stream)
+}

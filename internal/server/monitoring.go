@@ -1,0 +1,59 @@
+package server
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/metrics"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/statuspage"
+)
+
+// addMonitoringRoutes adds the health checks, the metrics and the status page.
+func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	mux.HandleFunc("GET /readyz", s.serveReadiness)
+
+	sources := metrics.Sources{
+		Gateway: s.node.Gateway.GetStats(), Shards: s.node.ShardStats, Log: s.log, Engine: s.engine,
+		Transport: s.transport, Runtime: s.runtime, GetStatus: s.getSiteStatus,
+	}
+	if s.credentials != nil {
+		sources.GetCertificateExpiry = s.credentials.CertificateExpiry
+	}
+	mux.Handle("GET /metrics", s.requireRole(security.RoleRead, metrics.NewHandler(sources)))
+
+	page := s.newStatusPage()
+	page.AddRoutes(mux, func(next http.Handler) http.Handler { return s.requireRole(security.RoleRead, next) })
+	lifetime := s.runtime.Context()
+	go runPeriodically(lifetime, statuspage.SampleInterval, func() { page.RecordSample(lifetime) })
+}
+
+func (s *server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	if !s.isReady(request.Context()) {
+		http.Error(writer, "not ready", http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ready")
+}
+
+func (s *server) newStatusPage() *statuspage.Page {
+	settings := statuspage.Config{GetStatus: s.getSiteStatus, Gateway: s.node.Gateway.GetStats()}
+	if otherSite, exists := s.deployment.FindOtherSite(s.self.Site); exists {
+		settings.OtherSiteName = otherSite.Name
+		for _, remote := range s.deployment.NodesOf(otherSite.Name) {
+			settings.OtherSiteNodes = append(settings.OtherSiteNodes, s.newRemoteNode(remote))
+		}
+	}
+	return statuspage.New(settings)
+}
+
+func (s *server) newRemoteNode(remote config.Node) statuspage.RemoteNode {
+	scheme, connections := "http://", &http.Transport{IdleConnTimeout: httpIdleTimeout}
+	if s.credentials != nil {
+		scheme, connections.TLSClientConfig = "https://", s.credentials.PeerDialConfig(remote.ID)
+	}
+	s.addCleanup(connections.CloseIdleConnections)
+	return statuspage.RemoteNode{BaseURL: scheme + remote.HTTPAddress, Client: &http.Client{Transport: connections}}
+}

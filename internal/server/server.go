@@ -1,0 +1,229 @@
+// Package server runs one node as a process: it opens the data directory, starts
+// the actors on event loops, and serves peers, gRPC and HTTP.
+//
+// Invariants:
+//   - A data directory is used by one process at a time, and only by the node and
+//     deployment that created it. Only Initialize bootstraps Raft groups.
+//   - With TLS, every request is authenticated and needs a role; a method that
+//     declares no role needs admin. Only health checks and the status page's
+//     static files are open.
+//   - An error with a plimsoll.v1.Error detail comes from the gateway, or was
+//     raised before the request reached it. Any other error leaves the outcome of
+//     a commit unknown.
+//   - Requests waiting for the gateway and responses waiting for a client are
+//     bounded in bytes.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/node"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/transport"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Options holds the settings of one start of a node.
+type Options struct {
+	// Restored declares that the data directory may be older than what the node
+	// has acknowledged, so the node must catch up before it votes.
+	Restored bool
+}
+
+// server is a running node.
+type server struct {
+	deployment *config.Config
+	self       config.Node
+	budgets    budgets
+	logger     *slog.Logger
+	// credentials is nil without TLS.
+	credentials *security.Credentials
+
+	peerListener, clientListener, httpListener net.Listener
+
+	directory *dataDirectory
+	log       *faults.Log
+	engine    *pebblebase.Engine
+	runtime   *eventloop.Runtime
+	transport *transport.Transport
+	node      *node.Node
+	frontend  *frontend
+
+	// cleanups run in reverse order when Run returns.
+	cleanups []func() error
+}
+
+// Run serves as node id until ctx ends, and then hands over its leaderships and
+// finishes its requests. It returns early if the node cannot continue safely.
+// With an empty data directory, the node starts as one that has lost its disk.
+func Run(ctx context.Context, deployment *config.Config, id kv.NodeID, options Options) (err error) {
+	self, err := deployment.FindNode(id)
+	if err != nil {
+		return err
+	}
+	s := &server{deployment: deployment, self: self, budgets: resolveBudgets(deployment, self), logger: slog.With("node", id)}
+	defer func() { err = errors.Join(err, s.cleanUp()) }()
+	if err := s.start(options); err != nil {
+		return err
+	}
+	s.logger.Info("node started", "site", self.Site, "peer_address", self.PeerListenAddress,
+		"client_address", self.ClientListenAddress, "http_address", self.HTTPListenAddress,
+		"tls", deployment.UsesTLS(), "memory", s.budgets.Memory.String(), "worker_count", s.budgets.WorkerCount)
+	select {
+	case <-ctx.Done():
+		s.drain()
+	case <-s.runtime.Context().Done():
+	}
+	if failure := context.Cause(s.runtime.Context()); failure != nil {
+		return fmt.Errorf("node %d stopped: %w", id, failure)
+	}
+	return nil
+}
+
+func (s *server) start(options Options) (err error) {
+	if s.deployment.UsesTLS() {
+		if s.credentials, err = security.LoadCredentials(s.deployment, s.self.ID); err != nil {
+			return err
+		}
+	}
+	if s.directory, err = openDataDirectory(s.deployment, s.self); err != nil {
+		return err
+	}
+	s.addCleanup(s.directory.close)
+	if err := s.listen(); err != nil {
+		return err
+	}
+	s.createRuntime()
+	go tuneGarbageCollector(s.runtime.Context(), s.budgets)
+	if err := s.openStorage(options); err != nil {
+		s.runtime.Abort(err)
+		return err
+	}
+	s.addCleanup(s.transport.Close)
+	s.addCleanup(s.runtime.Stop)
+	if err := s.startActors(); err != nil {
+		return err
+	}
+	s.transport.Serve(s.peerListener)
+	return s.startFrontend()
+}
+
+func (s *server) addCleanup(cleanup func()) {
+	s.cleanups = append(s.cleanups, func() error { cleanup(); return nil })
+}
+
+// listen binds all addresses before recovery, so that a port conflict is reported at once.
+func (s *server) listen() error {
+	for _, endpoint := range []struct {
+		field, address string
+		listener       *net.Listener
+	}{
+		{"peer_address", s.self.PeerListenAddress, &s.peerListener},
+		{"client_address", s.self.ClientListenAddress, &s.clientListener},
+		{"http_address", s.self.HTTPListenAddress, &s.httpListener},
+	} {
+		listener, err := net.Listen("tcp", endpoint.address)
+		if err != nil {
+			return fmt.Errorf("%s of node %d: %w", endpoint.field, s.self.ID, err)
+		}
+		*endpoint.listener = listener
+		s.addCleanup(func() { listener.Close() })
+	}
+	return nil
+}
+
+func (s *server) createRuntime() {
+	s.runtime = eventloop.New(eventloop.Config{
+		Node: s.self.ID, WorkerCount: s.budgets.WorkerCount, Logger: s.logger,
+		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
+		ObserveSiteState: s.addMemberAddresses,
+	})
+	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger}
+	if s.credentials != nil {
+		settings.Authenticator = s.credentials
+	}
+	s.transport = transport.New(settings, s.runtime)
+	for _, peer := range s.deployment.Nodes {
+		if peer.ID != s.self.ID {
+			s.transport.SetPeer(peer.ID, peer.PeerAddressFrom(s.self.Site), peer.Site != s.self.Site)
+		}
+	}
+}
+
+// addMemberAddresses adds the members that joined after the configuration file
+// was written. For other nodes the file wins, so that an operator can move one.
+func (s *server) addMemberAddresses(state *wire.SiteState) {
+	for _, member := range state.Members {
+		id := kv.NodeID(member.Id)
+		if slices.ContainsFunc(s.deployment.Nodes, func(listed config.Node) bool { return listed.ID == id }) {
+			continue
+		}
+		if member.Site == s.self.Site {
+			s.transport.SetPeer(id, member.PeerAddress, false)
+		} else {
+			s.transport.SetPeer(id, member.RemotePeerAddress, true)
+		}
+	}
+}
+
+func (s *server) openStorage(options Options) error {
+	log, err := s.directory.openLog(wal.Options{
+		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
+		OnFailure: s.runtime.Abort, Logger: s.logger,
+	}, options.Restored, s.logger)
+	if err != nil {
+		return err
+	}
+	s.log = faults.WrapLog(log)
+	s.cleanups = append(s.cleanups, log.Close)
+	s.addCleanup(func() { s.log.SetFaults(faults.Set{}) })
+
+	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
+		CacheBytes: s.budgets.blockCacheBytes, Logger: s.logger, OnFailure: s.runtime.Abort,
+	})
+	if err != nil {
+		return err
+	}
+	s.cleanups = append(s.cleanups, s.engine.Close)
+	return nil
+}
+
+func (s *server) startActors() (err error) {
+	s.node, err = node.New(node.Config{
+		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
+		InitialState: control.NewInitialState(s.deployment, s.self.Site),
+		LagLimit:     s.deployment.LagLimit.Duration,
+		WorkerCount:  s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes,
+	}, node.Host{
+		GetEnv: func(id actor.ID) actor.Env { return s.runtime.GetLoop(id) },
+		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
+	})
+	if err != nil {
+		return err
+	}
+	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets.responseBytes)
+	actors := s.node.ListActors()
+	actors[actor.Gateway] = topologyWatcher{Actor: s.node.Gateway, frontend: s.frontend}
+	s.runtime.Start(actors)
+	return nil
+}
+
+// applyFaults replaces the node's injected faults.
+func (s *server) applyFaults(set faults.Set) {
+	s.logger.Warn("setting injected faults", "faults", set)
+	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom})
+	s.log.SetFaults(set)
+}

@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+)
+
+const (
+	handoverTimeout = 4 * time.Second
+	requestTimeout  = 4 * time.Second
+	// A failed disk may block a job or the log's writer forever.
+	cleanupTimeout = 10 * time.Second
+	// decisionDelay lets the decisions of the last commits reach their participants.
+	// Without it they would be resolved as in doubt, which is safe but slower.
+	decisionDelay = 20 * time.Millisecond
+)
+
+// drain hands over the node's leaderships while it still serves clients, and
+// then finishes the requests that it has accepted.
+func (s *server) drain() {
+	startTime := time.Now()
+	s.logger.Info("draining")
+	s.frontend.isDraining.Store(true)
+	if err := s.handOverLeaderships(); err != nil {
+		s.logger.Warn("stopping with leaderships that no peer took over", "error", err)
+	}
+	ctx, cancel := context.WithTimeout(s.runtime.Context(), requestTimeout)
+	defer cancel()
+	if err := s.frontend.shutDown(ctx); err != nil {
+		s.logger.Warn("stopping with unfinished requests", "error", err)
+	}
+	time.Sleep(decisionDelay)
+	s.logger.Info("drained", "duration", time.Since(startTime).Round(time.Millisecond))
+}
+
+func (s *server) handOverLeaderships() error {
+	ctx, cancel := context.WithTimeout(s.runtime.Context(), handoverTimeout)
+	defer cancel()
+	s.runtime.GetLoop(actor.Agent).Post(s.node.Agent.StartDraining)
+	for {
+		if drained, err := queryAgent(ctx, s, (*control.Agent).IsDrained); drained || err != nil {
+			return err
+		}
+		time.Sleep(actor.TickInterval)
+	}
+}
+
+func (s *server) cleanUp() error {
+	result := make(chan error, 1)
+	go func() {
+		var errs []error
+		for _, cleanup := range slices.Backward(s.cleanups) {
+			errs = append(errs, cleanup())
+		}
+		result <- errors.Join(errs...)
+	}()
+	select {
+	case err := <-result:
+		return err
+	case <-time.After(cleanupTimeout):
+		return fmt.Errorf("the data directory did not close within %s", cleanupTimeout)
+	}
+}
