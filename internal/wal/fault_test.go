@@ -274,3 +274,21 @@ func TestRetentionKeepsTheBudgetAndNamesPinningGroups(t *testing.T) {
 	fs.setFreeBytes(0)
 	waitUntil(t, "low space overrides the budget", func() bool { return log.GetStats().DiskBytes == options.SegmentBytes })
 }
+
+func TestDroppedEntriesDoNotPinSegmentsAfterRestart(t *testing.T) {
+	t.Parallel()
+	fs, options := vfs.NewMem(), quotaOptions
+	log := openLog(t, fs, "wal", options)
+	appendAndWait(t, log, makeBatch(1, 1, 10))
+	appendAndWait(t, log, makeBatch(2, 1, 10))
+	appendRange(t, log, 1, 6, twoBlockEntrySize)
+	appendAndWait(t, log, wal.Batch{Updates: []wal.Update{{Group: 1, Delete: true}, {Group: 2, Reset: &wal.Reset{}}}})
+	appendRange(t, log, 7, 12, twoBlockEntrySize)
+	requireNoError(t, log.Close())
+
+	options.RetentionBytes = 1
+	log = openLog(t, fs, "wal", options)
+	if groups := log.GetStats().PinningGroups; !slices.Equal(groups, []kv.ShardID{testGroup}) {
+		t.Fatalf("pinning groups are %v, expected only %d", groups, testGroup)
+	}
+}
