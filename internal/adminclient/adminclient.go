@@ -170,5 +170,5 @@ func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelec
 
 // FormatRole returns a role's name as operators see it, such as "primary".
 func FormatRole(role plimsollv1.SiteRole) string {
-	return strings.ToLower(strings.TrimPrefix(role.String(), "SITE_ROLE_"))
+	return strings.ToLower(role.String())
 }
