@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -95,21 +94,6 @@ func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
 	return replies
 }
 
-// RankStatus orders one site's replies by how current they are likely to be.
-func RankStatus(siteStatus *plimsollv1.SiteStatus) int {
-	rank := 0
-	if siteStatus.GetAvailable() {
-		rank += 4
-	}
-	if leader := siteStatus.GetControlLeader(); leader != 0 {
-		rank++
-		if leader == siteStatus.GetNodeId() {
-			rank++
-		}
-	}
-	return rank
-}
-
 // SiteSelector chooses a site. Zero fields match every site.
 type SiteSelector struct {
 	Name string
@@ -166,9 +150,4 @@ func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelec
 		connection.Status = best.Status
 	}
 	return connection, err
-}
-
-// FormatRole returns a role's name as operators see it, such as "primary".
-func FormatRole(role plimsollv1.SiteRole) string {
-	return strings.ToLower(role.String())
 }

@@ -11,6 +11,7 @@ import (
 	"io"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 // commandGroup is a heading in the help text.
@@ -99,4 +100,14 @@ func newParentCommand(use, short string, subcommands ...*cobra.Command) *cobra.C
 	}
 	parent.AddCommand(subcommands...)
 	return parent
+}
+
+// findChangedFlag returns the name of a flag in flags that the command line set, if any.
+func findChangedFlag(flags *pflag.FlagSet) (name string) {
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Changed {
+			name = flag.Name
+		}
+	})
+	return name
 }

@@ -18,8 +18,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
-// defaultDirectory is used when no flag names a deployment.
-const defaultDirectory = "plimsoll-data"
+const (
+	// defaultDirectory is used when no flag names a deployment.
+	defaultDirectory = "plimsoll-data"
+	// defaultPort is the first port of a new deployment.
+	defaultPort = 7400
+)
 
 // targetFlags are the global flags that locate a deployment and authenticate to it.
 type targetFlags struct {

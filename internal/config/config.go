@@ -208,3 +208,11 @@ func ClientAddresses(nodes []Node) []string {
 	}
 	return addresses
 }
+
+// FormatHTTPURL returns the base URL of node's HTTP address.
+func (c *Config) FormatHTTPURL(node Node) string {
+	if c.UsesTLS() {
+		return "https://" + node.HTTPAddress
+	}
+	return "http://" + node.HTTPAddress
+}

@@ -167,7 +167,7 @@ func (v *validator) checkEndpoint(c *Config, site, name, address, listenAddress 
 	host, err := parseHost(listenAddress)
 	if err != nil {
 		v.reject(field, "%v", err)
-	} else if !isLoopback(host) && !c.UsesTLS() && !c.Security.AllowInsecure {
+	} else if !IsLoopback(host) && !c.UsesTLS() && !c.Security.AllowInsecure {
 		v.reject(field, "%s is beyond loopback and TLS is off; set security.tls_directory, or security.allow_insecure = true", listenAddress)
 	}
 }
@@ -198,6 +198,7 @@ func parseHost(address string) (string, error) {
 	return host, nil
 }
 
-func isLoopback(host string) bool {
+// IsLoopback reports whether host can be reached only from its own machine.
+func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || net.ParseIP(host).IsLoopback()
 }

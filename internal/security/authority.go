@@ -54,10 +54,8 @@ func CreateCertificates(cfg *config.Config) error {
 	if err := a.replaceSigner(nil); err != nil {
 		return err
 	}
-	for _, node := range cfg.Nodes {
-		if err := a.IssueNodeCertificate(node, DefaultValidity); err != nil {
-			return err
-		}
+	if err := a.RenewAll(cfg.Nodes, DefaultValidity); err != nil {
+		return err
 	}
 	return a.IssueClientCertificate(AdminClientName, RoleAdmin, DefaultValidity)
 }
@@ -100,6 +98,28 @@ func (a *Authority) IssueClientCertificate(name string, role Role, validity time
 		return err
 	}
 	return a.issue(a.newLeafTemplate(identity, validity), a.directory.ClientPath(name))
+}
+
+// RenewAll issues new certificates for nodes and for every client in the directory.
+func (a *Authority) RenewAll(nodes []config.Node, validity time.Duration) error {
+	for _, node := range nodes {
+		if err := a.IssueNodeCertificate(node, validity); err != nil {
+			return err
+		}
+	}
+	certificates, err := a.directory.ListCertificates(a.deploymentID)
+	if err != nil {
+		return err
+	}
+	for _, certificate := range certificates {
+		if certificate.Identity.Node != 0 {
+			continue
+		}
+		if err := a.issue(a.newLeafTemplate(certificate.Identity, validity), certificate.Path); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Rotate makes a new authority the signer and adds it to the CA bundle. Earlier

@@ -1,0 +1,247 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+)
+
+func init() {
+	registerCommand(groupSetup, newCertCommand)
+	registerCommand(groupSetup, newTokenCommand)
+}
+
+const (
+	day             = 24 * time.Hour
+	maxValidityDays = 3650
+)
+
+// tlsFiles is a configuration that uses TLS, and its TLS directory.
+type tlsFiles struct {
+	security.Directory
+	config *config.Config
+}
+
+// runWithTLSFiles adapts run to cobra.Command.RunE.
+func (a *app) runWithTLSFiles(run func(files tlsFiles, arguments []string) error) func(*cobra.Command, []string) error {
+	return func(_ *cobra.Command, arguments []string) error {
+		cfg, err := a.loadConfig()
+		if err != nil {
+			return err
+		}
+		if !cfg.UsesTLS() {
+			return errors.New("this deployment has no credentials, because security.tls_directory is empty")
+		}
+		return run(tlsFiles{security.Directory(cfg.Security.TLSDirectory), cfg}, arguments)
+	}
+}
+
+func newCertCommand(a *app) *cobra.Command {
+	list := &cobra.Command{
+		Use:   "list",
+		Short: "List the certificates in the TLS directory",
+		Args:  cobra.NoArgs,
+		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
+			return a.printCertificates(files, nil)
+		}),
+	}
+	rotate := a.newAuthorityCommand("rotate-ca", "Create a new certificate authority, trusted beside the previous one", (*security.Authority).Rotate,
+		"Added a new authority to %s. Copy that file to every node and client, then run `plimsoll cert renew`.")
+	retire := a.newAuthorityCommand("retire-ca", "Stop trusting previous certificate authorities", (*security.Authority).RetirePrevious,
+		"Removed the previous authorities from %s. Copy that file to every node and client.")
+	return newParentCommand("cert", "Issue and replace certificates", list, newCertIssueCommand(a), newCertRenewCommand(a), rotate, retire)
+}
+
+func (a *app) newAuthorityCommand(use, short string, change func(*security.Authority) error, messageFormat string) *cobra.Command {
+	return &cobra.Command{
+		Use:   use,
+		Short: short,
+		Args:  cobra.NoArgs,
+		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
+			authority, err := security.LoadAuthority(files.config)
+			if err != nil {
+				return err
+			}
+			if err := change(authority); err != nil {
+				return err
+			}
+			return a.printLine(map[string]string{"ca_bundle_path": files.CABundlePath()}, messageFormat, files.CABundlePath())
+		}),
+	}
+}
+
+func registerRoleFlag(command *cobra.Command, roleName *string) {
+	command.Flags().StringVar(roleName, "role", "", "`role` to grant: read, write or admin")
+	cobra.CheckErr(command.MarkFlagRequired("role"))
+}
+
+func registerValidityFlag(command *cobra.Command, dayCount *int) {
+	command.Flags().IntVar(dayCount, "days", int(security.DefaultValidity/day), "validity in days")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *dayCount < 1 || *dayCount > maxValidityDays {
+			return fmt.Errorf("--days %d is outside 1 to %d", *dayCount, maxValidityDays)
+		}
+		return nil
+	}
+}
+
+func newCertIssueCommand(a *app) *cobra.Command {
+	var roleName string
+	var dayCount int
+	command := &cobra.Command{
+		Use:     "issue NAME --role ROLE",
+		Short:   "Issue a client certificate, as client-NAME.pem in the TLS directory",
+		Example: "  plimsoll cert issue billing --role write",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
+			role, err := security.ParseRole(roleName)
+			if err != nil {
+				return err
+			}
+			authority, err := security.LoadAuthority(files.config)
+			if err != nil {
+				return err
+			}
+			if err := authority.IssueClientCertificate(arguments[0], role, time.Duration(dayCount)*day); err != nil {
+				return err
+			}
+			return a.printCertificates(files, []string{files.ClientPath(arguments[0])})
+		}),
+	}
+	registerRoleFlag(command, &roleName)
+	registerValidityFlag(command, &dayCount)
+	return command
+}
+
+func newCertRenewCommand(a *app) *cobra.Command {
+	var nodeID uint16
+	var dayCount int
+	command := &cobra.Command{
+		Use:   "renew",
+		Short: "Replace the certificates and keys of all nodes and clients, or of one node",
+		Long: `Replace the certificate and key of every node in the configuration and of every
+client in the TLS directory, or with --node those of one node, which may be new.
+
+A running node uses its new file from its next handshake on. No restart is needed.`,
+		Args: cobra.NoArgs,
+		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
+			authority, err := security.LoadAuthority(files.config)
+			if err != nil {
+				return err
+			}
+			validity := time.Duration(dayCount) * day
+			if nodeID == 0 {
+				if err := authority.RenewAll(files.config.Nodes, validity); err != nil {
+					return err
+				}
+				return a.printCertificates(files, nil)
+			}
+			node, err := files.config.FindNode(kv.NodeID(nodeID))
+			if err != nil {
+				return err
+			}
+			if err := authority.IssueNodeCertificate(node, validity); err != nil {
+				return err
+			}
+			return a.printCertificates(files, []string{files.NodePath(node.ID)})
+		}),
+	}
+	command.Flags().Uint16Var(&nodeID, "node", 0, "renew only the node with this `ID`")
+	registerValidityFlag(command, &dayCount)
+	return command
+}
+
+// printCertificates prints the certificates at paths, or all if paths is nil.
+func (a *app) printCertificates(files tlsFiles, paths []string) error {
+	certificates, err := files.ListCertificates(files.config.DeploymentID)
+	if err != nil {
+		return err
+	}
+	type entry struct {
+		Name   string    `json:"name"`
+		Role   string    `json:"role"`
+		Expiry time.Time `json:"expiry"`
+		Path   string    `json:"path"`
+	}
+	entries := []entry{}
+	var rows [][]string
+	for _, certificate := range certificates {
+		if paths != nil && !slices.Contains(paths, certificate.Path) {
+			continue
+		}
+		role := certificate.Identity.Role.String()
+		if certificate.Identity.Node != 0 {
+			role = "node"
+		}
+		entries = append(entries, entry{certificate.Identity.Name, role, certificate.Expiry, certificate.Path})
+		rows = append(rows, []string{certificate.Identity.Name, role, certificate.Expiry.Format(time.DateOnly), certificate.Path})
+	}
+	return a.print(map[string][]entry{"certificates": entries}, func(w io.Writer) {
+		writeTable(w, []string{"NAME", "ROLE", "EXPIRES", "FILE"}, rows)
+	})
+}
+
+func newTokenCommand(a *app) *cobra.Command {
+	revoke := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Revoke a bearer token",
+		Args:  cobra.ExactArgs(1),
+		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
+			if err := files.RevokeToken(arguments[0]); err != nil {
+				return err
+			}
+			return a.printLine(map[string]string{"revoked": arguments[0]}, "Revoked %s. Copy %s to every node.", arguments[0], files.TokensPath())
+		}),
+	}
+	list := &cobra.Command{
+		Use:   "list",
+		Short: "List the bearer tokens",
+		Args:  cobra.NoArgs,
+		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
+			tokens, err := files.ListTokens()
+			if err != nil {
+				return err
+			}
+			var rows [][]string
+			for _, token := range tokens {
+				rows = append(rows, []string{token.Name, token.Role.String()})
+			}
+			return a.print(map[string][]security.Token{"tokens": append([]security.Token{}, tokens...)}, func(w io.Writer) {
+				writeTable(w, []string{"NAME", "ROLE"}, rows)
+			})
+		}),
+	}
+	return newParentCommand("token", "Create and revoke bearer tokens", newTokenCreateCommand(a), revoke, list)
+}
+
+func newTokenCreateCommand(a *app) *cobra.Command {
+	var roleName string
+	command := &cobra.Command{
+		Use:     "create NAME --role ROLE",
+		Short:   "Create a bearer token and print it; only its hash is stored",
+		Example: "  plimsoll token create dashboard --role read > dashboard.token",
+		Args:    cobra.ExactArgs(1),
+		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
+			role, err := security.ParseRole(roleName)
+			if err != nil {
+				return err
+			}
+			secret, err := files.CreateToken(arguments[0], role)
+			if err != nil {
+				return err
+			}
+			a.reportProgress("Copy %s to every node.", files.TokensPath())
+			return a.printLine(map[string]string{"name": arguments[0], "role": role.String(), "token": secret}, "%s", secret)
+		}),
+	}
+	registerRoleFlag(command, &roleName)
+	return command
+}

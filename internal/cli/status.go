@@ -1,0 +1,289 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+func init() { registerCommand(groupOperate, newStatusCommand) }
+
+// maxListedShards bounds the shard IDs in one line of text.
+const maxListedShards = 8
+
+// deploymentStatus combines the replies of all nodes.
+type deploymentStatus struct {
+	// IsHealthy means that Problems is empty.
+	IsHealthy bool     `json:"healthy"`
+	Problems  []string `json:"problems"`
+	// Sites has the most current reply of each site that replied.
+	Sites     []jsonMessage    `json:"sites"`
+	Endpoints []endpointStatus `json:"endpoints"`
+
+	sites []*plimsollv1.SiteStatus
+}
+
+type endpointStatus struct {
+	Address     string    `json:"address"`
+	Node        kv.NodeID `json:"node,omitempty"`
+	Site        string    `json:"site,omitempty"`
+	IsAvailable bool      `json:"available"`
+	Error       string    `json:"error,omitempty"`
+}
+
+func newStatusCommand(a *app) *cobra.Command {
+	var showShards, requireHealthy bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show both sites: nodes, shards, standby lag and what pins the cut",
+		Long: `Show both sites: nodes, shards, standby lag and what pins the cut.
+
+Every node is asked directly, so this answers within 2 seconds even without a
+quorum. It fails only if no node replies, or with --check if there is a problem.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			clientConfig, err := a.loadClientConfig()
+			if err != nil {
+				return err
+			}
+			var nodes []config.Node
+			if len(a.target.endpoints) == 0 {
+				cfg, err := a.loadConfig()
+				if err != nil {
+					return err
+				}
+				nodes = cfg.Nodes
+			}
+			status := combineReplies(adminclient.FetchAllStatuses(command.Context(), clientConfig), nodes)
+			if err := a.print(status, func(w io.Writer) { status.writeText(w, showShards) }); err != nil {
+				return err
+			}
+			switch {
+			case len(status.sites) == 0:
+				return errors.New("no node replied")
+			case requireHealthy && !status.IsHealthy:
+				return fmt.Errorf("not healthy: %s", strings.Join(status.Problems, "; "))
+			}
+			return nil
+		},
+	}
+	command.Flags().BoolVar(&showShards, "shards", false, "list every shard")
+	command.Flags().BoolVar(&requireHealthy, "check", false, "exit with an error if any problem is reported")
+	return command
+}
+
+// combineReplies takes nodes, which is empty or parallel to replies, to name those that did not reply.
+func combineReplies(replies []adminclient.Reply, nodes []config.Node) deploymentStatus {
+	status := deploymentStatus{Problems: []string{}, Sites: []jsonMessage{}}
+	for index, reply := range replies {
+		endpoint := endpointStatus{Address: reply.Endpoint}
+		if reply.Err == nil {
+			endpoint.Node, endpoint.Site = kv.NodeID(reply.Status.GetNodeId()), reply.Status.GetSite()
+			endpoint.IsAvailable = reply.Status.GetAvailable()
+			status.addSite(reply.Status)
+		} else {
+			endpoint.Error = reply.Err.Error()
+			if len(nodes) > 0 {
+				endpoint.Node, endpoint.Site = nodes[index].ID, nodes[index].Site
+			}
+		}
+		status.Endpoints = append(status.Endpoints, endpoint)
+	}
+	slices.SortStableFunc(status.sites, func(a, b *plimsollv1.SiteStatus) int { return cmp.Compare(a.GetRole(), b.GetRole()) })
+	for _, site := range status.sites {
+		status.Sites = append(status.Sites, jsonMessage{site})
+		for _, problem := range listSiteProblems(site) {
+			status.Problems = append(status.Problems, fmt.Sprintf("site %s %s", site.GetSite(), problem))
+		}
+	}
+	for _, endpoint := range status.Endpoints {
+		if problem := status.describeEndpointProblem(endpoint); problem != "" {
+			status.Problems = append(status.Problems, problem)
+		}
+	}
+	status.IsHealthy = len(status.Problems) == 0
+	return status
+}
+
+func (s *deploymentStatus) findSite(name string) int {
+	return slices.IndexFunc(s.sites, func(site *plimsollv1.SiteStatus) bool { return site.GetSite() == name })
+}
+
+func (s *deploymentStatus) addSite(site *plimsollv1.SiteStatus) {
+	if index := s.findSite(site.GetSite()); index < 0 {
+		s.sites = append(s.sites, site)
+	} else if adminclient.RankStatus(site) > adminclient.RankStatus(s.sites[index]) {
+		s.sites[index] = site
+	}
+}
+
+// describeEndpointProblem ignores a node that is in the configuration file but not a member of its site.
+func (s *deploymentStatus) describeEndpointProblem(endpoint endpointStatus) string {
+	var site *plimsollv1.SiteStatus
+	if index := s.findSite(endpoint.Site); index >= 0 {
+		site = s.sites[index]
+	}
+	switch {
+	case adminclient.IsOutsideSite(site, endpoint.Node):
+		return ""
+	case endpoint.Error != "" && endpoint.Node == 0:
+		return fmt.Sprintf("%s did not reply: %s", endpoint.Address, endpoint.Error)
+	case endpoint.Error != "":
+		return fmt.Sprintf("node %d of site %s did not reply: %s", endpoint.Node, endpoint.Site, endpoint.Error)
+	case site.GetAvailable() && !endpoint.IsAvailable:
+		return fmt.Sprintf("node %d of site %s does not serve requests", endpoint.Node, endpoint.Site)
+	}
+	return ""
+}
+
+func listSiteProblems(site *plimsollv1.SiteStatus) []string {
+	var problems []string
+	addProblem := func(isPresent bool, format string, arguments ...any) {
+		if isPresent {
+			problems = append(problems, fmt.Sprintf(format, arguments...))
+		}
+	}
+	isFenced := site.GetRole() == plimsollv1.SiteRole_FENCED
+	addProblem(isFenced, "is fenced and serves nothing")
+	addProblem(!isFenced && !site.GetAvailable(), "is unavailable")
+	addProblem(site.GetControlLeader() == 0, "has no control leader")
+	var downNodes []uint32
+	for _, node := range site.GetNodes() {
+		if !node.GetAlive() {
+			downNodes = append(downNodes, node.GetId())
+		}
+	}
+	addProblem(len(downNodes) > 0, "has lost contact with node %s", formatIDs(downNodes))
+	leaderless, degraded := adminclient.FindLeaderlessShards(site), adminclient.FindDegradedShards(site)
+	addProblem(len(leaderless) > 0, "has no leader for %s", formatShardList(leaderless))
+	addProblem(len(degraded) > 0, "has fewer than %d current replicas of %s", site.GetReplicaCount(), formatShardList(degraded))
+	if standby := site.GetStandby(); site.GetRole() == plimsollv1.SiteRole_PRIMARY {
+		addProblem(standby.GetWritesRefused(), "refuses writes because of standby lag")
+	}
+	return problems
+}
+
+func (s *deploymentStatus) writeText(w io.Writer, showShards bool) {
+	for _, site := range s.sites {
+		writeSiteSummary(w, site)
+		fmt.Fprintln(w)
+		s.writeNodes(w, site)
+		if showShards {
+			fmt.Fprintln(w)
+			writeShards(w, site)
+		}
+		fmt.Fprintln(w)
+	}
+	if s.IsHealthy {
+		fmt.Fprintln(w, "No problems.")
+		return
+	}
+	fmt.Fprintln(w, "Problems:")
+	for _, problem := range s.Problems {
+		fmt.Fprintln(w, "  -", problem)
+	}
+}
+
+func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
+	availability := "unavailable"
+	if site.GetAvailable() {
+		availability = "available"
+	}
+	var inDoubtCount uint32
+	for _, shard := range site.GetShards() {
+		inDoubtCount += shard.GetInDoubtCount()
+	}
+	writeField := func(name, format string, arguments ...any) {
+		fmt.Fprintf(w, "  %-15s %s\n", name, fmt.Sprintf(format, arguments...))
+	}
+	fmt.Fprintf(w, "Site %s: %s, %s (as seen by node %d)\n", site.GetSite(), adminclient.FormatRole(site.GetRole()), availability, site.GetNodeId())
+	writeField("Timeline", "%016x", site.GetTimeline())
+	writeField("Shards", "%d, replica count %d", len(site.GetShards()), site.GetReplicaCount())
+	standby := site.GetStandby()
+	if site.GetRole() == plimsollv1.SiteRole_PRIMARY {
+		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
+		writeField("Standby lag", "%s", describeLag(standby))
+	}
+	if standby.GetCut() != 0 {
+		writeField("Cut", "%v, visible up to %v", kv.Timestamp(standby.GetCut()), kv.Timestamp(standby.GetVisibleCut()))
+	}
+	if standby.GetPinningCause() != "" {
+		writeField("Cut pinned by", "shard %d on node %s: %s", standby.GetPinningShard(), formatOptional(standby.GetPinningNode()), standby.GetPinningCause())
+	}
+}
+
+func describeLag(standby *plimsollv1.StandbyStatus) string {
+	if reason := standby.GetLimitLiftedReason(); reason != "" {
+		return "not limited: " + reason
+	}
+	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
+	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)
+	if standby.GetWritesRefused() {
+		text += ", writes are refused"
+	}
+	return text
+}
+
+func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) {
+	leaderCounts, replicaCounts := map[uint32]int{}, map[uint32]int{}
+	for _, shard := range site.GetShards() {
+		leaderCounts[shard.GetLeader()]++
+		for _, id := range slices.Concat(shard.GetVoters(), shard.GetLearners()) {
+			replicaCounts[id]++
+		}
+	}
+	addresses := map[uint32]string{}
+	for _, endpoint := range s.Endpoints {
+		addresses[uint32(endpoint.Node)] = endpoint.Address
+	}
+	var rows [][]string
+	for _, node := range site.GetNodes() {
+		id, state := node.GetId(), "down"
+		if node.GetAlive() {
+			state = "up"
+		}
+		if id == site.GetControlLeader() {
+			state += ", control leader"
+		}
+		rows = append(rows, []string{fmt.Sprintf("  %d", id), cmp.Or(addresses[id], "-"), state, fmt.Sprint(leaderCounts[id]), fmt.Sprint(replicaCounts[id]),
+			fmt.Sprint(node.GetCommitCount()), fmt.Sprint(node.GetElectionCount()), humanize.Bytes(node.GetCatchUpBytes())})
+	}
+	writeTable(w, []string{"  NODE", "ADDRESS", "STATE", "LEADS", "REPLICAS", "COMMITS", "ELECTIONS", "CATCH-UP"}, rows)
+}
+
+func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {
+	var rows [][]string
+	for _, shard := range site.GetShards() {
+		rows = append(rows, []string{fmt.Sprintf("  %d", shard.GetShard()), formatOptional(shard.GetLeader()), fmt.Sprint(shard.GetTerm()),
+			formatIDs(shard.GetVoters()), formatIDs(shard.GetSynchronized()), formatIDs(shard.GetLearners()),
+			kv.Timestamp(shard.GetCompleteTimestamp()).String(), fmt.Sprint(shard.GetInDoubtCount())})
+	}
+	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT"}, rows)
+}
+
+func formatIDs(ids []uint32) string {
+	texts := make([]string, len(ids))
+	for index, id := range ids {
+		texts[index] = fmt.Sprint(id)
+	}
+	return cmp.Or(strings.Join(texts, ","), "-")
+}
+
+func formatShardList(shards []uint32) string {
+	if len(shards) > maxListedShards {
+		return fmt.Sprintf("%d shards (%s,...)", len(shards), formatIDs(shards[:maxListedShards]))
+	}
+	return "shard " + formatIDs(shards)
+}

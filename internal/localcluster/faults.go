@@ -1,0 +1,46 @@
+package localcluster
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const httpTimeout = 10 * time.Second
+
+// NewHTTPClient returns a client with the admin's credentials, and the base URL of a node's HTTP address.
+func (c *Cluster) NewHTTPClient(id kv.NodeID) (httpClient *http.Client, baseURL string, err error) {
+	node, err := c.Config().FindNode(id)
+	if err != nil {
+		return nil, "", err
+	}
+	clientConfig, err := c.LoadClientConfig()
+	if err != nil {
+		return nil, "", err
+	}
+	transport := &http.Transport{TLSClientConfig: clientConfig.TLS, DisableKeepAlives: true}
+	return &http.Client{Transport: transport, Timeout: httpTimeout}, c.Config().FormatHTTPURL(node), nil
+}
+
+// SetFaults replaces the injected faults of running nodes; the zero Set heals them.
+// It requires Options.Debug.FaultControls.
+func (c *Cluster) SetFaults(ctx context.Context, set faults.Set, ids ...kv.NodeID) error {
+	return c.applyToNodes(ids, func(node config.Node, _ *process) error {
+		httpClient, baseURL, err := c.NewHTTPClient(node.ID)
+		if err != nil {
+			return err
+		}
+		return faults.Apply(ctx, httpClient, baseURL, set)
+	})
+}
+
+// Isolate silently drops the peer traffic between a node and all others. Clients still reach it.
+func (c *Cluster) Isolate(ctx context.Context, id kv.NodeID) error {
+	others := slices.DeleteFunc(c.NodeIDs(), func(other kv.NodeID) bool { return other == id })
+	return c.SetFaults(ctx, faults.Set{DropTo: others, DropFrom: others}, id)
+}

@@ -1,0 +1,162 @@
+package localcluster
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/machine"
+)
+
+// The sites' names. East starts as the primary and West as the standby.
+const (
+	East = "east"
+	West = "west"
+)
+
+// DefaultNodeCount is the default size of each site.
+const DefaultNodeCount = 3
+
+const (
+	maxNodeCount = 500
+	// All nodes together may use half of the memory and a quarter of the free disk.
+	memoryDivisor, diskDivisor = 2, 4
+	minMemory, maxMemory       = 256 * config.MiB, 16 * config.GiB
+	minLog, maxLog             = 64 * config.MiB, 2 * config.GiB
+	minFreeDisk                = 128 * config.MiB
+)
+
+// Options describes a new cluster. Zero fields select the defaults.
+type Options struct {
+	// Directory holds all files. If empty, a temporary one is used and Close removes it.
+	Directory string
+	// Binary is the path of plimsoll. The default is the running executable.
+	Binary string
+	// IsDetached lets the processes outlive the caller.
+	IsDetached bool
+
+	// Nodes are numbered from 1, the primary's first.
+	PrimaryNodeCount, StandbyNodeCount int
+	// The defaults are 3 (or the node count, if lower) and 1.
+	PrimaryReplicaCount, StandbyReplicaCount int
+	OmitStandby                              bool
+	ShardCount                               int
+	LagLimit                                 time.Duration
+	// Link defaults to DefaultLink.
+	Link *Link
+
+	UseTLS   bool
+	Debug    config.Debug
+	LogLevel slog.Level
+	// Budgets applies to each node. The defaults divide the machine among the nodes.
+	Budgets config.Budgets
+	// MaxProcs is each node's GOMAXPROCS. The default follows its share of the replicas.
+	MaxProcs int
+	// Environment holds extra NAME=VALUE pairs for the nodes.
+	Environment []string
+	// PreferredPort, a multiple of 100, starts the cluster's port range if that range is free.
+	PreferredPort int
+}
+
+type siteLayout struct {
+	config.Site
+	nodeCount int
+}
+
+func (o Options) getSiteLayouts() ([]siteLayout, error) {
+	primaryNodeCount := cmp.Or(o.PrimaryNodeCount, DefaultNodeCount)
+	primaryReplicaCount := cmp.Or(o.PrimaryReplicaCount, min(config.DefaultPrimaryReplicaCount, primaryNodeCount))
+	layouts := []siteLayout{{config.Site{Name: East, Role: config.Primary, ReplicaCount: primaryReplicaCount}, primaryNodeCount}}
+	if !o.OmitStandby {
+		site := config.Site{Name: West, Role: config.Standby, ReplicaCount: cmp.Or(o.StandbyReplicaCount, config.DefaultStandbyReplicaCount)}
+		layouts = append(layouts, siteLayout{site, cmp.Or(o.StandbyNodeCount, DefaultNodeCount)})
+	}
+	for _, layout := range layouts {
+		if layout.nodeCount < 1 || layout.nodeCount > maxNodeCount {
+			return nil, fmt.Errorf("%s node count %d is outside 1 to %d", layout.Role, layout.nodeCount, maxNodeCount)
+		}
+	}
+	return layouts, nil
+}
+
+func countNodes(layouts []siteLayout) (nodeCount int) {
+	for _, layout := range layouts {
+		nodeCount += layout.nodeCount
+	}
+	return nodeCount
+}
+
+func (o Options) buildConfig(directory string, layouts []siteLayout, ports portRange) (*config.Config, error) {
+	cfg := config.New()
+	cfg.ShardCount = cmp.Or(o.ShardCount, cfg.ShardCount)
+	cfg.LagLimit.Duration = cmp.Or(o.LagLimit, cfg.LagLimit.Duration)
+	cfg.LogLevel, cfg.Debug = o.LogLevel, o.Debug
+	if o.UseTLS {
+		cfg.Security.TLSDirectory = filepath.Join(directory, "tls")
+	}
+	for _, layout := range layouts {
+		cfg.Sites = append(cfg.Sites, layout.Site)
+		for range layout.nodeCount {
+			cfg.Nodes = append(cfg.Nodes, buildNode(directory, kv.NodeID(len(cfg.Nodes)+1), layout.Name, ports))
+		}
+	}
+	var err error
+	cfg.Budgets, err = ShareMachine(o.Budgets, directory, len(cfg.Nodes))
+	return cfg, err
+}
+
+func buildNode(directory string, id kv.NodeID, site string, ports portRange) config.Node {
+	return config.Node{
+		ID:                   id,
+		Site:                 site,
+		ClientAddress:        ports.getAddress(id, clientPort),
+		HTTPAddress:          ports.getAddress(id, httpPort),
+		PeerAddress:          ports.getAddress(id, peerPort),
+		CrossSitePeerAddress: ports.getAddress(id, linkPort),
+		DataDirectory:        filepath.Join(directory, "data", formatNodeName(id)),
+	}
+}
+
+// ShareMachine fills the zero fields of budgets for nodeCount nodes on this
+// machine, each of which would otherwise assume that it has the machine to itself.
+func ShareMachine(budgets config.Budgets, directory string, nodeCount int) (config.Budgets, error) {
+	disk, err := machine.GetDiskSpace(directory)
+	if err != nil {
+		return budgets, err
+	}
+	divide := func(totalBytes int64, lower, upper config.ByteSize) config.ByteSize {
+		share := config.ByteSize(totalBytes / int64(nodeCount))
+		return min(max(share-share%(64*config.MiB), lower), upper)
+	}
+	budgets.Memory = cmp.Or(budgets.Memory, divide(machine.GetMemoryBytes()/memoryDivisor, minMemory, maxMemory))
+	budgets.LogRetention = cmp.Or(budgets.LogRetention, divide(disk.FreeBytes/diskDivisor, minLog, maxLog))
+	budgets.MinFreeDisk = cmp.Or(budgets.MinFreeDisk, minFreeDisk)
+	return budgets, nil
+}
+
+// computeMaxProcs divides the cores by each node's share of the replicas. With the
+// Go default, every process would spin idle threads on all cores.
+func computeMaxProcs(cfg *config.Config, siteName string) int {
+	const (
+		oversubscription = 1.25
+		// A node with few replicas still coordinates transactions after a promotion.
+		minSiteWeight = 1.5
+	)
+	var totalWeight, nodeWeight float64
+	for _, site := range cfg.Sites {
+		siteWeight := max(float64(site.ReplicaCount), minSiteWeight)
+		totalWeight += siteWeight
+		if site.Name == siteName {
+			nodeWeight = siteWeight / float64(len(cfg.InitialMembersOf(site.Name)))
+		}
+	}
+	coreCount := runtime.GOMAXPROCS(0)
+	share := int(math.Ceil(float64(coreCount) * oversubscription * nodeWeight / totalWeight))
+	return max(2, min(share, coreCount))
+}

@@ -1,0 +1,41 @@
+// Package machine measures the resources from which default budgets are derived.
+package machine
+
+import (
+	"fmt"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sys/unix"
+)
+
+// assumedMemoryBytes is used on a system that does not report its memory.
+const assumedMemoryBytes = 4 << 30
+
+// GetMemoryBytes returns the physical memory, or this process's cgroup limit if that is lower.
+func GetMemoryBytes() int64 {
+	total, err := memlimit.FromSystem()
+	if err != nil {
+		total = assumedMemoryBytes
+	}
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		total = min(total, limit)
+	}
+	return int64(total)
+}
+
+// DiskSpace is the size of a file system.
+type DiskSpace struct {
+	TotalBytes int64
+	// FreeBytes excludes the blocks that are reserved for root.
+	FreeBytes int64
+}
+
+// GetDiskSpace measures the file system that holds path.
+func GetDiskSpace(path string) (DiskSpace, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(path, &stat); err != nil {
+		return DiskSpace{}, fmt.Errorf("measure the disk of %s: %w", path, err)
+	}
+	blockBytes := uint64(stat.Bsize)
+	return DiskSpace{TotalBytes: int64(stat.Blocks * blockBytes), FreeBytes: int64(stat.Bavail * blockBytes)}, nil
+}
