@@ -55,7 +55,7 @@ func (r *Replica) retryConfirmation() {
 }
 
 func (r *Replica) answerTermQuery(query *wire.TermQuery) {
-	if r.Term() <= query.Term {
+	if r.MayAnswer() && r.Term() <= query.Term {
 		r.host.env.Send(NodeOfReplica(query.From), &wire.TermConfirmation{Shard: query.Shard, From: r.id, Term: query.Term, Round: query.Round})
 	}
 }

@@ -64,7 +64,7 @@ func (r *Replica) maybeCampaign() {
 			r.receivePreVote(deferred)
 		}
 	}
-	if !slices.Contains(r.applied.Voters, r.id) {
+	if !slices.Contains(r.applied.Voters, r.id) || !r.mayVoteFor(r.Term()+1, logEnd{r.lastTerm, r.lastIndex}) {
 		return
 	}
 	if !r.election.isScheduled {
@@ -125,7 +125,7 @@ func (r *Replica) receivePreVote(request *wire.Raft) {
 		return
 	}
 	r.step(request)
-	isCandidateBehind := request.LogTerm < r.lastTerm || request.LogTerm == r.lastTerm && request.Index < r.lastIndex
+	isCandidateBehind := logEnd{request.LogTerm, request.Index}.isBefore(logEnd{r.lastTerm, r.lastIndex})
 	if isCandidateBehind && r.status.RaftState == raft.StateFollower && r.Term() == r.election.lastLeaderTerm {
 		// The preferred candidate cannot win, so do not wait for it.
 		r.election.isScheduled, r.election.nextCampaign = true, r.host.env.Now()

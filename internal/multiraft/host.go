@@ -8,6 +8,9 @@
 //   - No response that depends on a log write is sent before that write is durable.
 //   - Only locally durable entries are applied.
 //   - The loop never waits for the disk once OpenReplica has returned.
+//   - A starting replica neither votes nor answers until it has compared its log
+//     with the other voters', because its disk may have been rolled back.
+//   - A replica whose log is gone comes back under a new ID, as a learner.
 //   - Nothing relies on a lease. ConfirmLeadership asks a majority every time.
 package multiraft
 
@@ -31,6 +34,7 @@ type Host struct {
 	byGroup  map[kv.ShardID]*Replica
 	dirty    []*Replica // replicas that may have work for Flush
 	liveness *wire.Liveness
+	nodes    []kv.NodeID
 
 	// updates and writers form the log batch that Flush is building.
 	// writers has one element per pendingWrite that the batch completes.
@@ -61,6 +65,26 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.receiveTermConfirmation(message)
 		}
+	case *wire.LogQuery:
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.answerLogQuery(message)
+		}
+	case *wire.LogReport:
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.receiveLogReport(message)
+		}
+	case *wire.JoinRequest:
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.receiveJoinRequest(message)
+		}
+	case *wire.Removal:
+		if r := h.findAddressee(message.Shard, message.To); r != nil {
+			r.receiveRemoval(message)
+		}
+	case *wire.LogTruncated:
+		if r := h.findAddressee(message.Shard, message.To); r != nil {
+			r.receiveLogTruncated(message)
+		}
 	default:
 		return false
 	}
@@ -79,10 +103,12 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
 	for _, r := range h.replicas {
+		r.tickCheck()
 		if r.isRaftLeader() {
 			r.tickLeader()
 		} else {
 			r.maybeCampaign()
+			r.maybeRequestJoin()
 		}
 	}
 }
@@ -100,6 +126,9 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 		r.markDirty()
 	}
 }
+
+// SetNodes sets the nodes of the site, any of which may lead a group that a replica has to find.
+func (h *Host) SetNodes(nodes []kv.NodeID) { h.nodes = nodes }
 
 // IsDead reports whether the failure detector considers node dead.
 func (h *Host) IsDead(node kv.NodeID) bool { return slices.Contains(h.liveness.Dead, uint32(node)) }
@@ -125,7 +154,10 @@ func (h *Host) Flush() {
 		h.dirty[i].processReady()
 	}
 	h.dirty = h.dirty[:0]
+	h.writeBatch()
+}
 
+func (h *Host) writeBatch() {
 	if len(h.writers) == 0 {
 		return
 	}

@@ -31,6 +31,10 @@ type leaderState struct {
 	previousApplied uint64
 	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
 	synchronized []synchronizedFollower
+	// applicant is a replica that has asked to join and is not a member yet.
+	applicant uint64
+	// membershipIndex is the index of the last membership change proposed.
+	membershipIndex uint64
 }
 
 type synchronizedFollower struct {
@@ -47,6 +51,8 @@ func (r *Replica) tickLeader() {
 		r.refreshStatus()
 		r.updateSynchronized()
 		r.retryConfirmation()
+		r.superviseLaggingFollowers()
+		r.maybeChangeMembership()
 	}
 	r.maybeTransferLeadership()
 }
@@ -91,7 +97,7 @@ func (r *Replica) maybeTransferLeadership() {
 	target := raft.None
 	for _, follower := range r.leader.synchronized {
 		isEligible := slices.Contains(r.applied.Voters, follower.id) && r.host.canLead(NodeOfReplica(follower.id)) &&
-			(isDraining || now-follower.since >= rebalanceDelay && r.getPlacementRank(follower.id) < r.getPlacementRank(r.id))
+			(isDraining || r.hasKeptUp(follower.id, rebalanceDelay) && r.getPlacementRank(follower.id) < r.getPlacementRank(r.id))
 		if isEligible && (target == raft.None || r.isPreferred(follower.id, target)) {
 			target = follower.id
 		}

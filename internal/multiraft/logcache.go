@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -182,7 +181,9 @@ func (r *Replica) maybeLoadEntries() {
 			state, _ := r.host.log.GetGroup(r.group)
 			cache.first = max(cache.first, min(state.FirstIndex, cache.getRecentStart()))
 		case err != nil:
-			r.host.env.Fail(fmt.Errorf("read entries %d to %d of group %d: %w", first, last, r.group, err))
+			// These entries are applied. The follower gets a snapshot instead.
+			r.host.env.Logger().Error("cannot read applied log entries", "group", r.group, "first_index", first, "error", err)
+			cache.first = cache.getRecentStart()
 		default:
 			cache.loaded = newRaftEntries(entries)
 			r.resumeFollowersAt(first)

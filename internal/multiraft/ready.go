@@ -122,6 +122,9 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 
 // receiveRaft passes a peer's message to the library.
 func (r *Replica) receiveRaft(message *wire.Raft) {
+	if !r.admitMessage(message) {
+		return
+	}
 	switch raftpb.MessageType(message.Type) {
 	case raftpb.MsgPreVote:
 		r.receivePreVote(message)

@@ -58,6 +58,9 @@ type Replica struct {
 	leadingIndex, leadingTerm uint64
 	isLeading                 bool
 
+	check        *startupCheck // nil once the log is known to be current
+	joining      joiningState
+	retention    retentionState
 	election     electionState
 	leader       leaderState
 	confirmation confirmationState
@@ -117,6 +120,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		return nil, fmt.Errorf("start group %d: %w", group, err)
 	}
 	r.status = r.raft.BasicStatus()
+	r.startCheck()
 	h.replicas = append(h.replicas, r)
 	h.byGroup[group] = r
 	r.markDirty()
@@ -173,10 +177,6 @@ func (r *Replica) UnappliedCount() int { return int(r.lastIndex - r.applied.Inde
 
 // SetPlacement sets the order in which nodes are preferred as the leader.
 func (r *Replica) SetPlacement(nodes []uint32) { r.placement = nodes }
-
-// ReleaseLog allows the log to delete the entries up to index, which a durable
-// snapshot covers.
-func (r *Replica) ReleaseLog(index uint64) { r.host.log.Release(r.group, index) }
 
 // Propose appends data to the log. It returns false if nothing was appended,
 // because the replica is not leading or is handing over. True promises nothing.

@@ -1,6 +1,9 @@
 package shard
 
-import "github.com/jinhai-freight/plimsoll/internal/wire"
+import (
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
 
 // budgets divides a worker's memory, and tracks its use (S4).
 type budgets struct {
@@ -16,9 +19,18 @@ type budgets struct {
 }
 
 func newBudgets(memoryBytes int64, replicaCount int) budgets {
-	total := int(memoryBytes)
-	// A replica is either a primary with a row cache or a standby with a backlog.
-	return budgets{deltaBytes: total * 3 / 4, backlogBytes: total / 4, rowCacheBytes: total / 4 / max(replicaCount, 1)}
+	b := budgets{deltaBytes: int(memoryBytes) * 3 / 4, backlogBytes: int(memoryBytes) / 4}
+	b.divideRowCache(replicaCount)
+	return b
+}
+
+// divideRowCache shares the backlog's budget, which a primary does not need, among the row caches.
+func (b *budgets) divideRowCache(replicaCount int) {
+	b.rowCacheBytes = b.backlogBytes / max(replicaCount, 1)
+}
+
+func (b *budgets) getStoreOptions() storage.Options {
+	return storage.Options{RowCacheBytes: b.rowCacheBytes}
 }
 
 func (w *Worker) measureUsage() {

@@ -20,7 +20,9 @@ const (
 )
 
 type checkpointSchedule struct {
-	nextMark time.Duration
+	// replayIndex is the log position of the base.
+	replayIndex uint64
+	nextMark    time.Duration
 	// last is when the previous checkpoint began.
 	last      time.Duration
 	isStarted bool
@@ -38,9 +40,10 @@ func (r *replica) maybeCheckpoint() {
 		schedule.nextMark = now + markInterval
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
+		r.raft.ReleaseLog(schedule.replayIndex)
 	}
 	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
-	if !found || schedule.isRunning || now-schedule.last < r.getCheckpointInterval() {
+	if !found || schedule.isRunning || r.catchUp != nil || now-schedule.last < r.getCheckpointInterval() {
 		return
 	}
 	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
@@ -48,7 +51,7 @@ func (r *replica) maybeCheckpoint() {
 	r.runJob(checkpoint.Run, func() {
 		schedule.isRunning = false
 		r.store.FinishCheckpoint(checkpoint)
-		r.raft.ReleaseLog(replayIndex)
+		schedule.replayIndex = replayIndex
 		w.config.Stats.CheckpointCount.Add(1)
 	})
 }

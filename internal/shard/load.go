@@ -37,7 +37,7 @@ func (r *replica) load(keys [][]byte, resume func(*storage.Load)) {
 
 func (r *replica) maybeStartLoad() {
 	q := &r.loads
-	for len(q.batches) > 0 && q.runningCount < maxRunningLoads {
+	for len(q.batches) > 0 && q.runningCount < maxRunningLoads && !r.isClosed {
 		load, waiters := r.store.NewLoad(q.batches[0].keys), q.batches[0].waiters
 		q.batches[0] = loadBatch{}
 		q.batches = q.batches[1:]

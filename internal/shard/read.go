@@ -58,7 +58,7 @@ func (rd *read) run() { rd.resume(nil) }
 
 func (rd *read) resume(loaded *storage.Load) {
 	switch {
-	case rd.leader != nil && !rd.leader.isCurrent():
+	case rd.replica.isClosed || rd.leader != nil && !rd.leader.isCurrent():
 	case !rd.replica.isOnTimeline(rd.request.Timeline):
 		rd.fail(wire.Failure_FAILURE_WRONG_MODE)
 	case rd.request.Range != nil:

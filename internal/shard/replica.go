@@ -1,11 +1,11 @@
 package shard
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -27,34 +27,15 @@ type replica struct {
 	history     timestampHistory
 	// awaitingApplied holds the requests for timestamps above state.Applied().
 	awaitingApplied []appliedWaiter
+	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
+	diffSource *rowdiff.Source
+	catchUp    *catchUp
 	// jobCount is the number of background jobs that use the store.
 	jobCount int
 	isDirty  bool
-}
-
-// openReplica opens a shard that the log has a group for. It blocks.
-func (w *Worker) openReplica(shard kv.ShardID) error {
-	base, err := w.engine.OpenBase(shard)
-	if err != nil {
-		return err
-	}
-	store, metadata, err := storage.Open(base, storage.Options{RowCacheBytes: w.budgets.rowCacheBytes})
-	if err != nil {
-		return errors.Join(err, base.Close())
-	}
-	r := &replica{worker: w, shard: shard, store: store}
-	var position *wire.LogPosition
-	if r.state, position, err = shardstate.Open(store, metadata, &w.scratch); err == nil {
-		r.raft, err = w.host.OpenReplica(shard, position, r)
-	}
-	if err != nil {
-		return errors.Join(err, store.Close())
-	}
-	r.raft.ReleaseLog(position.GetIndex())
-	w.replicas = append(w.replicas, r)
-	w.byShard[shard] = r
-	r.followSiteState()
-	return nil
+	isClosed bool
+	// afterClosing runs once a closed replica has no job left.
+	afterClosing func()
 }
 
 // Apply implements multiraft.StateMachine.
@@ -107,6 +88,12 @@ func (r *replica) followSiteState() {
 // receive handles a request, and returns false if only a leader could.
 func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	switch request := message.(type) {
+	case *wire.DiffRequest:
+		r.serveDiff(from, request)
+		return true
+	case *wire.DiffResponse:
+		r.receiveDiff(request)
+		return true
 	case *wire.Pin:
 		r.receivePin(from, request)
 		return true
@@ -154,6 +141,7 @@ func (r *replica) runJob(job func() error, done func()) {
 			r.fail(err)
 		}
 		done()
+		r.maybeFinishClosing()
 	})
 }
 
@@ -167,4 +155,9 @@ func (r *replica) getProgress() *wire.SiteProgress {
 		return progress
 	}
 	return nil
+}
+
+// runInfallibleJob implements rowdiff.JobRunner.
+func (r *replica) runInfallibleJob(job, done func()) {
+	r.runJob(func() error { job(); return nil }, done)
 }

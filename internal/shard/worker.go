@@ -15,6 +15,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -43,6 +44,10 @@ type Worker struct {
 
 	replicas []*replica
 	byShard  map[kv.ShardID]*replica
+	// changing has the shards whose replica is being created, reopened or deleted.
+	// closing has those of their replicas that still wait for background jobs.
+	changing map[kv.ShardID]bool
+	closing  []*replica
 	// dirty lists the replicas that have work for Flush.
 	dirty   []*replica
 	scratch wire.Scratch
@@ -55,6 +60,7 @@ type Worker struct {
 	reporting   reportingState
 	published   publishedStats
 	budgets     budgets
+	diffPacer   rowdiff.Pacer
 	maintenance time.Duration // when it is next due
 }
 
@@ -80,13 +86,13 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 	w := &Worker{
 		env: env, log: log, engine: engine, config: config,
 		host:    multiraft.NewHost(env, log, config.Node),
-		byShard: map[kv.ShardID]*replica{},
-		site:    &wire.SiteState{}, progress: &wire.SiteProgress{},
+		byShard: map[kv.ShardID]*replica{}, changing: map[kv.ShardID]bool{},
+		site: &wire.SiteState{}, progress: &wire.SiteProgress{},
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
 	w.budgets = newBudgets(config.MemoryBytes, len(groups))
 	for _, group := range groups {
-		if err := w.openReplica(group.Group); err != nil {
+		if err := w.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
 		}
 		w.host.Flush()
@@ -101,8 +107,8 @@ func (w *Worker) isResponsibleFor(shard kv.ShardID) bool {
 // Close closes the stores. The loop and all jobs must have stopped.
 func (w *Worker) Close() error {
 	var errs []error
-	for _, r := range w.replicas {
-		r.closePins(0)
+	for _, r := range slices.Concat(w.replicas, w.closing) {
+		r.closeSnapshots()
 		errs = append(errs, r.store.Close())
 	}
 	return errors.Join(errs...)
@@ -150,9 +156,11 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 
 func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site, w.remoteNodes = site, site.ListRemoteNodes()
+	w.host.SetNodes(site.ListLocalNodes())
 	for _, r := range w.replicas {
 		r.followSiteState()
 	}
+	w.followPlacement()
 }
 
 func (w *Worker) setProgress(progress *wire.SiteProgress) {
@@ -192,12 +200,14 @@ func (w *Worker) runMaintenance() {
 	w.measureUsage()
 	for _, r := range w.replicas {
 		r.expirePins()
+		r.tickCatchUp()
 		r.maybeCheckpoint()
 		if r.leader != nil {
 			r.leader.sweepInDoubt()
 			r.leader.maybeRaiseHorizon()
 		}
 	}
+	w.deleteRemovedReplicas()
 	w.publishStats()
 }
 

@@ -60,7 +60,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 		var err error
 		switch {
 		case meta.Key == stateKey:
-			position, err = s.restoreState(meta.Value)
+			position, err = s.restoreState(metadata)
 		case strings.HasPrefix(meta.Key, outcomesKeyPrefix):
 			visitJournal(meta.Value, func(_ []byte, id kv.TxnID, commitTimestamp kv.Timestamp) { s.outcomes.insert(id, commitTimestamp) })
 			s.persisted.outcomeChunks = append(s.persisted.outcomeChunks, newOutcomeChunk(meta))
@@ -77,13 +77,32 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 	return s, position, nil
 }
 
-func (s *State) restoreState(data []byte) (*wire.LogPosition, error) {
-	state := &wire.ShardCheckpoint{}
-	if err := state.UnmarshalVT(data); err != nil {
+// EncodeCheckpoint returns the metadata entry that holds state.
+func EncodeCheckpoint(state *wire.ShardCheckpoint) storage.Meta {
+	state.FormatVersion = checkpointFormatVersion
+	return storage.Meta{Key: stateKey, Value: wire.Marshal(state)}
+}
+
+// DecodeCheckpoint returns the state in metadata, or nil if there is none.
+func DecodeCheckpoint(metadata []storage.Meta) (*wire.ShardCheckpoint, error) {
+	index := slices.IndexFunc(metadata, func(meta storage.Meta) bool { return meta.Key == stateKey })
+	if index < 0 {
+		return nil, nil
+	}
+	state := &wire.ShardCheckpoint{Mode: &wire.Mode{}}
+	if err := state.UnmarshalVT(metadata[index].Value); err != nil {
 		return nil, err
 	}
 	if state.FormatVersion != checkpointFormatVersion {
 		return nil, fmt.Errorf("format version %d is not supported; this version reads %d", state.FormatVersion, checkpointFormatVersion)
+	}
+	return state, nil
+}
+
+func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error) {
+	state, err := DecodeCheckpoint(metadata)
+	if err != nil {
+		return nil, err
 	}
 	s.mode, s.lastLostSequence, s.isDiverged = state.Mode, state.LastLostSequence, state.Diverged
 	s.closed, s.complete = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.CompleteTimestamp)
@@ -117,7 +136,7 @@ func (s *State) AddMark(position *wire.LogPosition) {
 		return
 	}
 	m := &mark{timestamp: max(s.closed, s.complete, s.lastCommit), lost: s.lost, state: &wire.ShardCheckpoint{
-		FormatVersion: checkpointFormatVersion, Position: position, Mode: s.mode,
+		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), Diverged: s.isDiverged,
 	}}
@@ -183,7 +202,7 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 		newest, journals = s.marks[0], append(journals, s.marks[0].outcomes)
 		s.marks = slices.Delete(s.marks, 0, 1)
 	}
-	metadata := []storage.Meta{{Key: stateKey, Value: wire.Marshal(newest.state)}}
+	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
 	metadata = s.persisted.updateOutcomes(metadata, newest, slices.Concat(journals...))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
 	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp), 0))

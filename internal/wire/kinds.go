@@ -6,6 +6,11 @@ func init() {
 	register[Raft](ToReplica, DataLane)
 	register[TermQuery](ToReplica, DataLane)
 	register[TermConfirmation](ToReplica, DataLane)
+	register[LogQuery](ToReplica, DataLane)
+	register[LogReport](ToReplica, DataLane)
+	register[JoinRequest](ToReplica, DataLane)
+	register[Removal](ToReplica, DataLane)
+	register[LogTruncated](ToReplica, DataLane)
 	register[Read](ToReplica, DataLane)
 	register[ReadResult](ToGateway, DataLane)
 	register[Lock](ToReplica, DataLane)
@@ -29,6 +34,8 @@ func init() {
 	register[ShardReports](ToAgent, LocalLane)
 	register[ChangeBatch](ToReplica, DataLane)
 	register[StreamAck](ToReplica, ControlLane)
+	register[DiffRequest](ToReplica, BulkLane)
+	register[DiffResponse](ToReplica, BulkLane)
 	register[FetchLost](ToReplica, DataLane)
 	register[FetchLostResult](ToGateway, BulkLane)
 }
@@ -116,3 +123,24 @@ func (*FetchLost) Kind() Kind { return 27 }
 
 // Kind implements Message.
 func (*FetchLostResult) Kind() Kind { return 28 }
+
+// Kind implements Message.
+func (*LogQuery) Kind() Kind { return 29 }
+
+// Kind implements Message.
+func (*LogReport) Kind() Kind { return 30 }
+
+// Kind implements Message.
+func (*JoinRequest) Kind() Kind { return 31 }
+
+// Kind implements Message.
+func (*Removal) Kind() Kind { return 32 }
+
+// Kind implements Message.
+func (*LogTruncated) Kind() Kind { return 33 }
+
+// Kind implements Message.
+func (*DiffRequest) Kind() Kind { return 34 }
+
+// Kind implements Message.
+func (*DiffResponse) Kind() Kind { return 35 }

@@ -1,0 +1,102 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// holdTimeout frees the log from a follower that has stopped making progress.
+	holdTimeout = 10 * time.Second
+	// truncationNoticeExpiry ends a follower's need for a snapshot once the leader stops reporting it.
+	truncationNoticeExpiry = time.Second
+)
+
+// retentionState connects the log with snapshots, which travel outside this
+// package. The leader keeps the log for a follower that is catching up, so that
+// a slow snapshot still joins up with it. The follower learns when it needs one.
+type retentionState struct {
+	holds []logHold
+
+	// The last notice that the leader's log starts after this replica's ends.
+	noticeFrom kv.NodeID
+	noticeAt   time.Duration
+}
+
+// logHold keeps the entries above index for the follower on node.
+type logHold struct {
+	node   kv.NodeID
+	index  uint64
+	expiry time.Duration
+}
+
+// ReleaseLog allows the log to delete the entries up to index, which a durable
+// snapshot covers, except those that a follower is catching up on.
+func (r *Replica) ReleaseLog(index uint64) {
+	now, isSpaceLow := r.host.env.Now(), r.host.log.GetStats().LowSpace
+	for _, hold := range r.retention.holds {
+		if hold.expiry > now && !isSpaceLow {
+			index = min(index, hold.index)
+		}
+	}
+	r.host.log.Release(r.group, index)
+}
+
+// HoldLog keeps the entries above index for the follower on node, for a limited
+// time. It replaces that node's earlier hold.
+func (r *Replica) HoldLog(node kv.NodeID, index uint64) {
+	r.retention.holds = slices.DeleteFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node })
+	r.retention.holds = append(r.retention.holds, logHold{node, index, r.host.env.Now() + holdTimeout})
+}
+
+// superviseLaggingFollowers holds the log for followers that advance through it,
+// and notifies those that are behind its start.
+func (r *Replica) superviseLaggingFollowers() {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		node := NodeOfReplica(id)
+		switch {
+		case r.IsSynchronized(id):
+			r.retention.holds = slices.DeleteFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node })
+		case r.host.IsDead(node):
+		case progress.Next < r.log.first:
+			r.host.env.Send(node, &wire.LogTruncated{Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first})
+		case progress.State == tracker.StateReplicate:
+			if !slices.ContainsFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node && hold.index == progress.Match }) {
+				r.HoldLog(node, progress.Match)
+			}
+		}
+	})
+}
+
+func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
+	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 {
+		return
+	}
+	if r.applied.Index+1 < notice.FirstIndex {
+		r.retention.noticeFrom, r.retention.noticeAt = NodeOfReplica(notice.From), r.host.env.Now()
+		return
+	}
+	// A snapshot has been installed. Applied entries are committed, so they match the leader's.
+	r.host.env.Send(NodeOfReplica(notice.From), &wire.Raft{
+		Shard: notice.Shard, Type: uint32(raftpb.MsgAppResp), From: r.id, To: notice.From, Term: r.Term(), Index: r.applied.Index,
+	})
+}
+
+// GetSnapshotSource returns the node to fetch a snapshot from, or false if the
+// leader's log suffices. To install one, make it durable, close the replica,
+// call WaitForWrites, and open the replica at the snapshot's position.
+func (r *Replica) GetSnapshotSource() (kv.NodeID, bool) {
+	return r.retention.noticeFrom, r.retention.noticeFrom != 0 && r.host.env.Now()-r.retention.noticeAt < truncationNoticeExpiry
+}
+
+// GetInitialPosition returns the position of the group's state before any snapshot.
+func (r *Replica) GetInitialPosition() (*wire.LogPosition, error) {
+	return loadInitialPosition(r.host.log, r.group)
+}

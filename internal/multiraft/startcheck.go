@@ -1,0 +1,234 @@
+package multiraft
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	logQueryInterval = 50 * time.Millisecond
+	// logReportTimeout is how long a replica that has a majority of reports waits for the rest.
+	logReportTimeout = 300 * time.Millisecond
+)
+
+// startupCheck keeps a replica whose disk was rolled back from breaking the
+// promises that it has forgotten.
+//
+// A forgotten vote went to a voter that still has that term, and a forgotten
+// entry, if committed, is in the log of another voter. So the replica collects
+// the others' terms and log ends, moves to the highest term, and from then on
+// votes only in higher terms and for candidates at least as current as every
+// report, until its own log is that current too.
+//
+// A disk that is known to be suspect needs reports from all voters. Otherwise a
+// majority suffices, since one dead node must not block a restart. A rollback
+// that only unreachable nodes could notice therefore goes unnoticed.
+type startupCheck struct {
+	nonce     uint64
+	isSuspect bool
+	startedAt time.Duration
+	nextQuery time.Duration
+	// membership is the newest that the replica or a report has applied.
+	membership *wire.LogPosition
+	reports    []logReport
+	// term is the highest reported. The replica may have voted in it.
+	term uint64
+	// mustEndTerm is the term of a leader that remembers forgotten entries, or zero.
+	mustEndTerm uint64
+	// hasReports is set once enough reports have arrived to act as a follower.
+	hasReports bool
+}
+
+type logReport struct {
+	from uint64
+	end  logEnd
+}
+
+// logEnd identifies a log's last entry.
+type logEnd struct{ term, index uint64 }
+
+func (e logEnd) isBefore(other logEnd) bool {
+	return e.term < other.term || e.term == other.term && e.index < other.index
+}
+
+func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
+
+// MarkRestored returns the batch that makes every replica in log distrust its
+// disk until it has caught up. It must be durable before the replicas open.
+func MarkRestored(log wal.Log) wal.Batch {
+	var batch wal.Batch
+	for _, group := range log.GetGroups() {
+		batch.Metadata = append(batch.Metadata, wal.Metadata{Key: formatSuspectKey(group.Group), Value: []byte{1}})
+	}
+	return batch
+}
+
+func (r *Replica) startCheck() {
+	env := r.host.env
+	r.check = &startupCheck{
+		nonce: env.Random(), startedAt: env.Now(), membership: r.AppliedPosition(),
+		isSuspect: r.host.log.GetMetadata(formatSuspectKey(r.group)) != nil,
+	}
+}
+
+// suspectDisk reacts to proof that this replica has forgotten entries.
+func (r *Replica) suspectDisk(acknowledgedIndex uint64) {
+	r.host.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
+		"group", r.group, "last_index", r.lastIndex, "acknowledged_index", acknowledgedIndex)
+	r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group), Value: []byte{1}}}}, nil)
+	if r.check == nil || r.check.hasReports {
+		r.startCheck()
+	}
+	r.check.isSuspect = true
+}
+
+// MayAnswer reports whether the replica may vouch for its term.
+func (r *Replica) MayAnswer() bool { return r.check == nil || r.check.hasReports }
+
+func (r *Replica) mayVoteFor(term uint64, end logEnd) bool {
+	return r.check == nil || r.check.hasReports && term > r.check.term && r.isCurrent(end)
+}
+
+// isCurrent reports whether a log that ends at end has every committed entry that the reports vouch for.
+func (r *Replica) isCurrent(end logEnd) bool {
+	return !slices.ContainsFunc(r.check.reports, func(report logReport) bool {
+		return end.isBefore(report.end) && (r.check.isSuspect || !r.host.IsDead(NodeOfReplica(report.from)))
+	})
+}
+
+// admitMessage reports whether the library may see message.
+func (r *Replica) admitMessage(message *wire.Raft) bool {
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		// A pre-vote for a term that is not new binds nobody. Either answer
+		// brings the candidate to the current term.
+		isStalePreVote := raftpb.MessageType(message.Type) == raftpb.MsgPreVote && message.Term <= r.Term()
+		return r.mayVoteFor(message.Term, logEnd{message.LogTerm, message.Index}) || r.MayAnswer() && isStalePreVote
+	case raftpb.MsgTimeoutNow:
+		return r.mayVoteFor(message.Term+1, logEnd{r.lastTerm, r.lastIndex})
+	case raftpb.MsgHeartbeat:
+		// A heartbeat's commit index is at most what this replica acknowledged.
+		if r.MayAnswer() && message.Term >= r.Term() && message.Commit > r.lastIndex {
+			r.suspectDisk(message.Commit)
+		}
+	default:
+	}
+	return r.MayAnswer()
+}
+
+func (r *Replica) tickCheck() {
+	check, now := r.check, r.host.env.Now()
+	if check == nil {
+		return
+	}
+	r.maybeAcceptReports()
+	if check.hasReports && len(r.writes) == 0 && r.hasCaughtUp() {
+		if check.isSuspect {
+			check.isSuspect = false
+			r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
+		}
+		if r.Term() > check.term {
+			r.check = nil
+		}
+		return
+	}
+	if now < check.nextQuery {
+		return
+	}
+	// Queries continue until the replica has caught up, because a reported
+	// entry that was not durable or not committed may disappear.
+	check.nextQuery = now + logQueryInterval
+	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: check.nonce}
+	isMembershipStale := !check.hasReports && now-check.startedAt > logReportTimeout
+	for _, node := range r.listPeerNodes(check.membership.Voters, isMembershipStale) {
+		r.host.env.Send(node, query)
+	}
+}
+
+func (r *Replica) hasCaughtUp() bool {
+	return !slices.ContainsFunc(r.check.reports, func(report logReport) bool { return logEnd{r.lastTerm, r.lastIndex}.isBefore(report.end) })
+}
+
+func (r *Replica) answerLogQuery(query *wire.LogQuery) {
+	report := &wire.LogReport{
+		Shard: query.Shard, From: r.id, Nonce: query.Nonce,
+		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(),
+	}
+	if r.isRaftLeader() {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id == query.From {
+				report.AcknowledgedIndex = progress.Match
+			}
+		})
+	}
+	r.host.env.Send(NodeOfReplica(query.From), report)
+}
+
+func (r *Replica) receiveLogReport(report *wire.LogReport) {
+	check := r.check
+	if check == nil || report.Nonce != check.nonce {
+		return
+	}
+	end := logEnd{report.LastTerm, report.LastIndex}
+	if i := slices.IndexFunc(check.reports, func(old logReport) bool { return old.from == report.From }); i >= 0 {
+		// Every report has all entries that were committed before this start.
+		if end.isBefore(check.reports[i].end) {
+			check.reports[i].end = end
+		}
+	} else {
+		check.reports = append(check.reports, logReport{report.From, end})
+	}
+	if check.hasReports {
+		return
+	}
+	check.term = max(check.term, report.Term)
+	if report.Applied.GetIndex() > check.membership.Index {
+		check.membership = report.Applied
+	}
+	if report.AcknowledgedIndex > r.lastIndex && report.Term >= r.Term() {
+		if !check.isSuspect {
+			r.suspectDisk(report.AcknowledgedIndex)
+		}
+		// A leader never lowers its record of a follower, so its term has to end.
+		check.mustEndTerm = max(check.mustEndTerm, report.Term)
+	}
+	r.maybeAcceptReports()
+}
+
+func (r *Replica) maybeAcceptReports() {
+	check := r.check
+	if check.hasReports {
+		return
+	}
+	voters := check.membership.Voters
+	reportedCount, isWorthWaiting := 0, false
+	for _, voter := range voters {
+		if voter == r.id || slices.ContainsFunc(check.reports, func(report logReport) bool { return report.from == voter }) {
+			reportedCount++
+		} else if !r.host.IsDead(NodeOfReplica(voter)) {
+			isWorthWaiting = r.host.env.Now()-check.startedAt < logReportTimeout
+		}
+	}
+	if reportedCount < len(voters) && (check.isSuspect || isWorthWaiting || reportedCount <= len(voters)/2) {
+		return
+	}
+	check.hasReports = true
+	term := check.term
+	if check.mustEndTerm != 0 {
+		term = max(term, check.mustEndTerm+1)
+	}
+	if term > r.Term() {
+		// Any message with a higher term makes the library adopt that term.
+		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+		r.refreshStatus()
+	}
+}

@@ -1,0 +1,149 @@
+package shard
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// loadReplica reads a shard's base. It blocks, and may run outside the loop.
+func (w *Worker) loadReplica(shard kv.ShardID, options storage.Options) (*replica, *wire.LogPosition, error) {
+	base, err := w.engine.OpenBase(shard)
+	if err != nil {
+		return nil, nil, err
+	}
+	store, metadata, err := storage.Open(base, options)
+	if err != nil {
+		return nil, nil, errors.Join(err, base.Close())
+	}
+	state, position, err := shardstate.Open(store, metadata, &w.scratch)
+	if err != nil {
+		return nil, nil, errors.Join(err, store.Close())
+	}
+	return &replica{worker: w, shard: shard, store: store, state: state}, position, nil
+}
+
+// attachReplica starts the Raft replica of r, whose base is at position.
+func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err error) {
+	if r.raft, err = w.host.OpenReplica(r.shard, position, r); err != nil {
+		return errors.Join(err, r.store.Close())
+	}
+	r.checkpoints.replayIndex = position.GetIndex()
+	r.diffSource = rowdiff.NewSource(w.env, r.runInfallibleJob)
+	w.replicas = append(w.replicas, r)
+	w.byShard[r.shard] = r
+	r.followSiteState()
+	return nil
+}
+
+// restoreReplica opens a replica at startup. If its log is damaged or does not
+// continue its base, it drops the log, and the replica rejoins under a new ID.
+func (w *Worker) restoreReplica(shard kv.ShardID) error {
+	r, position, err := w.loadReplica(shard, w.budgets.getStoreOptions())
+	if err != nil {
+		return err
+	}
+	err = w.attachReplica(r, position)
+	_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
+	isOnlyCopy := len(position.GetVoters()) == 1
+	if isOnlyCopy || !isCorrupt && !errors.Is(err, multiraft.ErrLogGap) {
+		return err
+	}
+	w.env.Logger().Error("the shard's log is unusable; it will be repaired from the other replicas", "shard", shard, "error", err)
+	w.changing[shard] = true
+	w.host.DeleteReplica(shard, func() { w.finishChange(shard) })
+	return nil
+}
+
+// followPlacement creates the replicas that the placement puts on this node. An
+// existing base is reused: it holds only committed data.
+func (w *Worker) followPlacement() {
+	var placed []kv.ShardID
+	for index, placement := range w.site.Shards {
+		if shard := kv.ShardID(index); w.isResponsibleFor(shard) && slices.Contains(placement.Nodes, uint32(w.config.Node)) {
+			placed = append(placed, shard)
+		}
+	}
+	w.budgets.divideRowCache(len(placed))
+	for _, shard := range placed {
+		if w.byShard[shard] == nil && !w.changing[shard] {
+			w.changing[shard] = true
+			w.host.CreateReplica(shard, func() { w.openInBackground(shard) })
+		}
+	}
+}
+
+// openInBackground opens a shard that is marked as changing.
+func (w *Worker) openInBackground(shard kv.ShardID) {
+	var r *replica
+	var position *wire.LogPosition
+	var err error
+	options := w.budgets.getStoreOptions()
+	w.env.Go(func() { r, position, err = w.loadReplica(shard, options) }, func() {
+		if err == nil {
+			err = w.attachReplica(r, position)
+		}
+		if err != nil {
+			w.env.Fail(fmt.Errorf("open shard %d: %w", shard, err))
+		}
+		w.finishChange(shard)
+	})
+}
+
+func (w *Worker) finishChange(shard kv.ShardID) {
+	delete(w.changing, shard)
+	w.followPlacement()
+}
+
+// close stops the replica. When its jobs and log writes have finished, it runs
+// lastJob and closes the store in the background, and then calls done.
+func (r *replica) close(lastJob func() error, done func()) {
+	w := r.worker
+	w.host.CloseReplica(r.raft)
+	delete(w.byShard, r.shard)
+	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })
+	w.changing[r.shard], w.closing, r.isClosed = true, append(w.closing, r), true
+	w.host.WaitForWrites(func() {
+		r.afterClosing = func() {
+			w.closing = slices.DeleteFunc(w.closing, func(other *replica) bool { return other == r })
+			r.closeSnapshots()
+			r.runJob(func() error { return errors.Join(lastJob(), r.store.Close()) }, done)
+		}
+		r.maybeFinishClosing()
+	})
+}
+
+func (r *replica) maybeFinishClosing() {
+	if finish := r.afterClosing; finish != nil && r.jobCount == 0 {
+		r.afterClosing = nil
+		finish()
+	}
+}
+
+func (r *replica) closeSnapshots() {
+	r.closePins(0)
+	r.diffSource.Close()
+}
+
+// deleteRemovedReplicas deletes the log first. A base that a crash leaves behind is harmless.
+func (w *Worker) deleteRemovedReplicas() {
+	for _, r := range w.replicas {
+		if !r.raft.IsRemoved() || r.catchUp != nil {
+			continue
+		}
+		w.env.Logger().Info("deleting a replica that has moved to another node", "shard", r.shard)
+		r.close(func() error { return nil }, func() {
+			w.host.DeleteReplica(r.shard, func() {
+				r.runJob(func() error { return w.engine.DestroyBase(r.shard) }, func() { w.finishChange(r.shard) })
+			})
+		})
+	}
+}
