@@ -52,7 +52,7 @@ func (m *Measurement) merge(other *Measurement) {
 	m.RetryCount += other.RetryCount
 	m.StandbyLag.Merge(other.StandbyLag)
 	m.LongestStall = max(m.LongestStall, other.LongestStall)
-	m.Usage.CPU[ClientRole] += other.Usage.CPU[ClientRole]
+	m.Usage.ClientCPU += other.Usage.ClientCPU
 	m.Timeline = addCounts(m.Timeline, other.Timeline)
 }
 

@@ -134,16 +134,14 @@ func (s *Session) NewReport(m Measurement, verdict workload.Verdict, verifyErr e
 
 func (r *Report) setUsage(usage Usage, commitCount float64) {
 	perCommit := func(cpu time.Duration) *float64 { return new(roundFigure(float64(cpu.Microseconds()) / commitCount)) }
-	if usage.CPU[ClientRole] > 0 {
-		r.ClientCPUUsPerCommit = perCommit(usage.CPU[ClientRole])
+	r.ClientCPUUsPerCommit = perCommit(usage.ClientCPU)
+	if usage.PrimaryCPU == 0 {
+		return // The nodes run elsewhere, or the system does not report their usage.
 	}
-	if !usage.IncludesCluster {
-		return
-	}
-	r.CPUUsPerCommit = perCommit(usage.CPU[ClientRole] + usage.CPU[PrimaryRole] + usage.CPU[StandbyRole] + usage.CPU[LinkRole])
-	r.PrimaryCPUUsPerCommit = perCommit(usage.CPU[PrimaryRole])
-	r.StandbyCPUUsPerCommit = perCommit(usage.CPU[StandbyRole])
-	r.LinkCPUUsPerCommit = perCommit(usage.CPU[LinkRole])
+	r.CPUUsPerCommit = perCommit(usage.ClientCPU + usage.PrimaryCPU + usage.StandbyCPU + usage.LinkCPU)
+	r.PrimaryCPUUsPerCommit = perCommit(usage.PrimaryCPU)
+	r.StandbyCPUUsPerCommit = perCommit(usage.StandbyCPU)
+	r.LinkCPUUsPerCommit = perCommit(usage.LinkCPU)
 	r.DiskBytesPerCommit = new(math.Round(float64(usage.DiskBytes) / commitCount))
 }
 
@@ -176,7 +174,7 @@ func (r Report) String() string {
 		addLine("standby lag", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", *r.StandbyLagP50Ms, *r.StandbyLagP99Ms, *r.StandbyLagMaxMs)
 	}
 	addLine("longest stall", "%.0f ms", r.LongestStallMs)
-	if r.CPUUsPerCommit != nil && r.ClientCPUUsPerCommit != nil {
+	if r.CPUUsPerCommit != nil {
 		addLine("per commit", "%.1f µs of CPU (client %.1f, primary %.1f, standby %.1f, link %.1f), %.0f bytes to disk", *r.CPUUsPerCommit,
 			*r.ClientCPUUsPerCommit, *r.PrimaryCPUUsPerCommit, *r.StandbyCPUUsPerCommit, *r.LinkCPUUsPerCommit, *r.DiskBytesPerCommit)
 	}

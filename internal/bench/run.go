@@ -13,6 +13,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
+// MaxRate is the highest Stage.Rate.
+const MaxRate = 10_000_000
+
 // Stage is a period of load at a constant rate.
 type Stage struct {
 	// Rate is the number of read-write transactions per second, from all generators together. It must be positive.
@@ -117,7 +120,7 @@ func (r *Run) execute(ctx context.Context) {
 	var usage Usage
 	monitors.Go(func() {
 		if waitFor(monitorContext, r.stage.WarmUp) {
-			usage = measureUsage(monitorContext, options.ListProcesses)
+			usage = measureUsage(monitorContext, options.ReadClusterUsage)
 		}
 	})
 	if options.GeneratorIndex == 0 {

@@ -11,7 +11,6 @@ const (
 	// The search ends when the lowest failed rate is within searchPrecision of the highest passed one.
 	searchPrecision = 1.06
 	minSearchRate   = 50
-	maxSearchRate   = 10_000_000
 	trialWarmUp     = 2 * time.Second
 	trialDuration   = 8 * time.Second
 	// A failed full run is repeated at confirmationBackoff times its rate.
@@ -49,7 +48,7 @@ func getInitialSearchRate(generatorCount int) float64 {
 // has failed, and then bisects.
 func searchRate(rate float64, tryRate func(rate float64) (bool, error)) (float64, error) {
 	passed, failed := 0.0, math.Inf(1)
-	for failed > passed*searchPrecision && rate >= minSearchRate && rate <= maxSearchRate {
+	for failed > passed*searchPrecision && rate >= minSearchRate && rate <= MaxRate {
 		ok, err := tryRate(rate)
 		if err != nil {
 			return 0, err

@@ -43,9 +43,9 @@ type Options struct {
 	NoStandby bool
 	// This process is generator GeneratorIndex of GeneratorCount. Generator 0 leads the others.
 	GeneratorIndex, GeneratorCount int
-	// ListProcesses returns the cluster's current processes, for the CPU and
-	// disk figures. It is nil if they run on other machines.
-	ListProcesses func() []Process
+	// ReadClusterUsage returns the cumulative usage of the nodes and the link
+	// emulator. It is nil if they run on other machines.
+	ReadClusterUsage func() Usage
 	// Progress receives about one line per second.
 	Progress io.Writer
 }

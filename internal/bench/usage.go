@@ -2,85 +2,56 @@ package bench
 
 import (
 	"context"
-	"os"
+	"syscall"
 	"time"
 
-	"github.com/prometheus/procfs"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
-// Role is the part that a process plays in a benchmark.
-type Role int
-
-// The roles.
-const (
-	ClientRole Role = iota
-	PrimaryRole
-	StandbyRole
-	LinkRole
-	roleCount
-)
-
-// Process is a process of the cluster on this machine.
-type Process struct {
-	Role Role
-	PID  int
-}
-
-// Usage is what the processes consumed during the measured window.
+// Usage is the CPU time and the disk writes of the processes of a benchmark.
 type Usage struct {
-	// CPU is the user and system time by Role.
-	CPU [roleCount]time.Duration
-	// DiskBytes is the number of bytes that the processes caused to be written to storage.
-	DiskBytes uint64
-	// IncludesCluster is false if only generators were measured.
-	IncludesCluster bool
+	ClientCPU, PrimaryCPU, StandbyCPU, LinkCPU time.Duration
+	// DiskBytes counts what the nodes of both sites wrote to storage.
+	DiskBytes int64
 }
 
-// usageInterval bounds the usage that is missed when a process is killed.
-const usageInterval = 250 * time.Millisecond
-
-type processCounters struct {
-	cpu       time.Duration
-	diskBytes uint64
-}
-
-// measureUsage returns the usage of this process and of listProcesses, which may be nil, from now until ctx ends.
-func measureUsage(ctx context.Context, listProcesses func() []Process) Usage {
-	var usage Usage
-	// A process that starts later has no entry, so all of its usage counts.
-	previous := make(map[int]processCounters)
-	addSample := func() {
-		processes := []Process{{Role: ClientRole, PID: os.Getpid()}}
-		if listProcesses != nil {
-			processes = append(processes, listProcesses()...)
-		}
-		for _, process := range processes {
-			current, err := readProcessCounters(process.PID)
-			if err != nil {
-				continue // The process has exited, or the system has no /proc.
+// NewLocalUsageReader returns an Options.ReadClusterUsage for cluster, in which primarySite is the primary.
+func NewLocalUsageReader(cluster *localcluster.Cluster, primarySite string) func() Usage {
+	return func() Usage {
+		var usage Usage
+		for _, node := range cluster.Config().Nodes {
+			nodeUsage := cluster.GetNodeUsage(node.ID)
+			usage.DiskBytes += nodeUsage.DiskBytesWritten
+			if node.Site == primarySite {
+				usage.PrimaryCPU += nodeUsage.CPUTime
+			} else {
+				usage.StandbyCPU += nodeUsage.CPUTime
 			}
-			usage.CPU[process.Role] += current.cpu - previous[process.PID].cpu
-			usage.DiskBytes += current.diskBytes - previous[process.PID].diskBytes
-			usage.IncludesCluster = usage.IncludesCluster || process.Role != ClientRole
-			previous[process.PID] = current
 		}
+		usage.LinkCPU = cluster.GetLinkUsage().CPUTime
+		return usage
 	}
-	addSample()
-	usage = Usage{}
-	repeatEvery(ctx, usageInterval, addSample)
-	addSample()
-	return usage
 }
 
-func readProcessCounters(pid int) (processCounters, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return processCounters{}, err
+// measureUsage returns the usage from now until ctx ends. readClusterUsage may be nil.
+func measureUsage(ctx context.Context, readClusterUsage func() Usage) Usage {
+	readUsage := func() (usage Usage) {
+		if readClusterUsage != nil {
+			usage = readClusterUsage()
+		}
+		var own syscall.Rusage
+		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &own) // It fails only on invalid arguments.
+		usage.ClientCPU = time.Duration(own.Utime.Nano() + own.Stime.Nano())
+		return usage
 	}
-	status, err := process.Stat()
-	if err != nil {
-		return processCounters{}, err
+	first := readUsage()
+	<-ctx.Done()
+	last := readUsage()
+	return Usage{
+		ClientCPU:  last.ClientCPU - first.ClientCPU,
+		PrimaryCPU: last.PrimaryCPU - first.PrimaryCPU,
+		StandbyCPU: last.StandbyCPU - first.StandbyCPU,
+		LinkCPU:    last.LinkCPU - first.LinkCPU,
+		DiskBytes:  last.DiskBytes - first.DiskBytes,
 	}
-	io, err := process.IO()
-	return processCounters{cpu: time.Duration(status.CPUTime() * float64(time.Second)), diskBytes: io.WriteBytes}, err
 }

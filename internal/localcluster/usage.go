@@ -29,6 +29,9 @@ func (u Usage) add(other Usage) Usage {
 // GetNodeUsage returns a node's usage, accumulated across its restarts.
 func (c *Cluster) GetNodeUsage(id kv.NodeID) Usage { return c.getNodeProcess(id).getUsage() }
 
+// GetLinkUsage returns the usage of the link emulator.
+func (c *Cluster) GetLinkUsage() Usage { return c.link.getUsage() }
+
 // GetTotalUsage returns the usage of all nodes and of the link emulator.
 func (c *Cluster) GetTotalUsage() Usage {
 	total := c.link.getUsage()

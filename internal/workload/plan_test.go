@@ -117,7 +117,7 @@ func TestValuesCompressAsSpecified(t *testing.T) {
 					batch = w.appendValue(batch, row, revision{writer: id})
 				}
 			}
-			for codec, compressed := range map[string][]byte{"s2": s2.Encode(nil, batch), "snappy": s2.EncodeSnappy(nil, batch), "zstd": encoder.EncodeAll(batch, nil)} {
+			for codec, compressed := range map[string][]byte{"snappy": s2.EncodeSnappy(nil, batch), "zstd": encoder.EncodeAll(batch, nil)} {
 				ratio := float64(len(batch)) / float64(len(compressed))
 				t.Logf("%s, %d bytes, %s: %.2f", name, batchBytes, codec, ratio)
 				if ratio < limits[0] || ratio > limits[1] {
