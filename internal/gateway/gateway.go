@@ -76,9 +76,8 @@ type Gateway struct {
 	// Calls that wait for the standby's cut to rise, and commits that wait for the lag to fall.
 	cutWaiters, lagWaiters list[Call]
 
-	requests         map[uint64]*shardRequest
-	nextRequestID    uint64
-	lastPinTimestamp kv.Timestamp
+	requests      map[uint64]*shardRequest
+	nextRequestID uint64
 
 	transactions map[kv.TxnID]*transaction
 	// Every element of transactions is in one of these queues.

@@ -39,7 +39,7 @@ func (g *Gateway) leaveTimeline() {
 	g.publishedEpoch.Store(0)
 	g.lag = lagMeter{isEnforced: g.lag.isEnforced}
 	g.backlog = newBacklogLimiter(g.config.ShardCount, g.config.LagLimit)
-	g.isCutOff, g.lastPinTimestamp = false, 0
+	g.isCutOff = false
 }
 
 func (g *Gateway) abandonCalls(err *pb.Error) {

@@ -13,7 +13,7 @@ const maxPinTTL = 24 * time.Hour
 
 // pinOperation serves PinSnapshot. Every replica gets the pin, so that the
 // snapshot survives a leader change, but only the leaders' answers are awaited.
-type pinOperation struct{ ttlMilliseconds uint64 }
+type pinOperation struct{ pinID, ttlMilliseconds uint64 }
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
@@ -24,11 +24,14 @@ func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	}
 	call.allocateRequests(shardSet{}.addRange(0, kv.ShardID(p.shardCount)))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
-	call.operation = pinOperation{ttlMilliseconds: request.TtlMs}
+	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs}
 	return nil
 }
 
-func (pin pinOperation) start(g *Gateway, call *Call) {
+func (pin *pinOperation) start(g *Gateway, call *Call) {
+	if !call.readPoint.GetPinned() && pin.pinID == 0 {
+		pin.pinID = g.env.Random()
+	}
 	if call.readPoint.GetStandby() && call.readPoint.Timestamp != 0 {
 		// The pin must arrive before a checkpoint passes it, so it does not wait for the cut.
 		call.timestamp = kv.Timestamp(call.readPoint.Timestamp)
@@ -38,20 +41,12 @@ func (pin pinOperation) start(g *Gateway, call *Call) {
 	g.acquireTimestamp(call)
 }
 
-func (pin pinOperation) resume(g *Gateway, call *Call) {
-	if !call.readPoint.GetStandby() && call.readPoint.GetTimestamp() == 0 {
-		// The timestamp names the snapshot. Sharing it would let one caller release another's.
-		if call.timestamp == g.lastPinTimestamp {
-			g.awaitFreshEpoch(call)
-			return
-		}
-		g.lastPinTimestamp = call.timestamp
-	}
+func (pin *pinOperation) resume(g *Gateway, call *Call) {
 	g.pinCalls.schedule(&call.timeoutLink, call, g.env.Now())
 	for index := range call.requests {
 		request := &call.requests[index]
 		request.includesFollowers = true
-		g.startPin(request, pin.ttlMilliseconds)
+		pin.send(g, request)
 	}
 	if pin.ttlMilliseconds == 0 {
 		// A lost release costs only the remaining TTL, so it is not awaited.
@@ -59,22 +54,22 @@ func (pin pinOperation) resume(g *Gateway, call *Call) {
 	}
 }
 
-func (g *Gateway) startPin(request *shardRequest, ttlMilliseconds uint64) {
+func (pin *pinOperation) send(g *Gateway, request *shardRequest) {
 	g.router.startExchange(&request.exchange, &wire.Pin{
 		Shard: uint32(request.shard), RequestId: g.registerRequest(request),
-		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: ttlMilliseconds,
+		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
 	})
 }
 
-func (pin pinOperation) handleResult(g *Gateway, request *shardRequest, _ *wire.ReadResult) {
+func (pin *pinOperation) handleResult(g *Gateway, request *shardRequest, _ *wire.ReadResult) {
 	if request.call.pendingCount == 0 {
 		pin.finish(g, request.call)
 	}
 }
 
-func (pinOperation) finish(g *Gateway, call *Call) {
+func (pin *pinOperation) finish(g *Gateway, call *Call) {
 	point := g.newReadPoint(call)
-	point.Pinned = true
+	point.Pinned, point.PinId = true, pin.pinID
 	call.response.PinSnapshot = &pb.PinSnapshotResponse{ReadPoint: point}
 	g.finishCall(call, nil)
 }
@@ -91,15 +86,16 @@ type ReplicaDigest struct {
 
 // digestOperation waits for each replica to hold a snapshot, and then asks for its digest.
 type digestOperation struct {
+	pin pinOperation
 	// digests is parallel to Call.requests.
 	digests []ReplicaDigest
 }
 
 // CollectDigests pins timestamp on every replica of this site and passes their
 // digests to done, on the loop, ordered by shard. The timestamp comes from a
-// PinSnapshot call on either site, and the caller releases it.
+// PinSnapshot call on either site, whose pin the caller releases.
 func (g *Gateway) CollectDigests(timestamp kv.Timestamp, done func([]ReplicaDigest)) {
-	digest := &digestOperation{}
+	digest := &digestOperation{pin: pinOperation{pinID: g.env.Random(), ttlMilliseconds: uint64(digestTimeout.Milliseconds())}}
 	var shards []kv.ShardID
 	for shard := range kv.ShardID(g.config.ShardCount) {
 		for _, node := range g.router.listReplicas(shard) {
@@ -110,9 +106,13 @@ func (g *Gateway) CollectDigests(timestamp kv.Timestamp, done func([]ReplicaDige
 	call := &Call{operation: digest, timestamp: timestamp}
 	call.sink = SinkFunc(func(response *pb.Response) {
 		for index := range digest.digests {
-			if replica := &digest.digests[index]; replica.Digest == nil && replica.Failure == "" {
+			replica := &digest.digests[index]
+			if replica.Digest == nil && replica.Failure == "" {
 				replica.Failure = response.Error.GetMessage()
 			}
+			g.env.Send(replica.Node, &wire.Pin{
+				Shard: uint32(replica.Shard), Timestamp: uint64(timestamp), Timeline: g.getTimeline(), PinId: digest.pin.pinID,
+			})
 		}
 		done(digest.digests)
 	})
@@ -125,7 +125,7 @@ func (digest *digestOperation) start(g *Gateway, call *Call) {
 	g.digestCalls.schedule(&call.timeoutLink, call, g.env.Now())
 	for index := range call.requests {
 		call.requests[index].replica = digest.digests[index].Node
-		g.startPin(&call.requests[index], uint64(digestTimeout.Milliseconds()))
+		digest.pin.send(g, &call.requests[index])
 	}
 	digest.resume(g, call)
 }

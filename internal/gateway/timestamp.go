@@ -54,6 +54,7 @@ func (g *Gateway) newReadPoint(call *Call) *pb.ReadPoint {
 		Timeline:  g.getTimeline(),
 		Standby:   call.readPoint.GetStandby(),
 		Pinned:    call.readPoint.GetPinned(),
+		PinId:     call.readPoint.GetPinId(),
 	}
 	if wallTime := g.progress.GetVisibleWallTime(); point.Standby && wallTime != 0 {
 		age := max(0, g.env.WallTime().Sub(time.Unix(0, wallTime)))

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func (h *harness) confirmNewestEpoch() {
+	cut := uint64(h.epoch.Timestamp())
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut})
+}
+
+func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	_, request := h.newCommit(0)
+	h.requireError(h.submit(request), pb.Error_THROTTLED, "not measured")
+
+	h.advance(time.Second)
+	h.confirmNewestEpoch()
+	h.advance(7500 * time.Millisecond)
+	id, request := h.newCommit(0)
+	admitted := h.submit(request)
+	h.advance(time.Second)
+	_, refused := h.newCommit(0)
+	h.requireError(h.submit(refused), pb.Error_THROTTLED, "lag is 8.5")
+	requireEqual(t, "error of a read", h.submit(newBegin(nil)).GetError(), nil)
+
+	h.advance(1600 * time.Millisecond)
+	resolved := h.submit(newResolve(request))
+	h.deliverVote(id, 0, committed, uint64(h.epoch.Timestamp())+1)
+	h.requirePending(admitted)
+	h.requirePending(resolved)
+	h.confirmNewestEpoch()
+	requireEqual(t, "acknowledged", admitted.GetCommit() != nil && resolved.GetResolve().GetCommitted(), true)
+}
+
+func TestLiftedLimitAdmitsWithoutMeasurement(t *testing.T) {
+	h := newHarness(t, withStandbySite, func(_ *Config, site *wire.SiteState) { site.LimitLiftedReason = "suspended" })
+	id, request := h.newCommit(0)
+	result := h.submit(request)
+	h.deliverVote(id, 0, committed, 9)
+	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
+}
+
+// The standby replica of shard 0 applies a fifth of the offered commits.
+func TestSlowShardIsThrottledAlone(t *testing.T) {
+	const offeredPerTick, tickCount = 5, 4000
+	h := newHarness(t, withStandbySite)
+	h.confirmNewestEpoch()
+	var backlog []uint64
+	var admittedCounts [2]int
+	var maxLag time.Duration
+	for range tickCount {
+		for shard := range kv.ShardID(2) {
+			for range offeredPerTick {
+				_, request := h.newCommit(shard)
+				h.submit(request)
+			}
+		}
+		for _, prepare := range actortest.Take[*wire.Prepare](h.env) {
+			admittedCounts[prepare.Message.Shard]++
+			h.deliverVote(prepare.Message.TxnID(), prepare.Message.Shard, committed, prepare.Message.StartTimestamp+1)
+			if prepare.Message.Shard == 0 {
+				backlog = append(backlog, prepare.Message.StartTimestamp)
+			}
+		}
+		cut := uint64(h.epoch.Timestamp())
+		if len(backlog) > 0 {
+			cut, backlog = backlog[0], backlog[1:]
+		}
+		h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut, Backlogs: []*wire.ShardBacklog{{Shard: 0, Timestamp: cut}}})
+		h.advance(actor.TickInterval)
+		maxLag = max(maxLag, time.Duration(h.gateway.stats.LagNanoseconds.Load()))
+	}
+	t.Logf("admitted %v of %d, maximum lag %v, final lag %v",
+		admittedCounts, offeredPerTick*tickCount, maxLag, time.Duration(h.gateway.stats.LagNanoseconds.Load()))
+	requireEqual(t, "commits of the other shard", admittedCounts[1], offeredPerTick*tickCount)
+	requireEqual(t, "the slow replica is never idle", admittedCounts[0] >= tickCount, true)
+}
+
+// The shard completes a third of the offered commits, in arrival order.
+func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
+	const capacityPerTick, tickCount = 100, 400
+	h := newHarness(t)
+	var queue []*wire.Prepare
+	seen := map[kv.TxnID]bool{}
+	for range tickCount {
+		for range 3 * capacityPerTick {
+			_, request := h.newCommit(0)
+			h.submitWithoutEpoch(request)
+		}
+		h.answerEpochFetch()
+		h.advance(actor.TickInterval)
+		for _, prepare := range actortest.Take[*wire.Prepare](h.env) {
+			if id := prepare.Message.TxnID(); !seen[id] {
+				seen[id], queue = true, append(queue, prepare.Message)
+			}
+		}
+		for count := 0; count < capacityPerTick && len(queue) > 0; count, queue = count+1, queue[1:] {
+			h.deliverVote(queue[0].TxnID(), 0, committed, 1)
+		}
+	}
+	commitCount := h.gateway.stats.OneShardCommitCount.Load()
+	t.Logf("%d commits of a possible %d, final queue length %d", commitCount, capacityPerTick*tickCount, len(queue))
+	requireEqual(t, "goodput is above 95%", commitCount > capacityPerTick*tickCount*95/100, true)
+	requireEqual(t, "the queue drains within 20 ticks", len(queue) < 20*capacityPerTick, true)
+}
+
+func TestInFlightBoundSparesResolution(t *testing.T) {
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.MaxInFlightCalls = 1 })
+	_, request := h.newCommit(0)
+	h.requirePending(h.submit(request))
+	h.requireError(h.submit(newBegin(nil)), pb.Error_THROTTLED, "in flight")
+	h.requirePending(h.submit(newResolve(request)))
+	requireEqual(t, "topology role", h.submit(&pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetTopology.Role, pb.SiteRole_PRIMARY)
+}

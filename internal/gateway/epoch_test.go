@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func newBegin(point *pb.ReadPoint) *pb.Request {
+	return &pb.Request{Begin: &pb.BeginRequest{ReadPoint: point}}
+}
+
+func TestFetchServesOnlyEarlierRequests(t *testing.T) {
+	h := newHarness(t)
+	first := h.submitWithoutEpoch(newBegin(nil))
+	second := h.submitWithoutEpoch(newBegin(nil))
+	h.deliver(1, &wire.FreshEpochRequest{Worker: 1, Sequence: 8})
+	h.deliver(1, &wire.FreshEpochRequest{Worker: 1, Sequence: 9})
+	h.answerEpochFetch()
+	requireEqual(t, "first timestamp", first.Begin.ReadPoint.Timestamp, uint64(h.epoch.Timestamp()))
+	h.requirePending(second)
+	takeMessages[*wire.FreshEpoch](h, 0)
+
+	h.answerEpochFetch()
+	requireEqual(t, "second timestamp", second.Begin.ReadPoint.Timestamp, uint64(h.epoch.Timestamp()))
+	requireEqual(t, "worker sequence", takeMessages[*wire.FreshEpoch](h, 1)[0].Message.Sequence, 9)
+}
+
+func TestFetchNeedsMajorityWithoutHigherTerm(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitWithoutEpoch(newBegin(nil))
+	sequence := takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence
+	newLeaderResponse := func(replica, term, epoch uint64) *wire.EpochResponse {
+		return &wire.EpochResponse{Sequence: sequence, ReplicaId: replica, Term: term, Epoch: epoch, Voters: []uint64{1, 2, 3}, Timeline: testTimeline}
+	}
+	h.deliver(1, newLeaderResponse(1, 1, 200))
+	h.deliver(1, newLeaderResponse(1, 1, 201))
+	h.deliver(2, &wire.EpochResponse{Sequence: sequence, ReplicaId: 2, Term: 2})
+	h.deliver(3, &wire.EpochResponse{Sequence: sequence - 1, ReplicaId: 3, Term: 1})
+	h.deliver(4, &wire.EpochResponse{Sequence: sequence, ReplicaId: 4, Term: 1})
+	h.requirePending(result)
+
+	h.env.Advance(h.gateway, epochRetransmitInterval)
+	requireEqual(t, "repeated sequence", takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence, sequence)
+	h.deliver(2, newLeaderResponse(2, 2, 900))
+	requireEqual(t, "epoch", result.Begin.ReadPoint.Timestamp>>16, 900)
+}
+
+func TestClientTimestampIsCheckedAgainstSequencer(t *testing.T) {
+	h := newHarness(t)
+	known := h.submitWithoutEpoch(newBegin(&pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp())}))
+	requireEqual(t, "known timestamp", known.Begin.ReadPoint.Timestamp, uint64(h.epoch.Timestamp()))
+	takeMessages[*wire.EpochRequest](h, 0)
+
+	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1 << 60})), pb.Error_INVALID_ARGUMENT, "above the newest")
+
+	h.epoch += 1000
+	_, commit := h.newCommit(0)
+	h.epoch -= 1000
+	h.requireError(h.submit(commit), pb.Error_SNAPSHOT_EXPIRED, "has not issued")
+	h.requireError(h.submit(newResolve(commit)), pb.Error_INVALID_ARGUMENT, "has not issued")
+	takeMessages[*wire.Prepare](h, 0)
+	takeMessages[*wire.Query](h, 0)
+}
+
+func TestCutOffNodeFailsFastAndRecovers(t *testing.T) {
+	h := newHarness(t)
+	_, request := h.newCommit(0)
+	inFlight := h.submit(request)
+	waiting := h.submitWithoutEpoch(newBegin(nil))
+	h.deliver(1, &wire.Liveness{Dead: []uint32{2, 3}})
+	h.env.Advance(h.gateway, 200*time.Millisecond)
+	h.requireError(inFlight, pb.Error_OUTCOME_UNKNOWN, "majority")
+	h.requireError(waiting, pb.Error_UNAVAILABLE, "majority")
+	h.requireError(h.submitWithoutEpoch(newBegin(nil)), pb.Error_UNAVAILABLE, "majority")
+
+	h.answerEpochFetch()
+	requireEqual(t, "error after recovery", h.submit(newBegin(nil)).GetError(), nil)
+}
+
+func TestFencedPrimaryServesWorkersButNotClients(t *testing.T) {
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.Mode.Role = wire.Role_ROLE_FENCED_PRIMARY })
+	h.requireError(h.submit(newBegin(nil)), pb.Error_WRONG_SITE, "FENCED")
+	h.deliver(1, &wire.FreshEpochRequest{Worker: 0, Sequence: 1})
+	h.answerEpochFetch()
+	requireEqual(t, "answer count", len(actortest.Take[*wire.FreshEpoch](h.env)), 1)
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
+	key := []byte("k")
+	newPut := func(key, value []byte) *pb.Mutation {
+		return &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: value}
+	}
+	newAdd := func(amount int64) *pb.Mutation { return &pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Amount: amount} }
+	newRequest := func(mutations ...*pb.Mutation) *pb.Request {
+		return &pb.Request{Commit: &pb.CommitRequest{Mutations: mutations}}
+	}
+	const invalid, limit = pb.Error_INVALID_ARGUMENT, pb.Error_LIMIT_EXCEEDED
+	for _, test := range []struct {
+		request     *pb.Request
+		code        pb.Error_Code
+		messagePart string
+	}{
+		{&pb.Request{}, invalid, "0 operation fields"},
+		{newRequest(nil), invalid, "empty"},
+		{newRequest(newPut(make([]byte, kv.MaxKeyBytes+1), nil)), limit, "4096"},
+		{newRequest(newPut(key, make([]byte, kv.MaxValueBytes+1))), limit, "4194304"},
+		{newRequest(slices.Repeat([]*pb.Mutation{newPut(key, make([]byte, kv.MaxValueBytes))}, 4)...), limit, "16777216"},
+		{newRequest(slices.Repeat([]*pb.Mutation{newPut(key, nil)}, kv.MaxTransactionKeys+1)...), limit, "100000"},
+		{newRequest(newPut([]byte(kv.SystemKeyPrefix+"x"), nil)), pb.Error_PERMISSION_DENIED, "reserved"},
+		{newRequest(&pb.Mutation{Key: key}), invalid, "kind"},
+		{newRequest(newPut(key, []byte("text")), newAdd(1)), invalid, "integer"},
+		{newRequest(newAdd(1<<62), newAdd(1<<62)), invalid, "overflows"},
+		{newRequest(&pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Minimum: new(int64(0))}, newPut(key, nil)), invalid, "followed by"},
+		{&pb.Request{Commit: &pb.CommitRequest{TransactionId: key}}, invalid, "expected 16"},
+		{&pb.Request{Commit: &pb.CommitRequest{ReadKeys: [][]byte{key}}}, invalid, "read_point.timestamp"},
+		{&pb.Request{Commit: &pb.CommitRequest{Conditions: []*pb.Condition{{Key: key}}}}, invalid, "condition kind"},
+		{&pb.Request{Resolve: &pb.ResolveRequest{}}, invalid, "expected 16"},
+		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Start: []byte("z"), End: key}}}, invalid, "above its end"},
+		{&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Shard: new(uint32(testShardCount))}}}, invalid, "shard count"},
+		{&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{}}, invalid, "releases"},
+	} {
+		h := newHarness(t)
+		h.requireError(h.submitWithoutEpoch(test.request), test.code, test.messagePart)
+		requireEqual(t, "message count", len(h.env.Sent), 0)
+	}
+}
+
+// applyMutation updates rows, and returns false if the result of an Add is out of bounds.
+func applyMutation(rows map[string]int64, kind kv.MutationKind, key, value []byte, operand kv.Operand) bool {
+	switch kind {
+	case kv.Put:
+		rows[string(key)], _ = kv.ParseInteger(value)
+	case kv.Delete:
+		delete(rows, string(key))
+	case kv.Add:
+		rows[string(key)] += operand.Amount
+		return rows[string(key)] >= operand.Minimum && rows[string(key)] <= operand.Maximum
+	}
+	return true
+}
+
+func TestCoalescedMutationsMatchSequentialApplication(t *testing.T) {
+	integers := rapid.Int64Range(-5, 5)
+	rapid.Check(t, func(generator *rapid.T) {
+		expected := map[string]int64{"a": integers.Draw(generator, "initial value")}
+		actual, expectedSuccess := maps.Clone(expected), true
+		request := &pb.CommitRequest{}
+		for range rapid.IntRange(1, 6).Draw(generator, "mutation count") {
+			mutation := &pb.Mutation{
+				Kind:   rapid.SampledFrom([]pb.Mutation_Kind{pb.Mutation_ADD, pb.Mutation_ADD, pb.Mutation_PUT, pb.Mutation_DELETE}).Draw(generator, "kind"),
+				Key:    []byte(rapid.SampledFrom([]string{"a", "a", "b", "c"}).Draw(generator, "key")),
+				Value:  strconv.AppendInt(nil, integers.Draw(generator, "value"), 10),
+				Amount: integers.Draw(generator, "amount"),
+			}
+			operand := kv.UnboundedOperand(mutation.Amount)
+			if rapid.Bool().Draw(generator, "is bounded") {
+				operand.Minimum, operand.Maximum = integers.Draw(generator, "minimum")-5, integers.Draw(generator, "maximum")+5
+				mutation.Minimum, mutation.Maximum = &operand.Minimum, &operand.Maximum
+			}
+			request.Mutations = append(request.Mutations, mutation)
+			expectedSuccess = applyMutation(expected, kv.MutationKind(mutation.Kind), mutation.Key, mutation.Value, operand) && expectedSuccess
+		}
+		call := &Call{}
+		err := planner{shardCount: testShardCount}.planCommit(call, request)
+		if err.GetCode() == pb.Error_INVALID_ARGUMENT {
+			return // A bounded Add is overwritten.
+		}
+		var prepares []wire.Prepare
+		if err == nil {
+			prepares = call.operation.(*commitOperation).prepares
+		}
+		success, seen := err == nil, map[string]bool{}
+		for index := range prepares {
+			for mutation := range kv.Mutations(prepares[index].Mutations).All() {
+				if seen[string(mutation.Key)] || kv.ShardOfKey(mutation.Key, testShardCount) != kv.ShardID(prepares[index].Shard) {
+					generator.Fatalf("key %q is repeated or on the wrong shard", mutation.Key)
+				}
+				seen[string(mutation.Key)] = true
+				success = applyMutation(actual, mutation.Kind, mutation.Key, mutation.Payload, mutation.Operand()) && success
+			}
+		}
+		if success != expectedSuccess || success && !maps.Equal(actual, expected) {
+			generator.Fatalf("got %v (success %t), expected %v (success %t)", actual, success, expected, expectedSuccess)
+		}
+	})
+}

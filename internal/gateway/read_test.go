@@ -1,0 +1,149 @@
+package gateway
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// answerReads serves reads from rows, which are sorted by key, until none is left.
+// A read of keys gets one value at a time.
+func (h *harness) answerReads(rows []*pb.Row) {
+	for reads := actortest.Take[*wire.Read](h.env); len(reads) > 0; reads = actortest.Take[*wire.Read](h.env) {
+		for _, sent := range reads {
+			read := sent.Message
+			result := &wire.ReadResult{Shard: read.Shard, RequestId: read.RequestId}
+			for _, row := range rows {
+				switch {
+				case kv.ShardOfKey(row.Key, testShardCount) != kv.ShardID(read.Shard):
+				case read.Range == nil && bytes.Equal(row.Key, read.Keys[0]):
+					result.Values = []*pb.Value{{Found: true, Value: row.Value}}
+				case read.Range == nil || !(kv.Range{Start: read.Range.Start, End: read.Range.End}).Contains(row.Key):
+				case len(result.Rows) < int(read.RowLimit):
+					result.Rows = append(result.Rows, row)
+				default:
+					result.More = true
+				}
+			}
+			h.deliver(2, result)
+		}
+	}
+}
+
+func TestGetReturnsPrefixInRequestOrder(t *testing.T) {
+	for valueBytes, expectedCount := range map[int]int{10: 20, kv.MaxValueBytes: 9} {
+		h := newHarness(t)
+		request, padding := &pb.GetRequest{}, make([]byte, valueBytes)
+		var rows []*pb.Row
+		for index := range 20 {
+			key := fmt.Appendf(nil, "key%d", index)
+			request.Keys, rows = append(request.Keys, key), append(rows, &pb.Row{Key: key, Value: padding[:valueBytes-index%10]})
+		}
+		result := h.submit(&pb.Request{Get: request})
+		h.answerReads(rows)
+		requireEqual(t, "value count", len(result.Get.Values), expectedCount)
+		for index, value := range result.Get.Values {
+			requireEqual(t, "value length", len(value.Value), len(rows[index].Value))
+		}
+	}
+}
+
+func TestGetForUpdateLocksInShardOrderBeforeTakingTimestamp(t *testing.T) {
+	h := newHarness(t)
+	h.submitWithoutEpoch(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(3), findKey(1)}, LockOwner: 5}})
+	for _, shard := range []uint32{1, 3} {
+		takeMessages[*wire.EpochRequest](h, 0)
+		lock := takeMessages[*wire.Lock](h, 1)[0].Message
+		requireEqual(t, "locked shard", lock.Shard, shard)
+		h.deliver(2, &wire.ReadResult{Shard: shard, RequestId: lock.RequestId})
+		h.deliver(2, &wire.ReadResult{Shard: shard, RequestId: lock.RequestId})
+	}
+	h.answerEpochFetch()
+	requireEqual(t, "read timestamp", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp, uint64(h.epoch.Timestamp()))
+}
+
+func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
+	rapid.Check(t, func(generator *rapid.T) {
+		keys := rapid.SliceOfDistinct(rapid.StringMatching(`(\{[ab]\})?[a-c\x00]{1,4}`), rapid.ID).Draw(generator, "keys")
+		slices.Sort(keys)
+		var rows []*pb.Row
+		for _, key := range append(slices.Clone(keys), kv.SystemKeyPrefix+"hidden") {
+			rows = append(rows, &pb.Row{Key: []byte(key)})
+		}
+		h := newHarness(t)
+		request := &pb.ScanRequest{Limit: rapid.Uint32Range(1, 30).Draw(generator, "limit")}
+		var scanned []string
+		for isLastPage := false; !isLastPage; {
+			result := h.submit(&pb.Request{Scan: request})
+			h.answerReads(rows)
+			for _, row := range result.Scan.Rows {
+				scanned = append(scanned, string(row.Key))
+			}
+			isLastPage, request.Range = len(result.Scan.NextKey) == 0, &pb.KeyRange{Start: result.Scan.NextKey}
+			if !isLastPage && len(result.Scan.Rows) != int(request.Limit) {
+				generator.Fatalf("a page before the last has %d rows", len(result.Scan.Rows))
+			}
+		}
+		if !slices.Equal(scanned, keys) {
+			generator.Fatalf("scanned %q, expected %q", scanned, keys)
+		}
+	})
+}
+
+func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {
+	h := newHarness(t, withStandbyRole)
+	h.requireError(h.submit(newBegin(nil)), pb.Error_WRONG_SITE, "STANDBY")
+	result := h.submit(newBegin(&pb.ReadPoint{Standby: true, MinTimestamp: 500}))
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline + 1, Cut: 900, VisibleCut: 900})
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 499})
+	h.requirePending(result)
+	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 600, VisibleWallTime: h.env.WallTime().UnixNano() - 70e6})
+	requireEqual(t, "timestamp", result.Begin.ReadPoint.Timestamp, 600)
+	requireEqual(t, "age", result.Begin.ReadPoint.AgeMs, 70)
+}
+
+func TestPinReachesAllReplicasAndAwaitsLeaders(t *testing.T) {
+	h := newHarness(t)
+	result := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
+	pins := takeMessages[*wire.Pin](h, 3*testShardCount)
+	for _, node := range []kv.NodeID{1, 3, 2} {
+		h.requirePending(result)
+		for _, pin := range pins {
+			if pin.To == node {
+				h.deliver(node, &wire.ReadResult{Shard: pin.Message.Shard, RequestId: pin.Message.RequestId})
+			}
+		}
+	}
+	point := result.PinSnapshot.ReadPoint
+	requireEqual(t, "pinned with an ID", point.Pinned && point.PinId != 0, true)
+	h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}})
+	requireEqual(t, "released ID", takeMessages[*wire.Pin](h, 3*testShardCount)[0].Message.PinId, pins[0].Message.PinId)
+}
+
+func TestCollectDigestsReportsDeadReplicas(t *testing.T) {
+	h := newHarness(t)
+	var digests []ReplicaDigest
+	h.gateway.CollectDigests(77, func(result []ReplicaDigest) { digests = result })
+	for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
+		if pin.To != 3 {
+			h.deliver(pin.To, &wire.ReadResult{RequestId: pin.Message.RequestId})
+		}
+	}
+	for _, digest := range takeMessages[*wire.Digest](h, 2*testShardCount) {
+		h.deliver(digest.To, &wire.DigestResult{RequestId: digest.Message.RequestId, Digest: []byte{1}})
+	}
+	requireEqual(t, "digest count before the failure", len(digests), 0)
+	h.deliver(1, &wire.Liveness{Dead: []uint32{3}})
+	requireEqual(t, "digest count", len(digests), 3*testShardCount)
+	for _, digest := range digests {
+		requireEqual(t, "has failed", digest.Failure != "", digest.Node == 3)
+	}
+}

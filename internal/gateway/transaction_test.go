@@ -1,0 +1,227 @@
+package gateway
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func newInDoubt(id kv.TxnID) *wire.InDoubt {
+	return &wire.InDoubt{IdHigh: id.High, IdLow: id.Low, Participants: kv.ShardList{}.Append(0).Append(1), Timeline: testTimeline}
+}
+
+func TestCommitUsesHighestVote(t *testing.T) {
+	h := newHarness(t)
+	id, request := h.newCommit(2, 0)
+	result := h.submit(request)
+	for _, prepare := range takeMessages[*wire.Prepare](h, 2) {
+		requireEqual(t, "participants", string(prepare.Message.Participants), string(kv.ShardList{}.Append(0).Append(2)))
+		requireEqual(t, "start timestamp", prepare.Message.StartTimestamp, uint64(h.epoch.Timestamp()))
+	}
+	h.deliverVote(id, 0, prepared, 9)
+	h.deliverVote(id, 0, prepared, 9)
+	h.requirePending(result)
+	h.deliverVote(id, 2, prepared, 7)
+	requireEqual(t, "commit timestamp", result.Commit.CommitTimestamp, 9)
+	for _, decision := range takeMessages[*wire.Decide](h, 2) {
+		requireEqual(t, "decided timestamp", decision.Message.CommitTimestamp, 9)
+	}
+	requireEqual(t, "remaining entries", len(h.gateway.transactions)+h.gateway.overload.callCount, 0)
+}
+
+func TestAbortReachesParticipantsThatHaveNotVoted(t *testing.T) {
+	h := newHarness(t)
+	id, request := h.newCommit(0, 1, 2)
+	result := h.submit(request)
+	h.deliverVote(id, 0, prepared, 9)
+	h.deliver(2, &wire.Vote{Shard: 1, IdHigh: id.High, IdLow: id.Low, State: aborted, Failure: wire.Failure_FAILURE_CONDITION, Key: []byte("k")})
+	h.requireError(result, pb.Error_CONDITION_FAILED, "")
+	requireEqual(t, "key", string(result.Error.Key), "k")
+	for _, decision := range takeMessages[*wire.Decide](h, 2) {
+		requireEqual(t, "decided timestamp", decision.Message.CommitTimestamp, 0)
+	}
+}
+
+func TestTimeoutQueriesAndNeverAborts(t *testing.T) {
+	h := newHarness(t)
+	id, request := h.newCommit(0, 1)
+	result := h.submit(request)
+	h.deliverVote(id, 0, prepared, 9)
+	h.advance(prepareTimeout)
+	requireEqual(t, "queried shard", takeMessages[*wire.Query](h, 1)[0].Message.Shard, 1)
+	h.advance(queryTimeout)
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "shard 1")
+	requireEqual(t, "permanent", result.Error.Permanent, false)
+	takeMessages[*wire.Decide](h, 0)
+}
+
+func TestNewLeaderGetsPendingPreparesAtOnce(t *testing.T) {
+	h := newHarness(t)
+	_, request := h.newCommit(0)
+	h.submit(request)
+	original := takeMessages[*wire.Prepare](h, 1)[0]
+	h.deliver(3, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{2}})
+	h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{1}})
+	requireEqual(t, "repeated prepare", takeMessages[*wire.Prepare](h, 1)[0], actortest.Envelope[*wire.Prepare]{To: 3, Message: original.Message})
+	requireEqual(t, "leader in topology", h.gateway.GetTopology().ShardLeaders[0], 3)
+	h.advance(retransmitTimeout)
+	takeMessages[*wire.Prepare](h, 1)
+}
+
+func TestCommitWaitsForAllLeadersBeforePreparing(t *testing.T) {
+	h := newHarness(t)
+	h.deliver(1, &wire.Liveness{Dead: []uint32{2}})
+	h.deliver(3, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{2}})
+	_, first := h.newCommit(0, 1)
+	_, second := h.newCommit(0, 2)
+	h.submit(first)
+	withoutLeader := h.submit(second)
+	takeMessages[*wire.Prepare](h, 0)
+	h.deliver(3, &wire.Leaders{Shards: []uint32{1}, Terms: []uint64{2}})
+	takeMessages[*wire.Prepare](h, 2)
+	h.advance(callTimeout)
+	h.requireError(withoutLeader, pb.Error_UNAVAILABLE, "leader")
+}
+
+func TestInDoubtDoesNotRefuseCoordinatedTransaction(t *testing.T) {
+	h := newHarness(t)
+	id, request := h.newCommit(0, 1)
+	h.submit(request)
+	h.deliver(1, newInDoubt(id))
+	takeMessages[*wire.Query](h, 0)
+}
+
+func TestInDoubtResolution(t *testing.T) {
+	for _, test := range []struct {
+		second            wire.TxnState
+		decisionCount     int
+		expectedTimestamp uint64
+	}{{prepared, 2, 12}, {committed, 1, 12}, {aborted, 1, 0}, {forgotten, 1, 0}} {
+		h := newHarness(t, withStandbySite)
+		id := kv.NewTxnID(5000, 0, 1)
+		h.deliver(1, newInDoubt(id))
+		h.deliver(1, newInDoubt(id))
+		takeMessages[*wire.Query](h, 2)
+		h.deliverVote(id, 0, prepared, 9)
+		h.deliverVote(id, 1, test.second, 12)
+		requireEqual(t, test.second.String(), takeMessages[*wire.Decide](h, test.decisionCount)[0].Message.CommitTimestamp, test.expectedTimestamp)
+	}
+}
+
+func TestResolveWithClientKeysNeverDecides(t *testing.T) {
+	h := newHarness(t)
+	id, request := h.newCommit(0, 1, 2)
+	result := h.submit(newResolve(request))
+	h.deliverVote(id, 0, prepared, 9)
+	h.deliverVote(id, 2, aborted, 0)
+	requireEqual(t, "aborted", result.Resolve != nil && !result.Resolve.Committed, true)
+	takeMessages[*wire.Decide](h, 0)
+}
+
+func TestResolveAcrossTimelines(t *testing.T) {
+	const lossyParent, losslessParent = 68, 69
+	for _, test := range []struct {
+		timeline uint64
+		state    wire.TxnState
+		code     pb.Error_Code
+	}{
+		{testTimeline, aborted, 0},
+		{testTimeline, forgotten, pb.Error_OUTCOME_UNKNOWN},
+		{losslessParent, aborted, 0},
+		{lossyParent, committed, 0},
+		{lossyParent, aborted, pb.Error_OUTCOME_UNKNOWN},
+		{0, aborted, pb.Error_OUTCOME_UNKNOWN},
+		{999, aborted, pb.Error_WRONG_SITE},
+	} {
+		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
+		})
+		id, request := h.newCommit(0)
+		request.Commit.ReadPoint.Timeline = test.timeline
+		result := h.submit(newResolve(request))
+		h.deliverVote(id, 0, test.state, 9)
+		h.requireError(result, test.code, "")
+		requireEqual(t, "permanent", result.GetError().GetPermanent(), test.code == pb.Error_OUTCOME_UNKNOWN)
+		requireEqual(t, "committed", result.GetResolve().GetCommitted(), test.state == committed)
+	}
+}
+
+func TestOldIDIsResolvedInsteadOfPrepared(t *testing.T) {
+	h := newHarness(t)
+	repeatedID, repeated := h.newCommit(0)
+	unusedID, unused := h.newCommit(0)
+	h.advance(transactionIDLifetime + 2*time.Second)
+	repeatedResult, unusedResult := h.submit(repeated), h.submit(unused)
+	takeMessages[*wire.Prepare](h, 0)
+	h.deliverVote(repeatedID, 0, committed, 9)
+	h.deliverVote(unusedID, 0, aborted, 0)
+	requireEqual(t, "commit timestamp", repeatedResult.Commit.CommitTimestamp, 9)
+	h.requireError(unusedResult, pb.Error_SNAPSHOT_EXPIRED, "too old")
+}
+
+func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {
+	h := newHarness(t)
+	_, request := h.newCommit(0, 1)
+	result := h.submit(request)
+	h.site = &wire.SiteState{Site: "east", Mode: &wire.Mode{Version: 3, Role: wire.Role_ROLE_STANDBY, Timeline: testTimeline + 1}}
+	h.deliver(1, h.site)
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "changed")
+	requireEqual(t, "epoch", h.gateway.GetEpoch(), 0)
+}
+
+func TestHeldCommitIsNeitherDecidedNorAcknowledged(t *testing.T) {
+	h := newHarness(t)
+	h.gateway.HoldCommits(1)
+	id, request := h.newCommit(0, 1)
+	result := h.submit(request)
+	requireEqual(t, "hold", takeMessages[*wire.Prepare](h, 2)[0].Message.Hold, true)
+	h.deliverVote(id, 0, prepared, 9)
+	h.deliverVote(id, 1, prepared, 9)
+	h.advance(callTimeout)
+	h.requirePending(result)
+	takeMessages[*wire.Decide](h, 0)
+	requireEqual(t, "held count", h.gateway.stats.HeldCount.Load(), 1)
+
+	_, request = h.newCommit(0, 1)
+	h.submit(request)
+	requireEqual(t, "hold of the next commit", takeMessages[*wire.Prepare](h, 2)[0].Message.Hold, false)
+}
+
+// BenchmarkCommit covers NewCall, Submit and the votes of a three-shard commit, in batches of 100.
+func BenchmarkCommit(b *testing.B) {
+	h := newHarness(b)
+	_, request := h.newCommit(0, 1, 2)
+	request.Commit.TransactionId = nil
+	sink := SinkFunc(func(response *pb.Response) { requireEqual(b, "error", response.Error, nil) })
+	for count := 1; b.Loop(); count++ {
+		h.gateway.Submit(h.gateway.NewCall(request, sink, CallOptions{}))
+		if count%100 == 0 {
+			h.gateway.Flush()
+			h.answerEpochFetch()
+			for _, sent := range h.env.Sent {
+				prepare := sent.Message.(*wire.Prepare)
+				h.gateway.Receive(2, &wire.Vote{Shard: prepare.Shard, IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, State: prepared, Timestamp: 1})
+			}
+			h.env.Sent = h.env.Sent[:0]
+		}
+	}
+}
+
+// BenchmarkResolveOrphans resolves 50,000 two-shard transactions per iteration.
+func BenchmarkResolveOrphans(b *testing.B) {
+	h := newHarness(b)
+	for b.Loop() {
+		for number := range uint64(50_000) {
+			h.gateway.Receive(1, newInDoubt(kv.NewTxnID(1, 0, number)))
+		}
+		for _, sent := range h.env.Sent {
+			query := sent.Message.(*wire.Query)
+			h.gateway.Receive(2, &wire.Vote{Shard: query.Shard, IdHigh: query.IdHigh, IdLow: query.IdLow, State: prepared, Timestamp: 1})
+		}
+		h.env.Sent = h.env.Sent[:0]
+	}
+}
