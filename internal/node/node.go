@@ -4,6 +4,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -123,4 +124,13 @@ func (n *Node) ListActors() []actor.Actor {
 		actors = append(actors, worker)
 	}
 	return actors
+}
+
+// Close closes the workers' stores. All loops and jobs must have stopped.
+func (n *Node) Close() error {
+	var errs []error
+	for _, worker := range n.Workers {
+		errs = append(errs, worker.Close())
+	}
+	return errors.Join(errs...)
 }

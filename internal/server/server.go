@@ -112,8 +112,7 @@ func (s *server) start(options Options) (err error) {
 		s.runtime.Abort(err)
 		return err
 	}
-	s.addCleanup(s.transport.Close)
-	s.addCleanup(s.runtime.Stop)
+	s.cleanups = append(s.cleanups, s.stopActors)
 	if err := s.startActors(); err != nil {
 		return err
 	}
@@ -219,6 +218,18 @@ func (s *server) startActors() (err error) {
 	actors[actor.Gateway] = topologyWatcher{Actor: s.node.Gateway, frontend: s.frontend}
 	s.runtime.Start(actors)
 	return nil
+}
+
+// stopActors closes the peer connections before it waits for jobs, which a
+// failed disk may block, so that the peers start their elections at once.
+func (s *server) stopActors() error {
+	s.runtime.Abort(eventloop.ErrStopped)
+	s.transport.Close()
+	s.runtime.Stop()
+	if s.node == nil {
+		return nil
+	}
+	return s.node.Close()
 }
 
 // applyFaults replaces the node's injected faults.

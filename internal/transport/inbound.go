@@ -141,17 +141,18 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 	frames := frameReader{source: reader}
 	delivery := Delivery{From: key.from, Lane: key.lane}
 	for {
-		length, err := frames.readMessages(&delivery)
-		if err != nil {
-			return err
-		}
-		t.stats[key.lane].ReceivedBytes.Add(uint64(length))
-		if isFrameBuffered(reader) {
-			continue
+		byteCount := 0
+		for hasFrame := true; hasFrame; hasFrame = isFrameBuffered(reader) {
+			length, err := frames.readMessages(&delivery)
+			if err != nil {
+				return err
+			}
+			byteCount += length
 		}
 		if !t.isDroppingFrom(key.from) {
 			receive(delivery)
 		}
+		t.stats[key.lane].ReceivedBytes.Add(uint64(byteCount))
 		clear(delivery.Messages)
 		delivery.Messages, delivery.Sizes = delivery.Messages[:0], delivery.Sizes[:0]
 	}
