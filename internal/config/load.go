@@ -91,6 +91,9 @@ func describeDecodeError(err error, text []byte) error {
 			return fmt.Errorf("line %d, %.80q: %w", line, bytes.TrimSpace(lines[line-1]), err)
 		}
 	}
+	if errors.Is(err, errNotDuration) { // The decoder gives no position for an unquoted value.
+		return fmt.Errorf("lag_limit: %w", err)
+	}
 	return err
 }
 

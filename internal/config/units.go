@@ -1,6 +1,7 @@
 package config
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -8,6 +9,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 )
+
+var errNotDuration = errors.New(`is not a duration with a unit, such as "10s" or "1500ms"`)
 
 // Duration is a time.Duration that is written as a string such as "10s". It is
 // a struct so that the decoder cannot take a bare number as nanoseconds.
@@ -17,7 +20,7 @@ type Duration struct{ time.Duration }
 func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(strings.ToLower(strings.ReplaceAll(string(text), " ", "")))
 	if err != nil {
-		return fmt.Errorf(`%q is not a duration with a unit, such as "10s" or "1500ms"`, text)
+		return fmt.Errorf("%q %w", text, errNotDuration)
 	}
 	d.Duration = parsed
 	return nil

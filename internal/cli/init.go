@@ -1,0 +1,279 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/server"
+)
+
+func init() {
+	registerCommand(groupSetup, newInitCommand)
+	registerCommand(groupSetup, newConfigCommand)
+}
+
+const (
+	// portStride separates the ports of nodes that share a host.
+	portStride = 5
+	// defaultDataRoot holds the data directories of a deployment on several machines.
+	defaultDataRoot = "/var/lib/plimsoll"
+)
+
+// deploymentFlags describe a new configuration file.
+type deploymentFlags struct {
+	primaryHosts, standbyHosts               []string
+	primaryName, standbyName                 string
+	primaryReplicaCount, standbyReplicaCount int
+	shardCount, port                         int
+	dataRoot                                 string
+	omitTLS, allowInsecure                   bool
+}
+
+func (f *deploymentFlags) newFlagSet() *pflag.FlagSet {
+	flags := pflag.NewFlagSet("deployment", pflag.ContinueOnError)
+	flags.StringSliceVar(&f.primaryHosts, "primary-hosts", nil, "`hosts` of the primary site, one per node (default: 3 nodes on loopback in each site)")
+	flags.StringSliceVar(&f.standbyHosts, "standby-hosts", nil, "`hosts` of the standby site, one per node")
+	flags.StringVar(&f.primaryName, "primary-name", localcluster.East, "`name` of the site that starts as the primary")
+	flags.StringVar(&f.standbyName, "standby-name", localcluster.West, "`name` of the site that starts as the standby")
+	flags.IntVar(&f.primaryReplicaCount, "primary-replicas", config.DefaultPrimaryReplicaCount, "replicas per shard in the primary site")
+	flags.IntVar(&f.standbyReplicaCount, "standby-replicas", config.DefaultStandbyReplicaCount, "replicas per shard in the standby site")
+	flags.IntVar(&f.shardCount, "shards", config.DefaultShardCount, "number of shards; it cannot change later")
+	flags.IntVar(&f.port, "port", defaultPort, "client port; the HTTP and peer ports follow it")
+	flags.StringVar(&f.dataRoot, "data-root", "", "`directory` of the data directories (default: "+defaultDataRoot+", or ./data beside the file on loopback)")
+	flags.BoolVar(&f.omitTLS, "no-tls", false, "turn TLS and authentication off")
+	flags.BoolVar(&f.allowInsecure, "allow-insecure", false, "with --no-tls, allow listening beyond loopback")
+	return flags
+}
+
+type initResult struct {
+	ConfigPath       string      `json:"config_path"`
+	DeploymentID     string      `json:"deployment_id"`
+	TLSDirectory     string      `json:"tls_directory"`
+	InitializedNodes []kv.NodeID `json:"initialized_nodes"`
+}
+
+func newInitCommand(a *app) *cobra.Command {
+	var deployment deploymentFlags
+	var nodeID uint16
+	deploymentFlagSet := deployment.newFlagSet()
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create a deployment's configuration, certificates and data directories",
+		Long: `Create a deployment's configuration, certificates and data directories.
+
+Without --node, write the configuration file and the certificates. If the file
+exists, keep it and create only the certificates. If all hosts are loopback
+addresses, also initialize every data directory.
+
+With --node, initialize that node's data directory. Do this once per node, on its
+machine, before the deployment first starts. Do not do it for a node that replaces
+a lost disk or joins later: start that node on an empty directory.`,
+		Example: `  plimsoll init --dir deployment --primary-hosts a1,a2,a3 --standby-hosts b1
+  plimsoll init --config /etc/plimsoll/plimsoll.toml --node 1`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			path, err := a.getConfigPath()
+			if err != nil {
+				return err
+			}
+			_, err = os.Stat(path)
+			hasNodeFlag := command.Flags().Changed("node")
+			if err != nil && !hasNodeFlag {
+				return a.createDeployment(path, deployment)
+			}
+			if name := findChangedFlag(deploymentFlagSet); name != "" {
+				return fmt.Errorf("--%s applies only when the configuration is created, not with --node or an existing %s", name, path)
+			}
+			if hasNodeFlag {
+				return a.initializeNode(path, kv.NodeID(nodeID))
+			}
+			return a.createMissingCertificates(path)
+		},
+	}
+	command.Flags().AddFlagSet(deploymentFlagSet)
+	command.Flags().Uint16Var(&nodeID, "node", 0, "initialize the data directory of the node with this `ID`")
+	return command
+}
+
+func (a *app) createDeployment(path string, flags deploymentFlags) error {
+	if len(flags.primaryHosts) == 0 && len(flags.standbyHosts) == 0 {
+		flags.primaryHosts = slices.Repeat([]string{"127.0.0.1"}, localcluster.DefaultNodeCount)
+		flags.standbyHosts = flags.primaryHosts
+	}
+	cfg, err := flags.buildConfig()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	if flags.isOneMachine() {
+		if cfg.Budgets, err = localcluster.ShareMachine(cfg.Budgets, filepath.Dir(path), len(cfg.Nodes)); err != nil {
+			return err
+		}
+	}
+	if cfg, err = cfg.Save(path); err != nil {
+		return err
+	}
+	if cfg.UsesTLS() {
+		if err := security.CreateCertificates(cfg); err != nil {
+			return errors.Join(err, os.Remove(path))
+		}
+	}
+	initialized := []kv.NodeID{}
+	if flags.isOneMachine() {
+		initialized = config.NodeIDs(cfg.Nodes)
+	}
+	for _, id := range initialized {
+		if err := server.Initialize(cfg, id); err != nil {
+			return fmt.Errorf("initialize node %d: %w", id, err)
+		}
+	}
+	return a.printDeployment(path, cfg, initialized)
+}
+
+func (f deploymentFlags) isOneMachine() bool {
+	return !slices.ContainsFunc(slices.Concat(f.primaryHosts, f.standbyHosts), func(host string) bool { return !config.IsLoopback(host) })
+}
+
+func (f deploymentFlags) buildConfig() (*config.Config, error) {
+	cfg := config.New()
+	cfg.ShardCount = f.shardCount
+	cfg.Security.AllowInsecure = f.allowInsecure
+	if !f.omitTLS {
+		cfg.Security.TLSDirectory = "tls"
+	}
+	dataRoot := defaultDataRoot
+	if f.dataRoot != "" {
+		var err error
+		if dataRoot, err = filepath.Abs(f.dataRoot); err != nil {
+			return nil, err
+		}
+	} else if f.isOneMachine() {
+		dataRoot = "data"
+	}
+	nodeCountByHost := map[string]int{}
+	addSite := func(site config.Site, hosts []string) {
+		cfg.Sites = append(cfg.Sites, site)
+		for _, host := range hosts {
+			host = strings.TrimSpace(host)
+			port := f.port + portStride*nodeCountByHost[host]
+			nodeCountByHost[host]++
+			id := kv.NodeID(len(cfg.Nodes) + 1)
+			cfg.Nodes = append(cfg.Nodes, config.Node{
+				ID:            id,
+				Site:          site.Name,
+				ClientAddress: net.JoinHostPort(host, strconv.Itoa(port)),
+				HTTPAddress:   net.JoinHostPort(host, strconv.Itoa(port+1)),
+				PeerAddress:   net.JoinHostPort(host, strconv.Itoa(port+2)),
+				DataDirectory: filepath.Join(dataRoot, fmt.Sprintf("node-%d", id)),
+			})
+		}
+	}
+	addSite(config.Site{Name: f.primaryName, Role: config.Primary, ReplicaCount: f.primaryReplicaCount}, f.primaryHosts)
+	if len(f.standbyHosts) > 0 {
+		addSite(config.Site{Name: f.standbyName, Role: config.Standby, ReplicaCount: f.standbyReplicaCount}, f.standbyHosts)
+	}
+	return cfg, cfg.Validate()
+}
+
+func (a *app) createMissingCertificates(path string) error {
+	cfg, err := config.Load(path)
+	if err != nil {
+		return err
+	}
+	if !cfg.UsesTLS() {
+		return fmt.Errorf("%s already exists and needs no certificates; pass --node to initialize a data directory", path)
+	}
+	if err := security.CreateCertificates(cfg); err != nil {
+		return fmt.Errorf("create certificates: %w; pass --node to initialize a data directory", err)
+	}
+	return a.printDeployment(path, cfg, []kv.NodeID{})
+}
+
+func (a *app) initializeNode(path string, id kv.NodeID) error {
+	cfg, err := a.loadConfig()
+	if err != nil {
+		return err
+	}
+	node, err := cfg.FindNode(id)
+	if err != nil {
+		return err
+	}
+	if err := server.Initialize(cfg, id); err != nil {
+		return err
+	}
+	result := initResult{path, cfg.DeploymentID, cfg.Security.TLSDirectory, []kv.NodeID{id}}
+	return a.printLine(result, "Initialized %s for node %d.", node.DataDirectory, id)
+}
+
+func (a *app) printDeployment(path string, cfg *config.Config, initialized []kv.NodeID) error {
+	return a.print(initResult{path, cfg.DeploymentID, cfg.Security.TLSDirectory, initialized}, func(w io.Writer) {
+		fmt.Fprintf(w, "Deployment %s is described in %s.\n", cfg.DeploymentID, path)
+		if cfg.UsesTLS() {
+			fmt.Fprintf(w, "Its certificates are in %s.\n", cfg.Security.TLSDirectory)
+		}
+		fmt.Fprintln(w)
+		writeNodeTable(w, cfg)
+		if len(initialized) > 0 {
+			fmt.Fprintf(w, "\nThe data directories are initialized. Start each node with:\n  plimsoll start --config %s --node ID\n", path)
+			return
+		}
+		fmt.Fprint(w, "\nCopy the configuration to each node's machine")
+		if cfg.UsesTLS() {
+			fmt.Fprint(w, ", with ca.crt and its node-ID.pem in the TLS directory")
+		}
+		fmt.Fprint(w, ". There, run:\n  plimsoll init --config FILE --node ID\n  plimsoll start --config FILE --node ID\n")
+	})
+}
+
+func writeNodeTable(w io.Writer, cfg *config.Config) {
+	var rows [][]string
+	for _, node := range cfg.Nodes {
+		rows = append(rows, []string{fmt.Sprint(node.ID), node.Site, node.ClientAddress, cfg.FormatHTTPURL(node), node.PeerAddress, node.DataDirectory})
+	}
+	writeTable(w, []string{"NODE", "SITE", "CLIENT", "HTTP", "PEER", "DATA"}, rows)
+}
+
+func newConfigCommand(a *app) *cobra.Command {
+	return newParentCommand("config", "Work with the configuration file", &cobra.Command{
+		Use:   "check",
+		Short: "Validate the configuration file and summarize it",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			cfg, err := a.loadConfig()
+			if err != nil {
+				return err
+			}
+			result := struct {
+				DeploymentID string      `json:"deployment_id"`
+				ShardCount   int         `json:"shard_count"`
+				UsesTLS      bool        `json:"tls"`
+				Nodes        []kv.NodeID `json:"nodes"`
+			}{cfg.DeploymentID, cfg.ShardCount, cfg.UsesTLS(), config.NodeIDs(cfg.Nodes)}
+			return a.print(result, func(w io.Writer) {
+				fmt.Fprintf(w, "Deployment %s: %d shards, lag limit %v, TLS directory %s\n",
+					cfg.DeploymentID, cfg.ShardCount, cfg.LagLimit, cmp.Or(cfg.Security.TLSDirectory, "none"))
+				for _, site := range cfg.Sites {
+					fmt.Fprintf(w, "Site %s: initially %s, replica count %d\n", site.Name, site.Role, site.ReplicaCount)
+				}
+				writeNodeTable(w, cfg)
+			})
+		},
+	})
+}
