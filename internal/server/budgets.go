@@ -9,9 +9,8 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
-
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/machine"
 )
 
 const (
@@ -36,7 +35,7 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 	resolved := deployment.BudgetsOf(self)
 	if resolved.Memory == 0 {
 		// Half of the machine is left to the page cache.
-		share := measureMachineMemory() / 2 / config.ByteSize(countNodesOnHost(deployment.Nodes, self))
+		share := config.ByteSize(machine.GetMemoryBytes()) / 2 / config.ByteSize(countNodesOnHost(deployment.Nodes, self))
 		resolved.Memory = max(share, minDefaultMemory)
 	}
 	if resolved.WorkerCount == 0 {
@@ -46,15 +45,6 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 	}
 	memory := int64(resolved.Memory)
 	return budgets{Budgets: resolved, blockCacheBytes: memory / 5, workerBytes: memory * 2 / 5, responseBytes: max(memory/16, maxUnsentBytes)}
-}
-
-// measureMachineMemory returns the lower of the physical memory and the cgroup's limit, or zero.
-func measureMachineMemory() config.ByteSize {
-	total, _ := memlimit.FromSystem() // Zero on failure.
-	if limit, err := memlimit.FromCgroup(); err == nil {
-		total = min(total, limit)
-	}
-	return config.ByteSize(total)
 }
 
 func countNodesOnHost(nodes []config.Node, self config.Node) int {

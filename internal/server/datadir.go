@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
@@ -16,6 +17,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
@@ -27,10 +29,12 @@ const (
 	identityFileName = "identity.json"
 	lockFileName     = "LOCK"
 	logDirectoryName = "wal"
-	// The last log that was damaged or declared old. It is kept for inspection and never read.
-	retiredLogDirectoryName = "wal.retired"
+	// The last log that was found damaged. It is kept for inspection and never read.
+	damagedLogDirectoryName = "wal.damaged"
 	baseDirectoryName       = "base"
 )
+
+const startupWriteTimeout = 30 * time.Second
 
 // ErrAlreadyInitialized reports that Initialize found a data directory in use.
 var ErrAlreadyInitialized = errors.New("already initialized")
@@ -76,15 +80,8 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if err != nil {
 		return err
 	}
-	synced := false
-	log.Append(node.Bootstrap(id, control.NewInitialState(deployment, self.Site)), func() { synced = true })
-	if err := log.Close(); err != nil {
-		return err
-	}
-	if !synced {
-		return fmt.Errorf("cannot write the log in %s: the disk is full", directory.path)
-	}
-	return nil
+	err = appendDurably(log, node.Bootstrap(id, control.NewInitialState(deployment, self.Site)))
+	return errors.Join(err, log.Close())
 }
 
 func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirectory, error) {
@@ -152,32 +149,44 @@ func (d *dataDirectory) writeIdentity(value identity) error {
 	return errors.Join(syncDirectory(d.path), syncDirectory(filepath.Dir(d.path)))
 }
 
-// openLog opens the write-ahead log. A log that is damaged, or that the operator
-// declares restored, may lack what the node once acknowledged. It is replaced by
-// an empty one, so the node's replicas rejoin as learners under new IDs.
-func (d *dataDirectory) openLog(options wal.Options, restored bool, logger *slog.Logger) (*wal.FileLog, error) {
-	path := d.joinPath(logDirectoryName)
-	reason := "the node was started with --restored"
-	if !restored {
-		log, err := wal.Open(vfs.Default, path, options)
-		if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); !isCorrupt {
-			return log, err
-		}
-		reason = err.Error()
+// openLog opens the write-ahead log. A damaged log is replaced by an empty one,
+// so the node's replicas rejoin as learners under new IDs.
+func (d *dataDirectory) openLog(options wal.Options) (*wal.FileLog, error) {
+	path, damagedPath := d.joinPath(logDirectoryName), d.joinPath(damagedLogDirectoryName)
+	log, err := wal.Open(vfs.Default, path, options)
+	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); !isCorrupt {
+		return log, err
 	}
-	retiredPath := d.joinPath(retiredLogDirectoryName)
-	logger.Warn("retiring the write-ahead log; the node will catch up from its peers", "reason", reason, "moved_to", retiredPath)
-	if err := replaceDirectory(path, retiredPath); err != nil {
-		return nil, fmt.Errorf("retire the write-ahead log: %w", err)
+	options.Logger.Error("the write-ahead log is damaged; starting without it to catch up from the peers", "error", err, "moved_to", damagedPath)
+	if err := replaceDirectory(path, damagedPath); err != nil {
+		return nil, fmt.Errorf("move the damaged write-ahead log aside: %w", err)
 	}
 	return wal.Open(vfs.Default, path, options)
 }
 
-// replaceDirectory durably moves source, if it exists, over its sibling destination.
-func replaceDirectory(source, destination string) error {
-	if _, err := os.Stat(source); errors.Is(err, fs.ErrNotExist) {
-		return nil
+// markRestored keeps the replicas in log from voting until they have caught up.
+func markRestored(log *wal.FileLog, logger *slog.Logger) error {
+	logger.Warn("the data directory is a copy or was restored; its replicas do not vote until their peers have checked them")
+	if err := appendDurably(log, multiraft.MarkRestored(log)); err != nil {
+		return err
 	}
+	return log.AcknowledgeRestore()
+}
+
+// appendDurably waits until batch is synced. A log that has failed or has no space never reports that.
+func appendDurably(log wal.Log, batch wal.Batch) error {
+	synced := make(chan struct{})
+	log.Append(batch, func() { close(synced) })
+	select {
+	case <-synced:
+		return nil
+	case <-time.After(startupWriteTimeout):
+		return fmt.Errorf("a write to the log did not finish within %s: the disk is full or has failed", startupWriteTimeout)
+	}
+}
+
+// replaceDirectory durably moves source over its sibling destination.
+func replaceDirectory(source, destination string) error {
 	if err := os.RemoveAll(destination); err != nil {
 		return err
 	}

@@ -182,13 +182,18 @@ func (s *server) openStorage(options Options) error {
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
 		OnFailure: s.runtime.Abort, Logger: s.logger,
-	}, options.Restored, s.logger)
+	})
 	if err != nil {
 		return err
 	}
 	s.log = faults.WrapLog(log)
 	s.cleanups = append(s.cleanups, log.Close)
 	s.addCleanup(func() { s.log.SetFaults(faults.Set{}) })
+	if options.Restored || log.IsRestored() {
+		if err := markRestored(log, s.logger); err != nil {
+			return err
+		}
+	}
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, Logger: s.logger, OnFailure: s.runtime.Abort,
