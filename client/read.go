@@ -19,7 +19,7 @@ const (
 
 	// Pages grow, because most scans without a Limit are short or abandoned early.
 	firstPageRowCount = 256
-	maxPageRowCount   = 16_384
+	maxPageRowCount   = 10_000
 	pageGrowthFactor  = 4
 )
 

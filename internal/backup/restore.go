@@ -14,6 +14,10 @@ import (
 // backup, so that only the same restore can be run again on the partial data.
 var restoreMarkerKey = []byte("\x00plimsoll/restore-in-progress")
 
+func (m *manifest) buildMarker() []byte {
+	return fmt.Appendf(nil, "the backup of deployment %s at timestamp %d of timeline %d", m.DeploymentID, m.Timestamp, m.Timeline)
+}
+
 // Verify reads a whole backup and compares it with its manifest.
 func Verify(ctx context.Context, directory string, progress *bulk.Progress) (Summary, error) {
 	m, err := readManifest(directory)
@@ -39,7 +43,7 @@ func Restore(ctx context.Context, db *client.Client, directory string, progress 
 	if err != nil {
 		return Summary{}, err
 	}
-	marker := fmt.Appendf(nil, "the backup of deployment %s at timestamp %d of timeline %d", m.DeploymentID, m.Timestamp, m.Timeline)
+	marker := m.buildMarker()
 	// The early check spares the operator the verification of a large backup.
 	if err := db.View(ctx, func(txn *client.Txn) error { return checkTarget(txn, marker) }); err != nil {
 		return Summary{}, err
