@@ -7,7 +7,6 @@ import (
 
 	"connectrpc.com/vanguard"
 	"connectrpc.com/vanguard/vanguardgrpc"
-	"google.golang.org/genproto/googleapis/api/annotations"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/encoding/protojson"
 
@@ -15,14 +14,18 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
+const (
+	apiPathPrefix      = "/v1/"
+	protoPackagePrefix = "plimsoll.v1."
+)
+
 // addAPIRoutes serves every unary gRPC method as JSON, at POST /v1/SERVICE/METHOD.
 // Requests are transcoded into a gRPC server with the same services and
 // interceptors, so the two interfaces cannot differ.
 func (s *server) addAPIRoutes(mux *http.ServeMux) error {
 	grpcServer := s.newGRPCServer()
-	rules := listHTTPRules(grpcServer)
 	transcoder, err := vanguardgrpc.NewTranscoder(grpcServer,
-		vanguard.WithRules(rules...), vanguard.WithCodec(newJSONCodec),
+		vanguard.WithCodec(newJSONCodec),
 		vanguard.WithDefaultServiceOptions(vanguard.WithMaxMessageBufferBytes(kv.MaxMessageBytes), vanguard.WithNoTargetCompression()))
 	if err != nil {
 		return fmt.Errorf("create the JSON interface: %w", err)
@@ -31,10 +34,14 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) error {
 	handler := s.requireRole(security.RoleRead, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		// curl -d declares a form unless told otherwise.
 		request.Header.Set("Content-Type", "application/json")
+		// The request continues as a unary call of the Connect protocol. The transcoder's
+		// REST rules match method names by prefix, so they confuse Get with GetTopology.
+		request.Header.Set("Connect-Protocol-Version", "1")
+		request.URL.Path = "/" + protoPackagePrefix + strings.TrimPrefix(request.URL.Path, apiPathPrefix)
 		transcoder.ServeHTTP(writer, request)
 	}))
-	for _, rule := range rules {
-		mux.Handle("POST "+rule.GetPost(), handler)
+	for _, path := range listAPIPaths(grpcServer) {
+		mux.Handle("POST "+path, handler)
 	}
 	mux.Handle("GET "+keyPattern, s.requireRole(security.RoleRead, http.HandlerFunc(s.frontend.serveKeyGet)))
 	mux.Handle("PUT "+keyPattern, s.requireRole(security.RoleWrite, http.HandlerFunc(s.frontend.serveKeyPut)))
@@ -42,20 +49,17 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) error {
 	return nil
 }
 
-func listHTTPRules(grpcServer *grpc.Server) []*annotations.HttpRule {
-	var rules []*annotations.HttpRule
+func listAPIPaths(grpcServer *grpc.Server) []string {
+	var paths []string
 	for service, info := range grpcServer.GetServiceInfo() {
 		for _, method := range info.Methods {
 			if method.IsClientStream || method.IsServerStream {
 				continue
 			}
-			path := "/v1/" + strings.TrimPrefix(service, "plimsoll.v1.") + "/" + method.Name
-			rules = append(rules, &annotations.HttpRule{
-				Selector: service + "." + method.Name, Pattern: &annotations.HttpRule_Post{Post: path}, Body: "*",
-			})
+			paths = append(paths, apiPathPrefix+strings.TrimPrefix(service, protoPackagePrefix)+"/"+method.Name)
 		}
 	}
-	return rules
+	return paths
 }
 
 // newJSONCodec rejects unknown fields, which the default codec ignores: a
