@@ -1,0 +1,105 @@
+package server_test
+
+import (
+	"net/http"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	healthpb "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/security"
+)
+
+const noRole security.Role = 0
+
+func TestRoles(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleNode(t, localcluster.Options{UseTLS: true, Debug: config.Debug{Profiling: true, FaultControls: true}})
+	callers := map[security.Role]*endpoint{noRole: connect(t, cluster, "")}
+	for _, role := range []security.Role{security.RoleRead, security.RoleWrite, security.RoleAdmin} {
+		callers[role] = connect(t, cluster, createToken(t, cluster, role))
+		waitUntil(t, "the node accepts the new token", func() bool {
+			statusCode, _ := callers[role].sendHTTP(t, "GET /metrics", "")
+			return statusCode == http.StatusOK
+		})
+	}
+	for role, node := range callers {
+		checkGRPCRoles(t, role, node)
+		checkHTTPRoles(t, role, node)
+	}
+	connect(t, cluster, "wrong").expectHTTP(t, "GET /metrics", "", http.StatusUnauthorized, "unknown or revoked")
+
+	t.Run("stream checks each request", func(t *testing.T) {
+		stream := sendAndCloseStream(t, callers[security.RoleRead], 2, func(index int) *pb.Request {
+			return []*pb.Request{{Get: newGetRequest("key")}, {Commit: newPutRequest("key", nil)}}[index]
+		})
+		if counts := countResponses(t, stream, 2); counts[pb.Error_PERMISSION_DENIED] != 1 {
+			t.Errorf("response counts are %v, expected one PERMISSION_DENIED", counts)
+		}
+	})
+	t.Run("revocation ends an open stream", func(t *testing.T) {
+		stream, err := callers[security.RoleWrite].Batch(newContext(t))
+		requireSuccess(t, err)
+		exchange := func() error {
+			// If the stream has ended, Recv returns the reason.
+			_ = stream.Send(&pb.BatchRequest{Requests: []*pb.Request{{GetTopology: &pb.GetTopologyRequest{}}}})
+			_, err := stream.Recv()
+			return err
+		}
+		requireSuccess(t, exchange())
+		requireSuccess(t, security.Directory(cluster.Config().Security.TLSDirectory).RevokeToken(security.RoleWrite.String()))
+		waitUntil(t, "the stream is refused", func() bool { return status.Code(exchange()) == codes.Unauthenticated })
+	})
+}
+
+func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
+	ctx := newContext(t)
+	check := func(name string, required security.Role, err error) {
+		t.Helper()
+		code := status.Code(err)
+		isRefused := code == codes.Unauthenticated && role == noRole || code == codes.PermissionDenied
+		if isRefused != (role < required) {
+			t.Errorf("%s with role %q returned %v, and needs role %q", name, role, err, required)
+		}
+	}
+	_, err := healthpb.NewHealthClient(node).Check(ctx, &healthpb.HealthCheckRequest{})
+	check("Health", noRole, err)
+	_, err = node.Get(ctx, newGetRequest("key"))
+	check("Get", security.RoleRead, err)
+	_, err = node.Get(ctx, &pb.GetRequest{Keys: [][]byte{[]byte("locked")}, LockOwner: 1})
+	check("Get with a lock", security.RoleWrite, err)
+	_, err = node.Commit(ctx, newPutRequest("key", nil))
+	check("Commit", security.RoleWrite, err)
+	_, err = node.Resolve(ctx, &pb.ResolveRequest{})
+	check("Resolve", security.RoleWrite, err)
+	_, err = node.GetStatus(ctx, &pb.GetStatusRequest{})
+	check("GetStatus", security.RoleRead, err)
+	if role == security.RoleAdmin {
+		return // These calls would change the site.
+	}
+	for _, method := range pb.Admin_ServiceDesc.Methods {
+		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName {
+			check(name, security.RoleAdmin, node.Invoke(ctx, name, &pb.GetStatusRequest{}, &pb.GetStatusRequest{}))
+		}
+	}
+}
+
+func checkHTTPRoles(t *testing.T, role security.Role, node *endpoint) {
+	for line, required := range map[string]security.Role{
+		"GET /healthz": noRole, "GET /readyz": noRole, "GET /": noRole,
+		"GET /metrics": security.RoleRead, "GET /status/site.json": security.RoleRead, "GET /status/other-site.json": security.RoleRead,
+		"GET /v1/keys/key": security.RoleRead, "POST /v1/KeyValue/Get": security.RoleRead,
+		"PUT /v1/keys/key": security.RoleWrite, "DELETE /v1/keys/key": security.RoleWrite, "POST /v1/KeyValue/Commit": security.RoleWrite,
+		"GET /debug/pprof/": security.RoleAdmin, "PUT /debug/faults": security.RoleAdmin,
+	} {
+		statusCode, _ := node.sendHTTP(t, line, "{}")
+		isRefused := statusCode == http.StatusUnauthorized && role == noRole || statusCode == http.StatusForbidden
+		if isRefused != (role < required) {
+			t.Errorf("%s with role %q returned status %d, and needs role %q", line, role, statusCode, required)
+		}
+	}
+}
