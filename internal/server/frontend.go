@@ -55,11 +55,6 @@ func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, responseBy
 	}
 }
 
-func (s *server) startFrontend() error {
-	s.serveGRPC()
-	return s.serveHTTP()
-}
-
 // serveInBackground runs serve, and fails the node if it returns an error other than expected.
 func (s *server) serveInBackground(expected error, serve func() error) {
 	go func() {

@@ -26,23 +26,23 @@ const (
 	healthCheckInterval   = 250 * time.Millisecond
 )
 
-// newGRPCServer returns a server with the KeyValue and Admin services.
-func (s *server) newGRPCServer(options ...grpc.ServerOption) *grpc.Server {
-	options = append(options,
-		grpc.ForceServerCodecV2(grpccodec.Codec{}),
-		grpc.MaxRecvMsgSize(kv.MaxMessageBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes))
-	if s.credentials != nil {
-		options = append(options, grpc.ChainUnaryInterceptor(s.interceptUnaryCall), grpc.ChainStreamInterceptor(s.interceptStream))
+// grpcService is a service that is served over gRPC and as JSON.
+type grpcService struct {
+	description    *grpc.ServiceDesc
+	implementation any
+}
+
+func (s *server) listServices() []grpcService {
+	return []grpcService{
+		{&pb.KeyValue_ServiceDesc, keyValueService{frontend: s.frontend}},
+		{&pb.Admin_ServiceDesc, adminService{server: s}},
 	}
-	grpcServer := grpc.NewServer(options...)
-	pb.RegisterKeyValueServer(grpcServer, keyValueService{frontend: s.frontend})
-	pb.RegisterAdminServer(grpcServer, adminService{server: s})
-	s.addCleanup(grpcServer.Stop)
-	return grpcServer
 }
 
 func (s *server) serveGRPC() {
 	options := []grpc.ServerOption{
+		grpc.ForceServerCodecV2(grpccodec.Codec{}),
+		grpc.MaxRecvMsgSize(kv.MaxMessageBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.WriteBufferSize(socketBufferBytes), grpc.SharedWriteBuffer(true),
@@ -51,9 +51,14 @@ func (s *server) serveGRPC() {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.credentials != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())))
+		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())),
+			grpc.ChainUnaryInterceptor(s.interceptUnaryCall), grpc.ChainStreamInterceptor(s.interceptStream))
 	}
-	grpcServer := s.newGRPCServer(options...)
+	grpcServer := grpc.NewServer(options...)
+	s.addCleanup(grpcServer.Stop)
+	for _, service := range s.listServices() {
+		grpcServer.RegisterService(service.description, service.implementation)
+	}
 	reflection.Register(grpcServer)
 	healthpb.RegisterHealthServer(grpcServer, s.startHealthService())
 	s.frontend.shutdowns = append(s.frontend.shutdowns, func(ctx context.Context) error {

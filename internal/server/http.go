@@ -19,11 +19,9 @@ const (
 	httpIdleTimeout   = 2 * time.Minute
 )
 
-func (s *server) serveHTTP() error {
+func (s *server) serveHTTP() {
 	mux := http.NewServeMux()
-	if err := s.addAPIRoutes(mux); err != nil {
-		return err
-	}
+	s.addAPIRoutes(mux)
 	s.addMonitoringRoutes(mux)
 	s.addDebugRoutes(mux)
 
@@ -41,7 +39,6 @@ func (s *server) serveHTTP() error {
 		httpServer.TLSConfig = s.credentials.ClientServerConfig()
 		return httpServer.ServeTLS(s.httpListener, "", "")
 	})
-	return nil
 }
 
 func (s *server) addDebugRoutes(mux *http.ServeMux) {

@@ -1,72 +1,107 @@
 package server
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 
-	"connectrpc.com/vanguard"
-	"connectrpc.com/vanguard/vanguardgrpc"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
-const (
-	apiPathPrefix      = "/v1/"
-	protoPackagePrefix = "plimsoll.v1."
-)
-
 // addAPIRoutes serves every unary gRPC method as JSON, at POST /v1/SERVICE/METHOD.
-// Requests are transcoded into a gRPC server with the same services and
-// interceptors, so the two interfaces cannot differ.
-func (s *server) addAPIRoutes(mux *http.ServeMux) error {
-	grpcServer := s.newGRPCServer()
-	transcoder, err := vanguardgrpc.NewTranscoder(grpcServer,
-		vanguard.WithCodec(newJSONCodec),
-		vanguard.WithDefaultServiceOptions(vanguard.WithMaxMessageBufferBytes(kv.MaxMessageBytes), vanguard.WithNoTargetCompression()))
-	if err != nil {
-		return fmt.Errorf("create the JSON interface: %w", err)
-	}
-	// The role is checked here too, so that no body is read for an unknown caller.
-	handler := s.requireRole(security.RoleRead, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		// curl -d declares a form unless told otherwise.
-		request.Header.Set("Content-Type", "application/json")
-		// The request continues as a unary call of the Connect protocol. The transcoder's
-		// REST rules match method names by prefix, so they confuse Get with GetTopology.
-		request.Header.Set("Connect-Protocol-Version", "1")
-		request.URL.Path = "/" + protoPackagePrefix + strings.TrimPrefix(request.URL.Path, apiPathPrefix)
-		transcoder.ServeHTTP(writer, request)
-	}))
-	for _, path := range listAPIPaths(grpcServer) {
-		mux.Handle("POST "+path, handler)
+// The routes come from the generated service descriptions and call the generated
+// handlers, so the two interfaces cannot differ.
+func (s *server) addAPIRoutes(mux *http.ServeMux) {
+	for _, service := range s.listServices() {
+		name := service.description.ServiceName
+		for _, method := range service.description.Methods {
+			path := "/v1/" + strings.TrimPrefix(name, "plimsoll.v1.") + "/" + method.MethodName
+			role := getMethodRole("/" + name + "/" + method.MethodName)
+			mux.Handle("POST "+path, s.requireRole(role, service.newJSONHandler(method.Handler)))
+		}
 	}
 	mux.Handle("GET "+keyPattern, s.requireRole(security.RoleRead, http.HandlerFunc(s.frontend.serveKeyGet)))
 	mux.Handle("PUT "+keyPattern, s.requireRole(security.RoleWrite, http.HandlerFunc(s.frontend.serveKeyPut)))
 	mux.Handle("DELETE "+keyPattern, s.requireRole(security.RoleWrite, http.HandlerFunc(s.frontend.serveKeyDelete)))
-	return nil
 }
 
-func listAPIPaths(grpcServer *grpc.Server) []string {
-	var paths []string
-	for service, info := range grpcServer.GetServiceInfo() {
-		for _, method := range info.Methods {
-			if method.IsClientStream || method.IsServerStream {
-				continue
+// newJSONHandler ignores the Content-Type, because curl -d declares a form by default.
+func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		decode := func(message any) error {
+			body, err := readBody(writer, request, kv.MaxMessageBytes)
+			if err != nil || len(body) == 0 {
+				return err
 			}
-			paths = append(paths, apiPathPrefix+strings.TrimPrefix(service, protoPackagePrefix)+"/"+method.Name)
+			// Unknown fields are errors: a misspelled "conditions" must not become an unconditional write.
+			if err := protojson.Unmarshal(body, message.(proto.Message)); err != nil {
+				return convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "invalid JSON request: " + err.Error()})
+			}
+			return nil
 		}
+		response, err := method(service.implementation, request.Context(), decode, nil)
+		if err != nil {
+			writeHTTPError(writer, err)
+			return
+		}
+		writeJSON(writer, http.StatusOK, response.(proto.Message))
 	}
-	return paths
 }
 
-// newJSONCodec rejects unknown fields, which the default codec ignores: a
-// misspelled "conditions" must not become an unconditional write.
-func newJSONCodec(resolver vanguard.TypeResolver) vanguard.Codec {
-	return &vanguard.JSONCodec{
-		MarshalOptions:   protojson.MarshalOptions{Resolver: resolver, UseProtoNames: true, EmitUnpopulated: true},
-		UnmarshalOptions: protojson.UnmarshalOptions{Resolver: resolver},
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the request body exceeds the limit of %d bytes", maxBytes)})
+	} else if err != nil {
+		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the request body: " + err.Error()})
 	}
+	return body, nil
+}
+
+func writeJSON(writer http.ResponseWriter, httpStatus int, message proto.Message) {
+	body, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+	if err != nil {
+		http.Error(writer, "encode the response: "+err.Error(), http.StatusInternalServerError)
+		return
+	}
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(httpStatus)
+	_, _ = writer.Write(append(body, '\n')) // A failure means that the client has gone.
+}
+
+// httpStatuses follows google.rpc.Code.
+var httpStatuses = map[codes.Code]int{
+	codes.InvalidArgument:    http.StatusBadRequest,
+	codes.FailedPrecondition: http.StatusBadRequest,
+	codes.OutOfRange:         http.StatusBadRequest,
+	codes.Unauthenticated:    http.StatusUnauthorized,
+	codes.PermissionDenied:   http.StatusForbidden,
+	codes.NotFound:           http.StatusNotFound,
+	codes.Aborted:            http.StatusConflict,
+	codes.ResourceExhausted:  http.StatusTooManyRequests,
+	codes.DeadlineExceeded:   http.StatusGatewayTimeout,
+	codes.Unavailable:        http.StatusServiceUnavailable,
+}
+
+// writeHTTPError writes a gRPC status error as a google.rpc.Status in JSON.
+func writeHTTPError(writer http.ResponseWriter, err error) {
+	failure := status.Convert(err)
+	httpStatus, isKnown := httpStatuses[failure.Code()]
+	if !isKnown {
+		httpStatus = http.StatusInternalServerError
+	}
+	if httpStatus == http.StatusUnauthorized {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+	}
+	writeJSON(writer, httpStatus, failure.Proto())
 }

@@ -1,15 +1,11 @@
 package server
 
 import (
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -45,16 +41,12 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 }
 
 func (f *frontend) serveKeyPut(writer http.ResponseWriter, request *http.Request) {
-	value, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, kv.MaxValueBytes))
-	if err == nil {
-		f.commitMutation(writer, request, pb.Mutation_PUT, value)
+	value, err := readBody(writer, request, kv.MaxValueBytes)
+	if err != nil {
+		writeHTTPError(writer, err)
 		return
 	}
-	failure := &pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the value: " + err.Error()}
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		failure = &pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the value exceeds the limit of %d bytes", kv.MaxValueBytes)}
-	}
-	writeHTTPError(writer, convertError(failure))
+	f.commitMutation(writer, request, pb.Mutation_PUT, value)
 }
 
 func (f *frontend) serveKeyDelete(writer http.ResponseWriter, request *http.Request) {
@@ -84,33 +76,4 @@ func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request) bool {
 		Code: pb.Error_INVALID_ARGUMENT, Message: `the only query is standby=true, for GET; write "?" in a key as %3F`,
 	}))
 	return false
-}
-
-// httpStatuses follows google.rpc.Code, as the JSON interface does.
-var httpStatuses = map[codes.Code]int{
-	codes.InvalidArgument:    http.StatusBadRequest,
-	codes.FailedPrecondition: http.StatusBadRequest,
-	codes.OutOfRange:         http.StatusBadRequest,
-	codes.Unauthenticated:    http.StatusUnauthorized,
-	codes.PermissionDenied:   http.StatusForbidden,
-	codes.NotFound:           http.StatusNotFound,
-	codes.Aborted:            http.StatusConflict,
-	codes.ResourceExhausted:  http.StatusTooManyRequests,
-	codes.Unavailable:        http.StatusServiceUnavailable,
-}
-
-// writeHTTPError writes a gRPC status error as a google.rpc.Status in JSON.
-func writeHTTPError(writer http.ResponseWriter, err error) {
-	failure := status.Convert(err)
-	httpStatus, isKnown := httpStatuses[failure.Code()]
-	if !isKnown {
-		httpStatus = http.StatusInternalServerError
-	}
-	if httpStatus == http.StatusUnauthorized {
-		writer.Header().Set("WWW-Authenticate", "Bearer")
-	}
-	writer.Header().Set("Content-Type", "application/json")
-	writer.WriteHeader(httpStatus)
-	body, _ := protojson.Marshal(failure.Proto()) // Without a body, the HTTP status still applies.
-	_, _ = writer.Write(append(body, '\n'))
 }

@@ -86,12 +86,13 @@ func testStatusPage(t *testing.T, cluster *localcluster.Cluster, node *endpoint)
 	browser := startBrowser(t)
 	waitForPage := func(condition string) {
 		t.Helper()
-		waitUntil(t, condition, func() (isTrue bool) {
-			requireSuccess(t, chromedp.Run(browser, chromedp.Evaluate(condition, &isTrue)))
+		waitUntil(t, condition, func() bool {
+			isTrue, err := chromedp.Run(browser, chromedp.Evaluate[bool](condition))
+			requireSuccess(t, err)
 			return isTrue
 		})
 	}
-	requireSuccess(t, chromedp.Run(browser, chromedp.Navigate(node.baseURL), chromedp.WaitVisible("#token"),
+	requireSuccess(t, chromedp.Do(browser, chromedp.Navigate(node.baseURL), chromedp.WaitVisible("#token"),
 		chromedp.SendKeys("#token", node.token), chromedp.Click("#sign-in button")))
 	waitForPage(`document.querySelectorAll("#sites .shard.healthy").length == 16`)
 	waitForPage(`/Site east\s+primary[^]*Site west\s+standby/.test(document.body.innerText)`)
@@ -104,12 +105,12 @@ func testStatusPage(t *testing.T, cluster *localcluster.Cluster, node *endpoint)
 
 	// Text from the server stays text.
 	const markup = `<img id=injected>`
-	requireSuccess(t, chromedp.Run(browser, chromedp.Evaluate(`{
+	requireSuccess(t, chromedp.Do(browser, chromedp.Evaluate[chromedp.Void](`{
 		const fetchOriginal = fetch;
 		fetch = async (...parameters) => {
 			const response = await fetchOriginal(...parameters);
 			return new Response((await response.text()).replaceAll("east", "`+markup+`"), response);
 		};
-	}`, nil)))
+	}`)))
 	waitForPage(`document.body.innerText.includes("Site ` + markup + `") && !document.getElementById("injected")`)
 }

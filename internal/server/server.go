@@ -117,7 +117,9 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.transport.Serve(s.peerListener)
-	return s.startFrontend()
+	s.serveGRPC()
+	s.serveHTTP()
+	return nil
 }
 
 func (s *server) addCleanup(cleanup func()) {
