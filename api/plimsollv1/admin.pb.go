@@ -71,10 +71,20 @@ type SiteStatus struct {
 	Nodes         []*NodeStatus  `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards        []*ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
 	// On a primary, the lowest resolved timestamp of the shards.
-	Watermark     uint64         `protobuf:"varint,10,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	Standby       *StandbyStatus `protobuf:"bytes,11,opt,name=standby,proto3" json:"standby,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Watermark uint64         `protobuf:"varint,10,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Standby   *StandbyStatus `protobuf:"bytes,11,opt,name=standby,proto3" json:"standby,omitempty"`
+	// Why the role is FENCED.
+	FenceReason string `protobuf:"bytes,12,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
+	// The latest switchover, promotion or rejoin.
+	SiteProcedure *Procedure `protobuf:"bytes,13,opt,name=site_procedure,json=siteProcedure,proto3" json:"site_procedure,omitempty"`
+	// The latest change of nodes or of replica_count.
+	MembershipProcedure *Procedure `protobuf:"bytes,14,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`
+	// Timeline IDs from the first to the current one.
+	Timelines []uint64 `protobuf:"fixed64,15,rep,packed,name=timelines,proto3" json:"timelines,omitempty"`
+	// Batches of lost commits that either site still holds outside the reconciliation log.
+	LostBatchCount uint64 `protobuf:"varint,16,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -182,6 +192,41 @@ func (x *SiteStatus) GetStandby() *StandbyStatus {
 		return x.Standby
 	}
 	return nil
+}
+
+func (x *SiteStatus) GetFenceReason() string {
+	if x != nil {
+		return x.FenceReason
+	}
+	return ""
+}
+
+func (x *SiteStatus) GetSiteProcedure() *Procedure {
+	if x != nil {
+		return x.SiteProcedure
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetMembershipProcedure() *Procedure {
+	if x != nil {
+		return x.MembershipProcedure
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetTimelines() []uint64 {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetLostBatchCount() uint64 {
+	if x != nil {
+		return x.LostBatchCount
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -374,7 +419,8 @@ type StandbyStatus struct {
 	// Why the lag limit is lifted. Empty while it is enforced.
 	LimitLiftedReason string `protobuf:"bytes,5,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
 	WritesRefused     bool   `protobuf:"varint,6,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
-	// What holds the cut back.
+	// What holds the cut back. pinning_cause is empty while nothing does, and
+	// pinning_node is zero if the cause is not one shard's leader.
 	PinningShard  uint32 `protobuf:"varint,7,opt,name=pinning_shard,json=pinningShard,proto3" json:"pinning_shard,omitempty"`
 	PinningNode   uint32 `protobuf:"varint,8,opt,name=pinning_node,json=pinningNode,proto3" json:"pinning_node,omitempty"`
 	PinningCause  string `protobuf:"bytes,9,opt,name=pinning_cause,json=pinningCause,proto3" json:"pinning_cause,omitempty"`
@@ -479,8 +525,8 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x9f\x03\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\x94\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -494,7 +540,12 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x06shards\x18\t \x03(\v2\x18.plimsoll.v1.ShardStatusR\x06shards\x12\x1c\n" +
 	"\twatermark\x18\n" +
 	" \x01(\x04R\twatermark\x124\n" +
-	"\astandby\x18\v \x01(\v2\x1a.plimsoll.v1.StandbyStatusR\astandby\"\xa2\x01\n" +
+	"\astandby\x18\v \x01(\v2\x1a.plimsoll.v1.StandbyStatusR\astandby\x12!\n" +
+	"\ffence_reason\x18\f \x01(\tR\vfenceReason\x12=\n" +
+	"\x0esite_procedure\x18\r \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
+	"\x14membership_procedure\x18\x0e \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12\x1c\n" +
+	"\ttimelines\x18\x0f \x03(\x06R\ttimelines\x12(\n" +
+	"\x10lost_batch_count\x18\x10 \x01(\x04R\x0elostBatchCount\"\xa2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -522,9 +573,10 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12#\n" +
 	"\rpinning_shard\x18\a \x01(\rR\fpinningShard\x12!\n" +
 	"\fpinning_node\x18\b \x01(\rR\vpinningNode\x12#\n" +
-	"\rpinning_cause\x18\t \x01(\tR\fpinningCause2L\n" +
+	"\rpinning_cause\x18\t \x01(\tR\fpinningCause2\x95\x01\n" +
 	"\x05Admin\x12C\n" +
-	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatusB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
+	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_admin_proto_rawDescOnce sync.Once
@@ -546,19 +598,25 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*ShardStatus)(nil),      // 3: plimsoll.v1.ShardStatus
 	(*StandbyStatus)(nil),    // 4: plimsoll.v1.StandbyStatus
 	(SiteRole)(0),            // 5: plimsoll.v1.SiteRole
+	(*Procedure)(nil),        // 6: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil), // 7: plimsoll.v1.ProcedureRequest
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	5, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	2, // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
 	3, // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
 	4, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	0, // 4: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	1, // 5: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	5, // [5:6] is the sub-list for method output_type
-	4, // [4:5] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	6, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	0, // 6: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	7, // 7: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	1, // 8: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	6, // 9: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -567,6 +625,7 @@ func file_api_plimsollv1_admin_proto_init() {
 		return
 	}
 	file_api_plimsollv1_kv_proto_init()
+	file_api_plimsollv1_procedure_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetStatus_FullMethodName = "/plimsoll.v1.Admin/GetStatus"
+	Admin_GetStatus_FullMethodName    = "/plimsoll.v1.Admin/GetStatus"
+	Admin_RunProcedure_FullMethodName = "/plimsoll.v1.Admin/RunProcedure"
 )
 
 // AdminClient is the client API for Admin service.
@@ -30,6 +31,10 @@ const (
 type AdminClient interface {
 	// GetStatus returns this node's latest view of its site. It answers without a quorum.
 	GetStatus(ctx context.Context, in *GetStatusRequest, opts ...grpc.CallOption) (*SiteStatus, error)
+	// RunProcedure reports a procedure whenever it changes, until it has finished.
+	// A refusal is a Procedure in the state FAILED. Cancelling the call does not
+	// stop the procedure.
+	RunProcedure(ctx context.Context, in *ProcedureRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Procedure], error)
 }
 
 type adminClient struct {
@@ -50,6 +55,25 @@ func (c *adminClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts 
 	return out, nil
 }
 
+func (c *adminClient) RunProcedure(ctx context.Context, in *ProcedureRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Procedure], error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	stream, err := c.cc.NewStream(ctx, &Admin_ServiceDesc.Streams[0], Admin_RunProcedure_FullMethodName, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	x := &grpc.GenericClientStream[ProcedureRequest, Procedure]{ClientStream: stream}
+	if err := x.ClientStream.SendMsg(in); err != nil {
+		return nil, err
+	}
+	if err := x.ClientStream.CloseSend(); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RunProcedureClient = grpc.ServerStreamingClient[Procedure]
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -58,6 +82,10 @@ func (c *adminClient) GetStatus(ctx context.Context, in *GetStatusRequest, opts 
 type AdminServer interface {
 	// GetStatus returns this node's latest view of its site. It answers without a quorum.
 	GetStatus(context.Context, *GetStatusRequest) (*SiteStatus, error)
+	// RunProcedure reports a procedure whenever it changes, until it has finished.
+	// A refusal is a Procedure in the state FAILED. Cancelling the call does not
+	// stop the procedure.
+	RunProcedure(*ProcedureRequest, grpc.ServerStreamingServer[Procedure]) error
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -70,6 +98,9 @@ type UnimplementedAdminServer struct{}
 
 func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*SiteStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetStatus not implemented")
+}
+func (UnimplementedAdminServer) RunProcedure(*ProcedureRequest, grpc.ServerStreamingServer[Procedure]) error {
+	return status.Error(codes.Unimplemented, "method RunProcedure not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -110,6 +141,17 @@ func _Admin_GetStatus_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RunProcedure_Handler(srv interface{}, stream grpc.ServerStream) error {
+	m := new(ProcedureRequest)
+	if err := stream.RecvMsg(m); err != nil {
+		return err
+	}
+	return srv.(AdminServer).RunProcedure(m, &grpc.GenericServerStream[ProcedureRequest, Procedure]{ServerStream: stream})
+}
+
+// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
+type Admin_RunProcedureServer = grpc.ServerStreamingServer[Procedure]
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +164,12 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Admin_GetStatus_Handler,
 		},
 	},
-	Streams:  []grpc.StreamDesc{},
+	Streams: []grpc.StreamDesc{
+		{
+			StreamName:    "RunProcedure",
+			Handler:       _Admin_RunProcedure_Handler,
+			ServerStreams: true,
+		},
+	},
 	Metadata: "api/plimsollv1/admin.proto",
 }

@@ -1,12 +1,25 @@
-// Package control implements a node's control agent.
+// Package control implements a node's control agent: the failure detector, the
+// replica of the site's control group, and the work of that group's leader. The
+// leader issues epochs, turns shard reports into the watermark and the cut,
+// exchanges beacons with the other site, and drives operators' procedures.
+//
+// Invariants:
+//   - An epoch is issued only from a range that its leader committed in its own
+//     term, above all earlier ranges.
+//   - The cut is replicated before any node or the other site sees it, and comes
+//     only from reports of the current Mode.
+//   - Within a timeline, no timestamp in a node's SiteProgress decreases.
+//   - Only committed states are published, and a node's state version only rises.
 package control
 
 import (
+	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -26,36 +39,207 @@ type Config struct {
 type Counters struct{ CommitCount, ElectionCount, CatchUpBytes uint64 }
 
 // Agent is a node's control actor. All methods must run on its loop.
-type Agent struct{ state *wire.SiteState }
+type Agent struct {
+	env    actor.Env
+	log    wal.Log
+	config Config
+	host   *multiraft.Host
+	// group is nil on a node without a replica of the control group.
+	group *group
+	// leader is nil unless group is leading.
+	leader *leader
 
-// Bootstrap returns the batch that initializes the control plane of node self.
-func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
-	_ = toNodeIDs
-	return wal.Batch{}
+	// state is the newest committed state that the node has seen, from group or from a leader.
+	state *wire.SiteState
+	// localNodes caches the members of state's own site.
+	localNodes []kv.NodeID
+	progress   *wire.SiteProgress
+
+	detector      *detector
+	reporter      reporter
+	view          leaderView
+	link          link
+	epochRequests []epochRequest
+	calls         []*pendingCall
+	isStarted     bool
 }
 
-// NewAgent restores an agent from log.
+var _ actor.Actor = (*Agent)(nil)
+
+// NewAgent restores an agent from log. Its first event sends the site's state
+// and a Liveness to the node's actors.
 func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
-	return &Agent{state: config.InitialState}, nil
+	known, err := loadSnapshot(log, knownStateKey)
+	if err != nil {
+		return nil, err
+	}
+	a := &Agent{env: env, log: log, config: config, host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
+	if known != nil {
+		a.state = known.State
+	}
+	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
+	a.detector = newDetector(env, log, config.Self, a.localNodes)
+	a.reporter.reports = make([]localReport, len(a.state.Shards))
+	if _, exists := log.GetGroup(kv.ControlGroup); exists {
+		if err := a.openGroup(); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
 }
 
-// Receive implements actor.Actor.
-func (a *Agent) Receive(from kv.NodeID, message wire.Message) {}
+func (a *Agent) ensureStarted() {
+	if !a.isStarted {
+		a.isStarted = true
+		a.env.Send(a.config.Self, a.state)
+		a.env.Send(a.config.Self, a.detector.liveness)
+	}
+}
+
+// Receive implements actor.Actor. It ignores the agent's own broadcasts to the node's actors.
+func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
+	a.ensureStarted()
+	if a.host.Receive(from, message) {
+		return
+	}
+	switch message := message.(type) {
+	case *wire.EpochRequest:
+		a.queueEpochRequest(from, message)
+	case *wire.Heartbeat:
+		a.receiveHeartbeat(from, message)
+	case *wire.ConnectionLost:
+		a.detector.recordConnectionLoss(kv.NodeID(message.Node))
+		a.publishLiveness()
+	case *wire.ShardReports:
+		a.reporter.record(message.Reports, a.env.Now())
+	case *wire.NodeReports:
+		if a.leader != nil {
+			a.leader.receiveReports(from, message.Reports)
+		}
+	case *wire.SiteUpdate:
+		a.receiveUpdate(from, message)
+	case *wire.Beacon:
+		a.receiveBeacon(from, message)
+	case *wire.ProcedureCall:
+		if a.leader != nil {
+			a.leader.receiveCall(from, message)
+		}
+	case *wire.ProcedureReply:
+		a.completeCall(message)
+	}
+}
 
 // Tick implements actor.Actor.
-func (a *Agent) Tick() {}
+func (a *Agent) Tick() {
+	a.ensureStarted()
+	if a.detector.tick() {
+		a.sendHeartbeats()
+	}
+	a.publishLiveness()
+	a.host.Tick()
+	a.retryCalls()
+	if a.group != nil {
+		a.group.maybeSaveSnapshot()
+	}
+	if a.leader != nil {
+		a.leader.tick()
+	}
+}
 
 // Flush implements actor.Actor.
-func (a *Agent) Flush() {}
+func (a *Agent) Flush() {
+	a.ensureStarted()
+	a.host.Flush()
+	a.answerEpochRequests()
+	a.forwardReports()
+	if a.leader != nil {
+		a.leader.flush()
+		a.host.Flush()
+	}
+}
 
 // GetState returns the newest state that the node knows. Callers must not modify it.
 func (a *Agent) GetState() *wire.SiteState { return a.state }
 
-// GetStatus returns this node's view of its site.
-func (a *Agent) GetStatus() *plimsollv1.SiteStatus { return &plimsollv1.SiteStatus{} }
+// GetProgress returns the newest progress that the node knows. Callers must not modify it.
+func (a *Agent) GetProgress() *wire.SiteProgress { return a.progress }
 
-// StartDraining makes the node hand over its leaderships.
-func (a *Agent) StartDraining() {}
+// StartDraining makes the node hand over its leaderships, because it is about to stop.
+func (a *Agent) StartDraining() {
+	a.detector.isStopping = true
+	a.publishLiveness()
+}
 
 // IsDrained reports whether the node leads no group that another live node could lead.
-func (a *Agent) IsDrained() bool { return true }
+func (a *Agent) IsDrained() bool {
+	self := uint32(a.config.Self)
+	hasSuccessor := func(nodes []uint32) bool {
+		return slices.ContainsFunc(nodes, func(node uint32) bool { return node != self && a.detector.canLead(kv.NodeID(node)) })
+	}
+	if a.leader != nil && hasSuccessor(a.state.Control.Nodes) {
+		return false
+	}
+	status := a.GetStatus()
+	return status.ControlLeader == 0 || !slices.ContainsFunc(status.Shards, func(shard *pb.ShardStatus) bool {
+		return shard.Leader == self && hasSuccessor(shard.Synchronized)
+	})
+}
+
+// adoptState makes a committed state the node's own, unless it has a newer one.
+func (a *Agent) adoptState(state *wire.SiteState) {
+	previous := a.state
+	if state.Version <= previous.Version {
+		return
+	}
+	a.state, a.localNodes = state, state.ListLocalNodes()
+	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
+	a.detector.setPeers(a.localNodes)
+	if a.group != nil {
+		a.group.replica.SetPlacement(state.Control.Nodes)
+	}
+	if state.Mode.Timeline != previous.Mode.Timeline {
+		a.progress = &wire.SiteProgress{Timeline: state.Mode.Timeline}
+	}
+	a.logStateChange(previous)
+	a.env.Send(a.config.Self, state)
+}
+
+func (a *Agent) logStateChange(previous *wire.SiteState) {
+	if mode := a.state.Mode; mode.Version != previous.Mode.Version {
+		a.env.Logger().Info("site mode changed", "role", mode.Role, "timeline", mode.Timeline,
+			"fork_timestamp", kv.Timestamp(mode.ForkTimestamp), "fence", a.state.Fence.GetCause())
+	}
+	if a.state.LimitState != previous.LimitState {
+		a.env.Logger().Info("lag limit changed", "state", a.state.LimitState, "reason", a.state.LimitLiftedReason)
+	}
+}
+
+// adoptProgress raises the node's progress to update. It returns false if that changes nothing.
+func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
+	current := a.progress
+	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
+		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
+	}
+	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
+		update.VisibleCut <= current.VisibleCut && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
+		return false
+	}
+	a.progress = &wire.SiteProgress{
+		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
+		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
+	}
+	if update.VisibleCut > current.VisibleCut {
+		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime
+	}
+	a.env.Send(a.config.Self, a.progress)
+	return true
+}
+
+func (a *Agent) getCounters() Counters {
+	var counters Counters
+	if a.config.GetCounters != nil {
+		counters = a.config.GetCounters()
+	}
+	counters.ElectionCount += a.host.ElectionCount()
+	return counters
+}

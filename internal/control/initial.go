@@ -33,7 +33,7 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 		}
 	}
 	if len(deployment.Sites) == 1 {
-		state.LimitLiftedReason = "the deployment has no standby site"
+		state.LimitState, state.LimitLiftedReason = wire.LimitState_LIMIT_NO_STANDBY, "the deployment has no standby site"
 	}
 	nodes := state.ListLocalNodes()
 	state.Shards = placement.PlaceShards(deployment.ShardCount, nodes, int(state.ReplicaCount))

@@ -7,6 +7,7 @@
 package wire
 
 import (
+	plimsollv1 "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -76,6 +77,126 @@ func (x Role) Number() protoreflect.EnumNumber {
 // Deprecated: Use Role.Descriptor instead.
 func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_site_proto_rawDescGZIP(), []int{0}
+}
+
+type LimitState int32
+
+const (
+	LimitState_LIMIT_ENFORCED   LimitState = 0
+	LimitState_LIMIT_NO_STANDBY LimitState = 1
+	// Becomes LIMIT_CATCHING_UP on request, or once the standby has fallen behind.
+	LimitState_LIMIT_SUSPENDED LimitState = 2
+	// These two become LIMIT_ENFORCED once the standby has caught up.
+	LimitState_LIMIT_CATCHING_UP LimitState = 3
+	LimitState_LIMIT_FIRST_COPY  LimitState = 4
+)
+
+// Enum value maps for LimitState.
+var (
+	LimitState_name = map[int32]string{
+		0: "LIMIT_ENFORCED",
+		1: "LIMIT_NO_STANDBY",
+		2: "LIMIT_SUSPENDED",
+		3: "LIMIT_CATCHING_UP",
+		4: "LIMIT_FIRST_COPY",
+	}
+	LimitState_value = map[string]int32{
+		"LIMIT_ENFORCED":    0,
+		"LIMIT_NO_STANDBY":  1,
+		"LIMIT_SUSPENDED":   2,
+		"LIMIT_CATCHING_UP": 3,
+		"LIMIT_FIRST_COPY":  4,
+	}
+)
+
+func (x LimitState) Enum() *LimitState {
+	p := new(LimitState)
+	*p = x
+	return p
+}
+
+func (x LimitState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (LimitState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_site_proto_enumTypes[1].Descriptor()
+}
+
+func (LimitState) Type() protoreflect.EnumType {
+	return &file_internal_wire_site_proto_enumTypes[1]
+}
+
+func (x LimitState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use LimitState.Descriptor instead.
+func (LimitState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{1}
+}
+
+type Fence_Cause int32
+
+const (
+	Fence_CAUSE_UNSPECIFIED Fence_Cause = 0
+	// A switchover is draining. This site may still cancel it.
+	Fence_SWITCHOVER Fence_Cause = 1
+	// The standby may take over. Only the standby can cancel that.
+	Fence_HANDOVER Fence_Cause = 2
+	// The standby is being promoted.
+	Fence_PROMOTION Fence_Cause = 3
+	// The other site has a later history.
+	Fence_SUPERSEDED Fence_Cause = 4
+	// Both sites started a timeline.
+	Fence_SIBLING Fence_Cause = 5
+)
+
+// Enum value maps for Fence_Cause.
+var (
+	Fence_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "SWITCHOVER",
+		2: "HANDOVER",
+		3: "PROMOTION",
+		4: "SUPERSEDED",
+		5: "SIBLING",
+	}
+	Fence_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"SWITCHOVER":        1,
+		"HANDOVER":          2,
+		"PROMOTION":         3,
+		"SUPERSEDED":        4,
+		"SIBLING":           5,
+	}
+)
+
+func (x Fence_Cause) Enum() *Fence_Cause {
+	p := new(Fence_Cause)
+	*p = x
+	return p
+}
+
+func (x Fence_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fence_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_site_proto_enumTypes[2].Descriptor()
+}
+
+func (Fence_Cause) Type() protoreflect.EnumType {
+	return &file_internal_wire_site_proto_enumTypes[2]
+}
+
+func (x Fence_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fence_Cause.Descriptor instead.
+func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{5, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -353,9 +474,26 @@ type SiteState struct {
 	Control      *Placement   `protobuf:"bytes,7,opt,name=control,proto3" json:"control,omitempty"`
 	ReplicaCount uint32       `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Why the lag limit is lifted. Empty while it is enforced.
-	LimitLiftedReason string `protobuf:"bytes,9,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	LimitLiftedReason string     `protobuf:"bytes,9,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
+	LimitState        LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
+	// The current timeline's epochs are above this value.
+	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// Set exactly while the role is ROLE_FENCED_PRIMARY.
+	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The latest that the other site has said about itself.
+	Remote *SiteSummary `protobuf:"bytes,13,opt,name=remote,proto3" json:"remote,omitempty"`
+	// The state version at which this site's own summary last changed.
+	SummaryVersion uint64 `protobuf:"varint,14,opt,name=summary_version,json=summaryVersion,proto3" json:"summary_version,omitempty"`
+	// The highest Fence.id of the other site whose handover this site will never accept.
+	DeclinedHandover uint64 `protobuf:"varint,15,opt,name=declined_handover,json=declinedHandover,proto3" json:"declined_handover,omitempty"`
+	// A sibling timeline that an operator has decided against.
+	RejectedTimeline    uint64                `protobuf:"fixed64,16,opt,name=rejected_timeline,json=rejectedTimeline,proto3" json:"rejected_timeline,omitempty"`
+	SiteProcedure       *plimsollv1.Procedure `protobuf:"bytes,17,opt,name=site_procedure,json=siteProcedure,proto3" json:"site_procedure,omitempty"`
+	MembershipProcedure *plimsollv1.Procedure `protobuf:"bytes,18,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`
+	// Set exactly while membership_procedure is running.
+	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -451,6 +589,338 @@ func (x *SiteState) GetLimitLiftedReason() string {
 	return ""
 }
 
+func (x *SiteState) GetLimitState() LimitState {
+	if x != nil {
+		return x.LimitState
+	}
+	return LimitState_LIMIT_ENFORCED
+}
+
+func (x *SiteState) GetEpochFloor() uint64 {
+	if x != nil {
+		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *SiteState) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *SiteState) GetRemote() *SiteSummary {
+	if x != nil {
+		return x.Remote
+	}
+	return nil
+}
+
+func (x *SiteState) GetSummaryVersion() uint64 {
+	if x != nil {
+		return x.SummaryVersion
+	}
+	return 0
+}
+
+func (x *SiteState) GetDeclinedHandover() uint64 {
+	if x != nil {
+		return x.DeclinedHandover
+	}
+	return 0
+}
+
+func (x *SiteState) GetRejectedTimeline() uint64 {
+	if x != nil {
+		return x.RejectedTimeline
+	}
+	return 0
+}
+
+func (x *SiteState) GetSiteProcedure() *plimsollv1.Procedure {
+	if x != nil {
+		return x.SiteProcedure
+	}
+	return nil
+}
+
+func (x *SiteState) GetMembershipProcedure() *plimsollv1.Procedure {
+	if x != nil {
+		return x.MembershipProcedure
+	}
+	return nil
+}
+
+func (x *SiteState) GetMembershipTarget() *MembershipTarget {
+	if x != nil {
+		return x.MembershipTarget
+	}
+	return nil
+}
+
+// Fence says why a primary has stopped writes.
+type Fence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Cause Fence_Cause            `protobuf:"varint,1,opt,name=cause,proto3,enum=plimsoll.wire.Fence_Cause" json:"cause,omitempty"`
+	// The state version that began the fence.
+	Id uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	// The standby's promotion that this fence answers, or zero.
+	PromotionId uint64 `protobuf:"varint,3,opt,name=promotion_id,json=promotionId,proto3" json:"promotion_id,omitempty"`
+	// Every shard has applied the fence and has no transaction in doubt. The
+	// remaining fields are set from then on.
+	Drained             bool   `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
+	LastCommitTimestamp uint64 `protobuf:"varint,5,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
+	// In Unix nanoseconds.
+	WallTime      int64 `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Fence) GetCause() Fence_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Fence_CAUSE_UNSPECIFIED
+}
+
+func (x *Fence) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Fence) GetPromotionId() uint64 {
+	if x != nil {
+		return x.PromotionId
+	}
+	return 0
+}
+
+func (x *Fence) GetDrained() bool {
+	if x != nil {
+		return x.Drained
+	}
+	return false
+}
+
+func (x *Fence) GetLastCommitTimestamp() uint64 {
+	if x != nil {
+		return x.LastCommitTimestamp
+	}
+	return 0
+}
+
+func (x *Fence) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+// SiteSummary is the part of a SiteState that the other site acts on.
+type SiteSummary struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Role         Role                   `protobuf:"varint,2,opt,name=role,proto3,enum=plimsoll.wire.Role" json:"role,omitempty"`
+	Timelines    []*Timeline            `protobuf:"bytes,3,rep,name=timelines,proto3" json:"timelines,omitempty"`
+	Control      *Placement             `protobuf:"bytes,4,opt,name=control,proto3" json:"control,omitempty"`
+	ReplicaCount uint32                 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	LimitState   LimitState             `protobuf:"varint,6,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
+	Fence        *Fence                 `protobuf:"bytes,7,opt,name=fence,proto3" json:"fence,omitempty"`
+	// The ID of a running forced promotion, which asks the primary to fence.
+	PromotionId      uint64 `protobuf:"varint,8,opt,name=promotion_id,json=promotionId,proto3" json:"promotion_id,omitempty"`
+	DeclinedHandover uint64 `protobuf:"varint,9,opt,name=declined_handover,json=declinedHandover,proto3" json:"declined_handover,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *SiteSummary) Reset() {
+	*x = SiteSummary{}
+	mi := &file_internal_wire_site_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteSummary) ProtoMessage() {}
+
+func (x *SiteSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
+func (*SiteSummary) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SiteSummary) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetRole() Role {
+	if x != nil {
+		return x.Role
+	}
+	return Role_ROLE_UNSPECIFIED
+}
+
+func (x *SiteSummary) GetTimelines() []*Timeline {
+	if x != nil {
+		return x.Timelines
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetControl() *Placement {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetLimitState() LimitState {
+	if x != nil {
+		return x.LimitState
+	}
+	return LimitState_LIMIT_ENFORCED
+}
+
+func (x *SiteSummary) GetFence() *Fence {
+	if x != nil {
+		return x.Fence
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetPromotionId() uint64 {
+	if x != nil {
+		return x.PromotionId
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetDeclinedHandover() uint64 {
+	if x != nil {
+		return x.DeclinedHandover
+	}
+	return 0
+}
+
+// MembershipTarget is where a membership procedure ends.
+type MembershipTarget struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Shards  []*Placement           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Control *Placement             `protobuf:"bytes,2,opt,name=control,proto3" json:"control,omitempty"`
+	// Members that are removed once no group has a replica on them.
+	Leaving       []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipTarget) Reset() {
+	*x = MembershipTarget{}
+	mi := &file_internal_wire_site_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipTarget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipTarget) ProtoMessage() {}
+
+func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
+func (*MembershipTarget) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MembershipTarget) GetShards() []*Placement {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *MembershipTarget) GetControl() *Placement {
+	if x != nil {
+		return x.Control
+	}
+	return nil
+}
+
+func (x *MembershipTarget) GetLeaving() []uint32 {
+	if x != nil {
+		return x.Leaving
+	}
+	return nil
+}
+
 // SiteProgress holds the site's watermarks. The agent sends it to its node's
 // actors when it changes. Within a timeline, no timestamp decreases.
 type SiteProgress struct {
@@ -471,7 +941,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +953,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +966,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -552,7 +1022,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +1034,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +1047,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -609,7 +1079,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -621,7 +1091,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -634,7 +1104,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -669,7 +1139,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +1151,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +1164,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -714,7 +1184,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -726,7 +1196,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -739,7 +1209,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -767,7 +1237,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +1249,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +1262,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -864,7 +1334,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -876,7 +1346,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -889,7 +1359,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1001,7 +1471,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1483,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1496,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1040,7 +1510,7 @@ var File_internal_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/site.proto\x12\rplimsoll.wire\"\x8c\x01\n" +
+	"\x18internal/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\"\x8c\x01\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
@@ -1057,7 +1527,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x85\x03\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9d\a\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -1067,7 +1537,51 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\a \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
-	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\"\xe0\x01\n" +
+	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12:\n" +
+	"\vlimit_state\x18\n" +
+	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
+	"limitState\x12\x1f\n" +
+	"\vepoch_floor\x18\v \x01(\x04R\n" +
+	"epochFloor\x12*\n" +
+	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
+	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
+	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
+	"\x11declined_handover\x18\x0f \x01(\x04R\x10declinedHandover\x12+\n" +
+	"\x11rejected_timeline\x18\x10 \x01(\x06R\x10rejectedTimeline\x12=\n" +
+	"\x0esite_procedure\x18\x11 \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
+	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12L\n" +
+	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\"\xc1\x02\n" +
+	"\x05Fence\x120\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
+	"\fpromotion_id\x18\x03 \x01(\x04R\vpromotionId\x12\x18\n" +
+	"\adrained\x18\x04 \x01(\bR\adrained\x122\n" +
+	"\x15last_commit_timestamp\x18\x05 \x01(\x04R\x13lastCommitTimestamp\x12\x1b\n" +
+	"\twall_time\x18\x06 \x01(\x03R\bwallTime\"h\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
+	"\n" +
+	"SWITCHOVER\x10\x01\x12\f\n" +
+	"\bHANDOVER\x10\x02\x12\r\n" +
+	"\tPROMOTION\x10\x03\x12\x0e\n" +
+	"\n" +
+	"SUPERSEDED\x10\x04\x12\v\n" +
+	"\aSIBLING\x10\x05\"\x98\x03\n" +
+	"\vSiteSummary\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
+	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
+	"\ttimelines\x18\x03 \x03(\v2\x17.plimsoll.wire.TimelineR\ttimelines\x122\n" +
+	"\acontrol\x18\x04 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12#\n" +
+	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12:\n" +
+	"\vlimit_state\x18\x06 \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
+	"limitState\x12*\n" +
+	"\x05fence\x18\a \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x12!\n" +
+	"\fpromotion_id\x18\b \x01(\x04R\vpromotionId\x12+\n" +
+	"\x11declined_handover\x18\t \x01(\x04R\x10declinedHandover\"\x92\x01\n" +
+	"\x10MembershipTarget\x120\n" +
+	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
+	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
+	"\aleaving\x18\x03 \x03(\rR\aleaving\"\xe0\x01\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -1118,7 +1632,14 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x17\n" +
 	"\x13ROLE_FENCED_PRIMARY\x10\x02\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x03\x12\x17\n" +
-	"\x13ROLE_FENCED_STANDBY\x10\x04B2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x13ROLE_FENCED_STANDBY\x10\x04*x\n" +
+	"\n" +
+	"LimitState\x12\x12\n" +
+	"\x0eLIMIT_ENFORCED\x10\x00\x12\x14\n" +
+	"\x10LIMIT_NO_STANDBY\x10\x01\x12\x13\n" +
+	"\x0fLIMIT_SUSPENDED\x10\x02\x12\x15\n" +
+	"\x11LIMIT_CATCHING_UP\x10\x03\x12\x14\n" +
+	"\x10LIMIT_FIRST_COPY\x10\x04B2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_site_proto_rawDescOnce sync.Once
@@ -1132,38 +1653,58 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 	return file_internal_wire_site_proto_rawDescData
 }
 
-var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_site_proto_goTypes = []any{
-	(Role)(0),              // 0: plimsoll.wire.Role
-	(*Mode)(nil),           // 1: plimsoll.wire.Mode
-	(*Timeline)(nil),       // 2: plimsoll.wire.Timeline
-	(*Member)(nil),         // 3: plimsoll.wire.Member
-	(*Placement)(nil),      // 4: plimsoll.wire.Placement
-	(*SiteState)(nil),      // 5: plimsoll.wire.SiteState
-	(*SiteProgress)(nil),   // 6: plimsoll.wire.SiteProgress
-	(*ShardBacklog)(nil),   // 7: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),       // 8: plimsoll.wire.Liveness
-	(*ConnectionLost)(nil), // 9: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),   // 10: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),  // 11: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),    // 12: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),   // 13: plimsoll.wire.ShardReports
+	(Role)(0),                    // 0: plimsoll.wire.Role
+	(LimitState)(0),              // 1: plimsoll.wire.LimitState
+	(Fence_Cause)(0),             // 2: plimsoll.wire.Fence.Cause
+	(*Mode)(nil),                 // 3: plimsoll.wire.Mode
+	(*Timeline)(nil),             // 4: plimsoll.wire.Timeline
+	(*Member)(nil),               // 5: plimsoll.wire.Member
+	(*Placement)(nil),            // 6: plimsoll.wire.Placement
+	(*SiteState)(nil),            // 7: plimsoll.wire.SiteState
+	(*Fence)(nil),                // 8: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 9: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 10: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 11: plimsoll.wire.SiteProgress
+	(*ShardBacklog)(nil),         // 12: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 13: plimsoll.wire.Liveness
+	(*ConnectionLost)(nil),       // 14: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 15: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 16: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 17: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 18: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 19: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
-	1,  // 1: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	2,  // 2: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	3,  // 3: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	4,  // 4: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	4,  // 5: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
-	7,  // 6: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	12, // 7: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	3,  // 1: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	4,  // 2: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	5,  // 3: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	6,  // 4: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	6,  // 5: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	1,  // 6: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
+	8,  // 7: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	9,  // 8: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	19, // 9: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	19, // 10: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	10, // 11: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	2,  // 12: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 13: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	4,  // 14: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	6,  // 15: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 16: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	8,  // 17: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	6,  // 18: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	6,  // 19: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	12, // 20: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	17, // 21: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -1176,8 +1717,8 @@ func file_internal_wire_site_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   13,
+			NumEnums:      3,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

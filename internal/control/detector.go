@@ -1,0 +1,204 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	heartbeatInterval = 100 * time.Millisecond
+	silenceTimeout    = 400 * time.Millisecond
+	// unheardTimeout is the time that a peer gets to hear this node again, after
+	// it has said that it does not. It covers a restart or a pause of this node.
+	unheardTimeout = 200 * time.Millisecond
+	// firstContactTimeout is the time that a new peer gets to connect.
+	firstContactTimeout = time.Second
+	// maxClockStep bounds how far one tick advances the detector's clock.
+	maxClockStep = 3 * actor.TickInterval
+	// stallThreshold is the duration of one log write at which a node hands over its leaderships.
+	stallThreshold = 500 * time.Millisecond
+	// stallHoldTime is how long a node keeps draining after a stall.
+	stallHoldTime = 3 * time.Second
+)
+
+// detector decides which nodes of the site are dead or draining.
+//
+// Its clock advances only while the agent runs. A pause or CPU starvation of
+// this node therefore never looks like a peer's silence.
+type detector struct {
+	env  actor.Env
+	log  wal.Log
+	self kv.NodeID
+
+	peers    []*peer // ascending by node
+	liveness *wire.Liveness
+
+	clock, lastTick, nextHeartbeat time.Duration
+	syncStall, stalledUntil        time.Duration
+	isStopping                     bool
+}
+
+// peer is what the detector knows about another node. Times are on its clock.
+type peer struct {
+	node kv.NodeID
+	// heardUntil is when this node stops saying that it hears the peer.
+	heardUntil time.Duration
+	// aliveUntil is when the peer counts as dead. Only a heartbeat that shows
+	// that both directions work extends it.
+	aliveUntil time.Duration
+	// last is nil before the first heartbeat.
+	last *wire.Heartbeat
+}
+
+func newDetector(env actor.Env, log wal.Log, self kv.NodeID, nodes []kv.NodeID) *detector {
+	d := &detector{env: env, log: log, self: self, liveness: &wire.Liveness{}}
+	d.setPeers(nodes)
+	return d
+}
+
+// setPeers makes nodes the site's members. A new member starts as alive.
+func (d *detector) setPeers(nodes []kv.NodeID) {
+	var peers []*peer
+	for _, node := range slices.Sorted(slices.Values(nodes)) {
+		if known := d.findPeer(node); known != nil {
+			peers = append(peers, known)
+		} else if node != d.self {
+			peers = append(peers, &peer{node: node, heardUntil: d.clock + firstContactTimeout, aliveUntil: d.clock + firstContactTimeout})
+		}
+	}
+	d.peers = peers
+}
+
+func (d *detector) findPeer(node kv.NodeID) *peer {
+	index, isFound := slices.BinarySearchFunc(d.peers, node, func(p *peer, node kv.NodeID) int { return int(p.node) - int(node) })
+	if !isFound {
+		return nil
+	}
+	return d.peers[index]
+}
+
+// tick advances the clock, and reports whether heartbeats are due.
+func (d *detector) tick() bool {
+	now := d.env.Now()
+	d.clock += min(now-d.lastTick, maxClockStep)
+	d.lastTick = now
+	if now < d.nextHeartbeat {
+		return false
+	}
+	d.nextHeartbeat = now + heartbeatInterval
+	if d.syncStall = d.log.GetStats().SyncStall; d.syncStall >= stallThreshold && !d.isStallShared() {
+		d.stalledUntil = d.clock + stallHoldTime
+	}
+	return true
+}
+
+// isStallShared reports whether most live peers are stalled too, as on a shared
+// disk. Moving leaderships would then only add elections.
+func (d *detector) isStallShared() bool {
+	liveCount, stalledCount := 0, 0
+	for _, p := range d.peers {
+		if d.clock < p.aliveUntil {
+			liveCount++
+			if time.Duration(p.last.GetSyncStallMs())*time.Millisecond >= stallThreshold/4 {
+				stalledCount++
+			}
+		}
+	}
+	return 2*stalledCount > liveCount
+}
+
+// recordHeartbeat reports whether p was silent before, and should be answered at once.
+func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
+	wasSilent := d.clock >= p.heardUntil
+	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout
+	if heartbeat.HearsReceiver {
+		p.aliveUntil = p.heardUntil
+	} else {
+		p.aliveUntil = min(p.aliveUntil, d.clock+unheardTimeout)
+	}
+	return wasSilent
+}
+
+func (d *detector) recordConnectionLoss(node kv.NodeID) {
+	if p := d.findPeer(node); p != nil {
+		p.aliveUntil = 0
+	}
+}
+
+// updateLiveness reports whether the verdict has changed.
+func (d *detector) updateLiveness() bool {
+	var dead, draining []uint32
+	for _, p := range d.peers {
+		if d.clock >= p.aliveUntil {
+			dead = append(dead, uint32(p.node))
+		} else if p.last.GetDraining() {
+			draining = append(draining, uint32(p.node))
+		}
+	}
+	isDraining := d.isStopping || d.clock < d.stalledUntil
+	if isDraining == d.liveness.Draining && slices.Equal(dead, d.liveness.Dead) && slices.Equal(draining, d.liveness.DrainingPeers) {
+		return false
+	}
+	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining}
+	return true
+}
+
+func (d *detector) isDead(node kv.NodeID) bool { return slices.Contains(d.liveness.Dead, uint32(node)) }
+
+func (d *detector) canLead(node kv.NodeID) bool {
+	return !d.isDead(node) && !slices.Contains(d.liveness.DrainingPeers, uint32(node))
+}
+
+func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
+	if a.leader != nil && heartbeat.StateVersion < a.state.Version {
+		// This also reaches a node that is about to join or has been removed.
+		a.leader.sendState(from)
+	}
+	p := a.detector.findPeer(from)
+	if p == nil {
+		return
+	}
+	isNews := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
+	if a.detector.recordHeartbeat(p, heartbeat) {
+		a.sendHeartbeat(p, a.getCounters())
+	}
+	if isNews {
+		a.publishLiveness()
+	}
+}
+
+func (a *Agent) sendHeartbeats() {
+	counters := a.getCounters()
+	for _, p := range a.detector.peers {
+		a.sendHeartbeat(p, counters)
+	}
+}
+
+func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
+	d := a.detector
+	a.env.Send(p.node, &wire.Heartbeat{
+		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining,
+		SyncStallMs: uint32(d.syncStall.Milliseconds()), StateVersion: a.state.Version,
+		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
+	})
+}
+
+// publishLiveness tells the node's actors about a new verdict.
+func (a *Agent) publishLiveness() {
+	wasDraining := a.detector.liveness.Draining
+	if !a.detector.updateLiveness() {
+		return
+	}
+	liveness := a.detector.liveness
+	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers)
+	a.host.SetLiveness(liveness)
+	a.env.Send(a.config.Self, liveness)
+	if liveness.Draining != wasDraining {
+		a.sendHeartbeats()
+	}
+}

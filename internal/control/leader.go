@@ -1,0 +1,197 @@
+package control
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// evaluationInterval bounds how often the leader aggregates all shards.
+	evaluationInterval = time.Millisecond
+	backlogInterval    = 50 * time.Millisecond
+)
+
+// leader is the volatile state of one leadership of the control group. It has at
+// most one state, one cut and one epoch range in flight.
+type leader struct {
+	*Agent
+	term      uint64
+	startedAt time.Duration
+	sequencer sequencer
+
+	table     shardTable
+	shards    failover.Shards
+	frontiers frontierHistory
+	backlogs  []*wire.ShardBacklog
+	lag       lagProbe
+
+	// isStale means that something has happened since lastEvaluation.
+	isStale                               bool
+	lastEvaluation, lastCut, lastBacklogs time.Duration
+	isProposingState, isProposingCut      bool
+	// reply is sent when the state in flight has been applied.
+	reply *deferredReply
+	// procedureID has been the site procedure since procedureSeenAt.
+	procedureID     uint64
+	procedureSeenAt time.Duration
+
+	updates updateSchedule
+	beacons beaconSchedule
+}
+
+func newLeader(a *Agent) *leader {
+	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
+	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
+	l.lag.timeline = a.state.Mode.Timeline
+	l.aggregateShards()
+	l.announceState()
+	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
+	return l
+}
+
+func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
+	for _, report := range reports {
+		l.table.record(from, report, l.env.Now())
+	}
+	l.isStale = true
+}
+
+func (l *leader) tick() {
+	now := l.env.Now()
+	l.isStale, l.view.heardAt = true, now
+	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now)
+	if now-l.lastBacklogs >= backlogInterval {
+		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
+	}
+	if !l.isProposingState {
+		l.advanceMembership()
+	}
+	l.sendStatus()
+}
+
+func (l *leader) flush() {
+	if l.state.Mode.Role.IsPrimary() {
+		l.sequencer.maybeReserve(l.group)
+	}
+	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
+		l.isStale, l.lastEvaluation = false, now
+		l.aggregateShards()
+		l.maybeProposeCut()
+		l.updateProgress()
+		if !l.isProposingState {
+			l.proposeState(failover.Advance(l.state, l.observe()))
+		}
+	}
+	l.maybeSendUpdates()
+	l.maybeSendBeacon()
+}
+
+func (l *leader) aggregateShards() {
+	l.shards = l.table.aggregate(l.state.Mode, l.detector, l.env.Now())
+}
+
+func (l *leader) maybeProposeCut() {
+	cut, now := uint64(l.shards.Complete), l.env.Now()
+	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= urgentInterval {
+		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
+		l.lastCut = now
+	}
+}
+
+// updateProgress derives the site's watermarks from the reports and, on a primary, from the standby's beacon.
+func (l *leader) updateProgress() {
+	progress := &wire.SiteProgress{Timeline: l.state.Mode.Timeline}
+	if l.state.Mode.Role.IsStandby() {
+		progress.Cut = l.group.machine.Cut
+		progress.VisibleCut, progress.VisibleWallTime = min(uint64(l.shards.Applied), progress.Cut), l.shards.AppliedWallTime
+	} else {
+		progress.Watermark = uint64(l.shards.Complete)
+		if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil {
+			progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
+			progress.Backlogs = remote.Backlogs
+		}
+	}
+	if l.adoptProgress(progress) {
+		l.updates.hasNews, l.beacons.hasNews = true, l.state.Mode.Role.IsStandby()
+	}
+	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
+}
+
+func (l *leader) observe() failover.Observation {
+	now := l.env.Now()
+	if id := l.state.SiteProcedure.GetId(); id != l.procedureID {
+		l.procedureID, l.procedureSeenAt = id, now
+	}
+	remote, remoteMembers := l.link.getNews(l.state, now)
+	return failover.Observation{
+		Shards: l.shards, Cut: kv.Timestamp(l.progress.Cut),
+		Remote: remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
+		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
+		ProcedureTime: now - l.procedureSeenAt,
+		NextEpoch:     l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
+		WallTime: l.env.WallTime(), Random: l.env.Random,
+	}
+}
+
+// proposeState replicates next, which may be nil.
+func (l *leader) proposeState(next *wire.SiteState) {
+	if next == nil {
+		return
+	}
+	if !proto.Equal(failover.Summarize(next), failover.Summarize(l.state)) {
+		next.SummaryVersion = next.Version
+	}
+	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next})
+}
+
+// completeProposal is called after each record is applied. All of them are this leader's own.
+func (l *leader) completeProposal(record *wire.ControlRecord) {
+	l.isStale, l.lastEvaluation = true, l.env.Now()-evaluationInterval
+	switch {
+	case record.State != nil:
+		l.isProposingState = false
+		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
+		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
+			l.lag, l.frontiers, l.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
+		}
+		l.aggregateShards()
+		l.announceState()
+		l.sendDeferredReply()
+	case record.EpochCeiling != 0:
+		l.sequencer.limit, l.sequencer.isReserving = kv.Epoch(record.EpochCeiling), false
+	default:
+		l.isProposingCut = false
+	}
+}
+
+// lagProbe estimates the standby's lag as the time that an epoch takes to become visible there.
+type lagProbe struct {
+	timeline uint64
+	// epoch was not yet issued at startedAt. It is zero before the first probe.
+	epoch      kv.Epoch
+	startedAt  time.Duration
+	last       time.Duration
+	isMeasured bool
+}
+
+func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration) {
+	if p.epoch != 0 {
+		if visibleCut.Epoch() < p.epoch {
+			return
+		}
+		p.last, p.isMeasured = now-p.startedAt, true
+	}
+	p.epoch, p.startedAt = nextEpoch, now
+}
+
+func (p *lagProbe) getLag(now time.Duration) time.Duration {
+	if p.epoch == 0 {
+		return 0
+	}
+	return max(p.last, now-p.startedAt)
+}

@@ -1,0 +1,134 @@
+package control
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// beaconInterval paces a standby's beacons while its cut advances.
+	beaconInterval = 8 * time.Millisecond
+	// detailsInterval paces wire.BeaconDetails.
+	detailsInterval = 200 * time.Millisecond
+	// summaryResetTimeout is how long only older summaries must arrive before the
+	// other site counts as re-created, and not its beacons as reordered.
+	summaryResetTimeout = 2 * time.Second
+)
+
+// link is what a node has heard from the other site. Every control replica keeps
+// it, so that a new leader starts with it.
+type link struct {
+	// beacon and details are nil before the first ones arrive.
+	beacon       *wire.Beacon
+	details      *wire.BeaconDetails
+	heardAt      time.Duration
+	epochCeiling uint64
+	// olderSince is when the current run of older summaries began, or zero.
+	olderSince time.Duration
+	// isReset means that beacon is valid although the replicated summary has a higher version.
+	isReset bool
+}
+
+type beaconSchedule struct {
+	hasNews                 bool
+	lastSend                time.Duration
+	nextBeacon, nextDetails time.Duration
+}
+
+func (k *link) getSilence(now time.Duration) time.Duration {
+	if k.beacon == nil {
+		return math.MaxInt64
+	}
+	return now - k.heardAt
+}
+
+// getStandbyProgress returns nil unless the other site is a standby of timeline.
+func (k *link) getStandbyProgress(timeline uint64) *wire.SiteProgress {
+	if k.beacon.GetSummary().GetRole().IsStandby() && k.beacon.Progress.GetTimeline() == timeline {
+		return k.beacon.Progress
+	}
+	return nil
+}
+
+// getNews returns the other site's summary and members, unless they may be older than those in state.
+func (k *link) getNews(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
+	if k.getSilence(now) >= failover.LinkTimeout || k.beacon.Summary.Version < state.Remote.GetVersion() && !k.isReset {
+		return nil, nil
+	}
+	return k.beacon.Summary, k.details.GetMembers()
+}
+
+// record ignores a beacon whose summary is older than the latest one, or than knownVersion.
+func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duration) {
+	k.epochCeiling = max(k.epochCeiling, beacon.EpochCeiling)
+	newestVersion := k.beacon.GetSummary().GetVersion()
+	if !k.isReset {
+		newestVersion = max(newestVersion, knownVersion)
+	}
+	if beacon.Summary.Version < newestVersion {
+		if k.olderSince == 0 {
+			k.olderSince = now
+		}
+		if now-k.olderSince < summaryResetTimeout {
+			return
+		}
+	}
+	k.beacon, k.heardAt, k.olderSince, k.isReset = beacon, now, 0, beacon.Summary.Version < knownVersion
+	if beacon.Details != nil {
+		k.details = beacon.Details
+	}
+}
+
+func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
+	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
+	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
+		return
+	}
+	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())
+	if a.leader != nil {
+		a.leader.isStale = true
+		return
+	}
+	// The sender has an outdated list of this site's control nodes.
+	isFromOtherSite := a.detector.findPeer(from) == nil
+	if leader := a.getControlLeader(); isFromOtherSite && leader != 0 && !slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
+		a.env.Send(leader, beacon)
+	}
+}
+
+func (l *leader) maybeSendBeacon() {
+	now, schedule := l.env.Now(), &l.beacons
+	if now < schedule.nextBeacon && (!schedule.hasNews || now-schedule.lastSend < beaconInterval) {
+		return
+	}
+	schedule.hasNews, schedule.lastSend, schedule.nextBeacon = false, now, now+idleInterval
+	if isRunning(l.state.SiteProcedure) || l.state.Fence != nil {
+		// A lost beacon would prolong the pause in writes.
+		schedule.nextBeacon = now + idleInterval/4
+	}
+	beacon := &wire.Beacon{Site: l.state.Site, Summary: failover.Summarize(l.state), EpochCeiling: l.group.machine.EpochCeiling}
+	if p := l.progress; l.state.Mode.Role.IsStandby() {
+		beacon.Progress = &wire.SiteProgress{
+			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
+		}
+	}
+	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
+	if now >= schedule.nextDetails {
+		schedule.nextDetails = now + detailsInterval
+		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
+		if l.link.getSilence(now) >= failover.LinkTimeout {
+			recipients = nil
+		}
+	}
+	if len(recipients) == 0 && beacon.Details != nil {
+		recipients = l.state.ListRemoteNodes()
+	}
+	for _, node := range recipients {
+		l.env.Send(node, beacon)
+	}
+}

@@ -1,0 +1,131 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// reorderWindow is the time for which a report outranks those that look older.
+	// After it, they show that the shard has lost its disk or was re-formed.
+	reorderWindow = time.Second
+	// backlogAge is how far a shard must be behind the others to count as a backlog.
+	backlogAge = 250 * time.Millisecond
+	// maxBacklogCount bounds the backlogs in a SiteProgress. The worst come first.
+	maxBacklogCount = 256
+)
+
+// shardTable holds the control leader's latest report per shard.
+type shardTable []shardEntry
+
+type shardEntry struct {
+	// localReport.ShardReport is nil before the first report.
+	localReport
+	leader kv.NodeID
+}
+
+func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now time.Duration) {
+	if int(report.Shard) >= len(table) {
+		return
+	}
+	entry := &table[report.Shard]
+	order := cmp.Or(
+		cmp.Compare(report.Term, entry.GetTerm()),
+		cmp.Compare(report.ModeVersion, entry.GetModeVersion()),
+		cmp.Compare(report.CompleteTimestamp, entry.GetCompleteTimestamp()),
+		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
+	if order >= 0 || now-entry.receivedAt >= reorderWindow {
+		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
+	}
+}
+
+// getLeader returns zero unless the shard has recently reported from a live node.
+func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
+	if !entry.isRecent(now) || d.isDead(entry.leader) {
+		return 0
+	}
+	return entry.leader
+}
+
+// aggregate summarizes the reports under mode.
+func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duration) failover.Shards {
+	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
+	for index := range table {
+		entry, shard := &table[index], kv.ShardID(index)
+		if entry.getLeader(d, now) == 0 {
+			if shards.LeaderlessCount++; shards.LeaderlessCount == 1 {
+				shards.FirstLeaderless = shard
+			}
+		}
+		if entry.GetModeVersion() != mode.Version || entry.Timeline != mode.Timeline {
+			if shards.PendingCount++; shards.PendingCount == 1 {
+				shards.FirstPending = shard
+			}
+			continue
+		}
+		shards.InDoubtCount += int(entry.InDoubtCount)
+		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
+		if complete := kv.Timestamp(entry.CompleteTimestamp); complete < shards.Complete {
+			shards.Complete, shards.SlowestShard = complete, shard
+		}
+		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {
+			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
+		}
+	}
+	if shards.PendingCount > 0 {
+		shards.Complete, shards.Applied = 0, 0
+	}
+	return shards
+}
+
+// frontier is how far a site's fastest shard and its cut were at one time.
+type frontier struct{ complete, cut uint64 }
+
+// frontierHistory provides a frontier that is one to two backlogAge old.
+type frontierHistory struct {
+	old, recent frontier
+	sampledAt   time.Duration
+}
+
+func (h *frontierHistory) maybeSample(table shardTable, mode *wire.Mode, cut uint64, now time.Duration) {
+	if now-h.sampledAt < backlogAge {
+		return
+	}
+	h.old, h.recent, h.sampledAt = h.recent, frontier{cut: cut}, now
+	for index := range table {
+		if entry := &table[index]; entry.GetTimeline() == mode.Timeline {
+			h.recent.complete = max(h.recent.complete, entry.CompleteTimestamp)
+		}
+	}
+}
+
+// listBacklogs returns the shards that have not reached reference, the slowest first.
+func (table shardTable) listBacklogs(mode *wire.Mode, reference frontier) []*wire.ShardBacklog {
+	var backlogs []*wire.ShardBacklog
+	for index := range table {
+		switch entry := &table[index]; {
+		case entry.GetTimeline() != mode.Timeline:
+		case mode.Role.IsStandby() && entry.AppliedTimestamp < reference.cut:
+			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.AppliedTimestamp})
+		case entry.CompleteTimestamp < reference.complete:
+			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.CompleteTimestamp})
+		}
+	}
+	slices.SortStableFunc(backlogs, func(left, right *wire.ShardBacklog) int { return cmp.Compare(left.Timestamp, right.Timestamp) })
+	return backlogs[:min(len(backlogs), maxBacklogCount)]
+}
+
+func (table shardTable) listLostSources() []*wire.LostSource {
+	var sources []*wire.LostSource
+	for index := range table {
+		if entry := &table[index]; entry.GetLostBatchCount() > 0 {
+			sources = append(sources, &wire.LostSource{Shard: entry.Shard, Leader: uint32(entry.leader), BatchCount: entry.LostBatchCount})
+		}
+	}
+	return sources
+}

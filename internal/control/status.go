@@ -1,0 +1,204 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// GetStatus returns this node's view of its site. It needs no quorum. The
+// gateway owns the lag measurement, so StandbyStatus.LagMs and WritesRefused are unset.
+func (a *Agent) GetStatus() *pb.SiteStatus {
+	state := a.state
+	status, isCurrent := a.getLeaderStatus()
+	status.Site, status.Role, status.Timeline = state.Site, getSiteRole(state.Mode.Role), state.Mode.Timeline
+	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
+	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
+	status.Nodes = a.listNodeStatuses()
+	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
+	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
+	for _, timeline := range state.Timelines {
+		status.Timelines = append(status.Timelines, timeline.Id)
+	}
+	status.Available = status.Available && isCurrent && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
+	for _, shard := range status.Shards {
+		if a.detector.isDead(kv.NodeID(shard.Leader)) {
+			shard.Leader, status.Available = 0, false
+		}
+	}
+	standby := status.Standby
+	standby.Cut, standby.VisibleCut = a.progress.Cut, a.progress.VisibleCut
+	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.config.LagLimit.Milliseconds()), state.LimitLiftedReason
+	if status.ControlLeader == 0 {
+		standby.PinningShard, standby.PinningNode = 0, 0
+		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)
+	}
+	return status
+}
+
+// getLeaderStatus returns the part of the status that only the control leader
+// can compute, and whether it describes the current Mode.
+func (a *Agent) getLeaderStatus() (status *pb.SiteStatus, isCurrent bool) {
+	if a.leader != nil {
+		return a.leader.buildStatus(), true
+	}
+	status = &pb.SiteStatus{}
+	if update := a.view.status; update != nil && status.UnmarshalVT(update.Status) == nil && status.Standby != nil {
+		return status, update.ModeVersion == a.state.Mode.Version
+	}
+	status = &pb.SiteStatus{Standby: &pb.StandbyStatus{}}
+	for shard := range a.reporter.reports {
+		var leader kv.NodeID
+		report := &a.reporter.reports[shard]
+		if report.isRecent(a.env.Now()) {
+			leader = a.config.Self
+		}
+		status.Shards = append(status.Shards, newShardStatus(shard, leader, report.ShardReport))
+	}
+	return status, false
+}
+
+func newShardStatus(shard int, leader kv.NodeID, report *wire.ShardReport) *pb.ShardStatus {
+	return &pb.ShardStatus{
+		Shard: uint32(shard), Leader: uint32(leader), Term: report.GetTerm(),
+		Voters: report.GetVoters(), Learners: report.GetLearners(), Synchronized: report.GetSynchronized(),
+		CompleteTimestamp: report.GetCompleteTimestamp(), InDoubtCount: report.GetInDoubtCount(),
+	}
+}
+
+// mergeProcedure returns the replicated procedure with the step that the leader has described.
+func mergeProcedure(replicated, described *pb.Procedure) *pb.Procedure {
+	if !isRunning(replicated) {
+		return replicated
+	}
+	if isRunning(described) && described.Id == replicated.Id {
+		return described
+	}
+	return withMessage(replicated, "started")
+}
+
+func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {
+	procedure = procedure.CloneVT()
+	procedure.Message = message
+	return procedure
+}
+
+func getSiteRole(role wire.Role) pb.SiteRole {
+	switch role {
+	case wire.Role_ROLE_PRIMARY:
+		return pb.SiteRole_PRIMARY
+	case wire.Role_ROLE_STANDBY:
+		return pb.SiteRole_STANDBY
+	default:
+		return pb.SiteRole_FENCED
+	}
+}
+
+func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
+	var nodes []*pb.NodeStatus
+	for _, node := range a.localNodes {
+		counters := a.getCounters()
+		if p := a.detector.findPeer(node); p != nil {
+			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes()}
+		}
+		nodes = append(nodes, &pb.NodeStatus{
+			Id: uint32(node), Alive: !a.detector.isDead(node),
+			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
+		})
+	}
+	return nodes
+}
+
+func (l *leader) buildStatus() *pb.SiteStatus {
+	pin := l.findPin()
+	status := &pb.SiteStatus{
+		Available: l.shards.PendingCount == 0 && l.shards.LeaderlessCount == 0,
+		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
+		Shards:    make([]*pb.ShardStatus, len(l.table)),
+	}
+	for shard := range l.table {
+		entry := &l.table[shard]
+		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)
+	}
+	for _, source := range l.listLostSources() {
+		status.LostBatchCount += uint64(source.BatchCount)
+	}
+	if isRunning(l.state.SiteProcedure) {
+		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
+	}
+	if isRunning(l.state.MembershipProcedure) {
+		status.MembershipProcedure = withMessage(l.state.MembershipProcedure, l.describeMembershipStep())
+	}
+	return status
+}
+
+// listLostSources returns the shards of both sites that hold lost commits.
+func (l *leader) listLostSources() []*wire.LostSource {
+	return append(l.table.listLostSources(), l.link.details.GetLostSources()...)
+}
+
+// findPin returns what holds the cut back, or nil. A cause in the primary
+// explains its effect in the standby, so it comes first.
+func (l *leader) findPin() *wire.CutPin {
+	if l.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+		return l.findShardPin()
+	}
+	if l.link.beacon == nil {
+		return &wire.CutPin{Cause: "nothing has arrived from the other site"}
+	}
+	if silence := l.link.getSilence(l.env.Now()); silence >= failover.LinkTimeout {
+		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", l.link.beacon.Site, silence.Round(100*time.Millisecond))}
+	}
+	if timelines := l.link.beacon.Summary.Timelines; timelines[len(timelines)-1].Id != l.state.Mode.Timeline {
+		return &wire.CutPin{Cause: fmt.Sprintf("site %q is on another timeline", l.link.beacon.Site)}
+	}
+	primaryPin, standbyPin := l.findShardPin(), l.link.details.GetPin()
+	if l.state.Mode.Role.IsStandby() {
+		primaryPin, standbyPin = standbyPin, primaryPin
+	}
+	if primaryPin != nil {
+		return primaryPin
+	}
+	return standbyPin
+}
+
+// findShardPin returns what holds this site's watermark or cut back, or nil.
+func (l *leader) findShardPin() *wire.CutPin {
+	newPin := func(shard kv.ShardID, cause string) *wire.CutPin {
+		node := uint32(l.table[shard].leader)
+		if node == 0 {
+			node = l.state.Shards[shard].Nodes[0]
+		}
+		return &wire.CutPin{Shard: uint32(shard), Node: node, Cause: fmt.Sprintf("shard %d of site %q %s", shard, l.state.Site, cause)}
+	}
+	isStandby := l.state.Mode.Role.IsStandby()
+	switch silence := l.link.getSilence(l.env.Now()); {
+	case l.shards.LeaderlessCount > 0:
+		return newPin(l.shards.FirstLeaderless, "has no leader")
+	case l.shards.PendingCount > 0:
+		return newPin(l.shards.FirstPending, "has not applied the site's role yet")
+	case isStandby && silence >= failover.LinkTimeout:
+		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent", l.state.Site)}
+	case isStandby && uint64(l.shards.Complete) < l.group.machine.Cut:
+		return newPin(l.shards.SlowestShard, "is below the cut and is being refilled")
+	case len(l.backlogs) == 0:
+		return nil
+	}
+	slowest := l.backlogs[0]
+	shard, entry := kv.ShardID(slowest.Shard), &l.table[slowest.Shard]
+	switch {
+	case !isStandby && entry.InDoubtCount > 0:
+		return newPin(shard, fmt.Sprintf("has %d transactions in doubt", entry.InDoubtCount))
+	case !isStandby:
+		return newPin(shard, "is slow to close timestamps")
+	case entry.AppliedTimestamp < l.frontiers.old.cut:
+		return newPin(shard, fmt.Sprintf("is slow to apply: it holds %d bytes of changes", entry.BacklogBytes))
+	default:
+		return newPin(shard, "is slow to receive")
+	}
+}

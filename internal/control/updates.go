@@ -1,0 +1,116 @@
+package control
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// idleInterval is the longest gap between a leader's updates or beacons.
+	idleInterval = 100 * time.Millisecond
+	// primaryUpdateInterval paces a primary's progress, on which no request waits.
+	primaryUpdateInterval = 10 * time.Millisecond
+	// updateCostPerNode stretches the interval between updates in a large site.
+	updateCostPerNode = 400 * time.Microsecond
+	// statusCostPerShard is the time budgeted for sending one shard's status to one node.
+	statusCostPerShard = 10 * time.Microsecond
+	// leaderTimeout is the silence after which a node has no control leader.
+	leaderTimeout = time.Second
+)
+
+// leaderView is what a node has heard from the control leader.
+type leaderView struct {
+	leader  kv.NodeID
+	term    uint64
+	heardAt time.Duration
+	// status is the last update that had a status, or nil.
+	status *wire.SiteUpdate
+}
+
+type updateSchedule struct {
+	hasNews              bool
+	lastSend, lastStatus time.Duration
+}
+
+// getControlLeader returns zero unless a live leader has been heard from recently.
+func (a *Agent) getControlLeader() kv.NodeID {
+	if a.env.Now()-a.view.heardAt >= leaderTimeout || a.detector.isDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
+		return 0
+	}
+	return a.view.leader
+}
+
+func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
+	// Even a deposed leader sends only committed values.
+	if state := update.State; state != nil {
+		if state.Site != a.state.Site || len(state.Shards) != len(a.state.Shards) || state.Mode == nil {
+			return
+		}
+		if a.leader == nil {
+			a.adoptState(state)
+		}
+	}
+	// A re-formed group may have a lower term.
+	if a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
+		return
+	}
+	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
+	if len(update.Status) > 0 {
+		a.view.status = update
+	}
+	a.adoptProgress(update.Progress)
+}
+
+func (l *leader) newUpdate() *wire.SiteUpdate {
+	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version}
+}
+
+func (l *leader) broadcast(update *wire.SiteUpdate) {
+	for _, node := range l.localNodes {
+		if node != l.config.Self {
+			l.env.Send(node, update)
+		}
+	}
+	l.updates.hasNews, l.updates.lastSend = false, l.env.Now()
+}
+
+// announceState sends the state to all nodes, and its summary to the other site.
+func (l *leader) announceState() {
+	update := l.newUpdate()
+	update.State = l.state
+	l.broadcast(update)
+	l.beacons = beaconSchedule{}
+}
+
+func (l *leader) sendState(to kv.NodeID) {
+	update := l.newUpdate()
+	update.State = l.state
+	l.env.Send(to, update)
+}
+
+func (l *leader) maybeSendUpdates() {
+	interval := idleInterval
+	if l.updates.hasNews {
+		interval = max(urgentInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
+		if isSteadyPrimary(l.state) {
+			interval = max(interval, primaryUpdateInterval)
+		}
+	}
+	if l.env.Now()-l.updates.lastSend >= interval {
+		l.broadcast(l.newUpdate())
+	}
+}
+
+// sendStatus gives every node the material to answer GetStatus on its own.
+func (l *leader) sendStatus() {
+	interval := max(idleInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
+	if l.env.Now()-l.updates.lastStatus < interval {
+		return
+	}
+	update := l.newUpdate()
+	update.Status = wire.Marshal(l.buildStatus())
+	l.view.status, l.updates.lastStatus = update, l.env.Now()
+	l.broadcast(update)
+}

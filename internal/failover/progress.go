@@ -1,0 +1,35 @@
+package failover
+
+import (
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// DescribeStep returns what the running site procedure is waiting for.
+func DescribeStep(state *wire.SiteState, observation Observation) string {
+	return (&transition{Observation: observation, state: state}).describeStep()
+}
+
+func (t *transition) describeStep() string {
+	switch cause := t.state.Fence.GetCause(); {
+	case t.Shards.PendingCount > 0:
+		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
+	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:
+		return fmt.Sprintf("resolving %d transactions in doubt", t.Shards.InDoubtCount)
+	case cause == wire.Fence_SWITCHOVER:
+		return fmt.Sprintf("waiting for the standby to confirm the last commit, at timestamp %v (its cut is %v)", t.Shards.LastCommit, t.Cut)
+	case cause == wire.Fence_HANDOVER:
+		return "waiting for the other site to take over"
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_STANDBY:
+		return "asking the old primary to fence itself"
+	case t.getRole() == wire.Role_ROLE_STANDBY:
+		return fmt.Sprintf("catching up from timestamp %v: the cut is %v", kv.Timestamp(t.state.Mode.ForkTimestamp), t.Cut)
+	case t.getRole() == wire.Role_ROLE_PRIMARY:
+		return "waiting for the other site to follow"
+	default:
+		return fmt.Sprintf("waiting for shard %d, which is at timestamp %v", t.Shards.SlowestShard, t.Shards.Complete)
+	}
+}

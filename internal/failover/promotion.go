@@ -1,0 +1,155 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// fenceTimeout is how long a promotion waits for the old primary to fence and
+	// ship its last commits, and the silence after which it does not wait at all.
+	fenceTimeout = 400 * time.Millisecond
+	// wallTimeMargin widens the start of a loss window, because shards sample the
+	// wall time only when they close a timestamp.
+	wallTimeMargin = 250 * time.Millisecond
+)
+
+func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if t.getRole() == wire.Role_ROLE_PRIMARY {
+		if last := t.state.SiteProcedure; last.GetKind() == pb.ProcedureKind_PROMOTE && last.State == pb.Procedure_SUCCEEDED {
+			return last.CloneVT(), nil
+		}
+		return newSuccess("site %q is already the primary", t.state.Site), nil
+	}
+	if !request.Force && !request.DryRun {
+		return nil, errors.New("a promotion can lose acknowledged commits: pass --force, or use `plimsoll switchover` while both sites work")
+	}
+	if err := t.requirePromotable(); err != nil {
+		return nil, err
+	}
+	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
+	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.Complete), t.computeLossWindow()
+	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
+		t.state.Site, t.Shards.Complete, describeLoss(procedure.LossWindow))
+	if t.getRole() == wire.Role_ROLE_STANDBY && t.LinkSilence >= fenceTimeout {
+		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+	}
+	return procedure, nil
+}
+
+func (t *transition) requirePromotable() error {
+	if err := t.requireShardLeaders(); err != nil {
+		return err
+	}
+	if t.getRole().IsPrimary() {
+		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
+			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")
+		}
+		return nil
+	}
+	if t.Cut == 0 || t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
+		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy, and its slowest shard, %d, is at timestamp %v",
+			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete)
+	}
+	return t.requireCompleteCut()
+}
+
+func (t *transition) requireCompleteCut() error {
+	if t.getRole().IsStandby() && t.Shards.Complete < t.Cut {
+		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v, below the cut %v, and must be refilled from the primary",
+			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete, t.Cut)
+	}
+	return nil
+}
+
+func (t *transition) advancePromotion() {
+	switch t.getRole() {
+	case wire.Role_ROLE_STANDBY:
+		fence := t.findRemoteFence()
+		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= fenceTimeout {
+			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+		}
+	case wire.Role_ROLE_PRIMARY:
+		if t.Shards.PendingCount == 0 {
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s",
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow))
+		}
+	default:
+		// A fenced primary keeps all of its commits, so it waits until they are resolved.
+		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.Complete >= t.Shards.LastCommit) {
+			t.completePromotion()
+		}
+	}
+}
+
+func (t *transition) completePromotion() {
+	if err := t.requireCompleteCut(); err != nil {
+		t.finishProcedure(pb.Procedure_FAILED, "%v", err)
+		t.setRole(wire.Role_ROLE_STANDBY)
+		return
+	}
+	if t.state.SiteProcedure.Timeline != 0 {
+		// This promotion has had its effect, and the site was fenced afterwards.
+		t.finishProcedure(pb.Procedure_FAILED, "%s", DescribeFence(t.state))
+		return
+	}
+	if t.state.Fence.GetCause() == wire.Fence_SIBLING {
+		timelines := t.state.Remote.Timelines
+		t.edit().RejectedTimeline = timelines[len(timelines)-1].Id
+	}
+	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
+	t.startTimeline(false)
+	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
+}
+
+// findRemoteFence returns the old primary's fence if it is drained and lasts until this promotion ends.
+func (t *transition) findRemoteFence() *wire.Fence {
+	relation, _ := t.compareWithRemote()
+	fence := t.state.Remote.GetFence()
+	if relation == same && fence.GetDrained() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
+		return fence
+	}
+	return nil
+}
+
+// computeLossWindow returns what a fork at the shards' complete timestamp loses.
+func (t *transition) computeLossWindow() *pb.LossWindow {
+	if t.getRole().IsPrimary() {
+		// The other site may have been the primary ever since this one was fenced.
+		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.state.Fence.WallTime).Add(-wallTimeMargin).UnixMilli()}
+	}
+	// The primary measures lag from the visible cut, which is at or below Applied.
+	appliedTime := time.Unix(0, t.Shards.AppliedWallTime)
+	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: appliedTime.Add(-wallTimeMargin).UnixMilli()}
+	relation, _ := t.compareWithRemote()
+	switch fence := t.findRemoteFence(); {
+	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.Complete:
+		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
+	case fence != nil:
+		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
+		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
+	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.AppliedWallTime != 0:
+		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, appliedTime.Add(t.LagLimit).UnixMilli()+1
+	}
+	return window
+}
+
+func describeLoss(window *pb.LossWindow) string {
+	const layout = "2006-01-02T15:04:05.000Z"
+	start, end := time.UnixMilli(window.StartUnixMs).UTC().Format(layout), time.UnixMilli(window.EndUnixMs).UTC().Format(layout)
+	switch window.Bound {
+	case pb.LossWindow_EMPTY:
+		return "the old primary has fenced itself and no commit is lost"
+	case pb.LossWindow_FENCE:
+		return fmt.Sprintf("commits from %s until the old primary's fence at %s may be lost", start, end)
+	case pb.LossWindow_LAG_LIMIT:
+		return fmt.Sprintf("commits from %s to %s may be lost, unless `standby suspend` ran on the old primary while it was unreachable", start, end)
+	default:
+		return fmt.Sprintf("any commit on the other site from %s on may be lost, because its lag limit was not known to be in force", start)
+	}
+}

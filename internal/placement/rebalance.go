@@ -1,0 +1,158 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// balancer holds a placement while Rebalance improves it.
+type balancer struct {
+	nodes  []uint32
+	shards [][]uint32
+	// replicaCounts counts the replicas in shards per node.
+	replicaCounts map[uint32]int
+}
+
+// Rebalance returns a placement with replicaCount replicas per shard on nodes,
+// in which the nodes' replica counts differ by at most one. It moves a replica of
+// current only if its node is gone or has too many. replicaCount must not exceed len(nodes).
+func Rebalance(current []*wire.Placement, nodes []kv.NodeID, replicaCount int) []*wire.Placement {
+	b := &balancer{replicaCounts: map[uint32]int{}}
+	for _, node := range nodes {
+		b.nodes = append(b.nodes, uint32(node))
+	}
+	for _, placement := range current {
+		replicas := keepNodes(placement, nodes)
+		for _, node := range replicas {
+			b.replicaCounts[node]++
+		}
+		b.shards = append(b.shards, replicas)
+	}
+	for shard := range b.shards {
+		b.resizeShard(shard, replicaCount)
+	}
+	for b.moveReplica(current) {
+	}
+	b.balanceLeaders()
+	b.spreadSuccessors()
+	result := make([]*wire.Placement, len(b.shards))
+	for shard, replicas := range b.shards {
+		result[shard] = &wire.Placement{Nodes: replicas}
+	}
+	return result
+}
+
+func (b *balancer) compareLoad(left, right uint32) int {
+	return cmp.Compare(b.replicaCounts[left], b.replicaCounts[right])
+}
+
+func (b *balancer) resizeShard(shard, replicaCount int) {
+	for len(b.shards[shard]) > replicaCount {
+		busiest := slices.MaxFunc(b.shards[shard][1:], b.compareLoad)
+		b.shards[shard] = remove(b.shards[shard], busiest)
+		b.replicaCounts[busiest]--
+	}
+	for len(b.shards[shard]) < replicaCount {
+		idlest := slices.MinFunc(Subtract(b.nodes, b.shards[shard]), b.compareLoad)
+		b.shards[shard] = append(b.shards[shard], idlest)
+		b.replicaCounts[idlest]++
+	}
+}
+
+// moveReplica moves one replica from the busiest node to the idlest, unless they
+// are balanced. It prefers a replica that is not in current, which costs no extra
+// copy, and then a shard that has not changed yet.
+func (b *balancer) moveReplica(current []*wire.Placement) bool {
+	busiest, idlest := slices.MaxFunc(b.nodes, b.compareLoad), slices.MinFunc(b.nodes, b.compareLoad)
+	if b.replicaCounts[busiest]-b.replicaCounts[idlest] <= 1 {
+		return false
+	}
+	bestShard, bestCost := -1, 0
+	for shard, replicas := range b.shards {
+		if !slices.Contains(replicas, busiest) || slices.Contains(replicas, idlest) {
+			continue
+		}
+		cost := 0
+		if slices.Contains(current[shard].Nodes, busiest) {
+			cost = 1 + len(Subtract(replicas, current[shard].Nodes))
+		}
+		if bestShard < 0 || cost < bestCost {
+			bestShard, bestCost = shard, cost
+		}
+	}
+	// busiest has more shards than idlest, so one of them is not on idlest.
+	b.shards[bestShard][slices.Index(b.shards[bestShard], busiest)] = idlest
+	b.replicaCounts[busiest]--
+	b.replicaCounts[idlest]++
+	return true
+}
+
+// balanceLeaders reorders replicas until no follower leads two shards fewer than its leader.
+func (b *balancer) balanceLeaders() {
+	leaderCounts := map[uint32]int{}
+	for _, replicas := range b.shards {
+		leaderCounts[replicas[0]]++
+	}
+	for isImproved := true; isImproved; {
+		isImproved = false
+		for _, replicas := range b.shards {
+			best := slices.MinFunc(replicas, func(left, right uint32) int { return cmp.Compare(leaderCounts[left], leaderCounts[right]) })
+			if leaderCounts[replicas[0]]-leaderCounts[best] > 1 {
+				leaderCounts[replicas[0]]--
+				leaderCounts[best]++
+				replicas[slices.Index(replicas, best)], replicas[0] = replicas[0], best
+				isImproved = true
+			}
+		}
+	}
+}
+
+// spreadSuccessors orders the followers so that a leader's shards have different successors.
+func (b *balancer) spreadSuccessors() {
+	pairCounts := map[[2]uint32]int{}
+	for _, replicas := range b.shards {
+		if leader, followers := replicas[0], replicas[1:]; len(followers) > 0 {
+			slices.SortStableFunc(followers, func(left, right uint32) int {
+				return cmp.Compare(pairCounts[[2]uint32{leader, left}], pairCounts[[2]uint32{leader, right}])
+			})
+			pairCounts[[2]uint32{leader, followers[0]}]++
+		}
+	}
+}
+
+// StepToward returns current with one replica added, removed or replaced to get
+// closer to target. It removes the first surplus replica for which isExpendable
+// is true, if there is one. The last step also adopts target's order.
+func StepToward(current, target *wire.Placement, isExpendable func(node uint32) bool) *wire.Placement {
+	missing, surplus := Subtract(target.Nodes, current.Nodes), Subtract(current.Nodes, target.Nodes)
+	if len(missing) <= 1 && len(surplus) <= 1 {
+		return target
+	}
+	replicas := slices.Clone(current.Nodes)
+	if len(surplus) > 0 {
+		replicas = remove(replicas, surplus[max(slices.IndexFunc(surplus, isExpendable), 0)])
+	}
+	if len(missing) > 0 {
+		replicas = append(replicas, missing[0])
+	}
+	return &wire.Placement{Nodes: replicas}
+}
+
+// CountCopies returns the number of replicas that are in target and not in current.
+func CountCopies(current, target []*wire.Placement) int {
+	count := 0
+	for shard := range target {
+		count += len(Subtract(target[shard].Nodes, current[shard].Nodes))
+	}
+	return count
+}
+
+func remove(nodes []uint32, node uint32) []uint32 { return Subtract(nodes, []uint32{node}) }
+
+// Subtract returns the nodes that are not in excluded, in a new slice.
+func Subtract(nodes, excluded []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(nodes), func(node uint32) bool { return slices.Contains(excluded, node) })
+}

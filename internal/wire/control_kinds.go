@@ -1,0 +1,30 @@
+package wire
+
+// The kinds of the control plane's messages are 64 to 127.
+
+func init() {
+	register[Heartbeat](ToAgent, ControlLane)
+	register[NodeReports](ToAgent, ControlLane)
+	register[SiteUpdate](ToAgent, ControlLane)
+	register[Beacon](ToAgent, ControlLane)
+	register[ProcedureCall](ToAgent, ControlLane)
+	register[ProcedureReply](ToAgent, ControlLane)
+}
+
+// Kind implements Message.
+func (*Heartbeat) Kind() Kind { return 64 }
+
+// Kind implements Message.
+func (*NodeReports) Kind() Kind { return 65 }
+
+// Kind implements Message.
+func (*SiteUpdate) Kind() Kind { return 66 }
+
+// Kind implements Message.
+func (*Beacon) Kind() Kind { return 67 }
+
+// Kind implements Message.
+func (*ProcedureCall) Kind() Kind { return 68 }
+
+// Kind implements Message.
+func (*ProcedureReply) Kind() Kind { return 69 }
