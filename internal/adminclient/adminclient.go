@@ -6,10 +6,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
@@ -78,9 +80,21 @@ func FetchStatus(ctx context.Context, config client.Config, endpoint string) Rep
 	defer cancel()
 	siteStatus, err := connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
 	if err != nil {
-		err = errors.New(status.Convert(err).Message())
+		err = errors.New(summarizeError(err))
 	}
 	return Reply{Endpoint: endpoint, Status: siteStatus, Err: err}
+}
+
+// summarizeError removes the layers that gRPC wraps around the cause of a failed call.
+func summarizeError(err error) string {
+	if status.Code(err) == codes.DeadlineExceeded {
+		return "timed out"
+	}
+	message := status.Convert(err).Message()
+	if quoted, isWrapped := strings.CutPrefix(message, "connection error: desc = "); isWrapped {
+		message = strings.TrimPrefix(strings.TrimPrefix(strings.Trim(quoted, `"`), "transport: "), "Error while dialing: ")
+	}
+	return message
 }
 
 // FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.

@@ -122,11 +122,6 @@ func (a *app) createDeployment(path string, flags deploymentFlags) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
 		return err
 	}
-	if flags.isOneMachine() {
-		if cfg.Budgets, err = localcluster.ShareMachine(cfg.Budgets, filepath.Dir(path), len(cfg.Nodes)); err != nil {
-			return err
-		}
-	}
 	if cfg, err = cfg.Save(path); err != nil {
 		return err
 	}

@@ -25,11 +25,10 @@ const DefaultNodeCount = 3
 
 const (
 	maxNodeCount = 500
-	// All nodes together may use half of the memory and a quarter of the free disk.
-	memoryDivisor, diskDivisor = 2, 4
-	minMemory, maxMemory       = 256 * config.MiB, 16 * config.GiB
-	minLog, maxLog             = 64 * config.MiB, 2 * config.GiB
-	minFreeDisk                = 128 * config.MiB
+	// The retained logs of all nodes together may use a quarter of the free disk.
+	diskDivisor                      = 4
+	minLogRetention, maxLogRetention = 64 * config.MiB, 2 * config.GiB
+	minFreeDisk                      = 128 * config.MiB
 )
 
 // Options describes a new cluster. Zero fields select the defaults.
@@ -107,7 +106,7 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 		}
 	}
 	var err error
-	cfg.Budgets, err = ShareMachine(o.Budgets, directory, len(cfg.Nodes))
+	cfg.Budgets, err = shareDisk(o.Budgets, directory, len(cfg.Nodes))
 	return cfg, err
 }
 
@@ -123,19 +122,15 @@ func buildNode(directory string, id kv.NodeID, site string, ports portRange) con
 	}
 }
 
-// ShareMachine fills the zero fields of budgets for nodeCount nodes on this
-// machine, each of which would otherwise assume that it has the machine to itself.
-func ShareMachine(budgets config.Budgets, directory string, nodeCount int) (config.Budgets, error) {
+// shareDisk fills the zero disk budgets for nodeCount nodes, each of which would
+// otherwise assume that it has the disk to itself. Nodes divide the memory themselves.
+func shareDisk(budgets config.Budgets, directory string, nodeCount int) (config.Budgets, error) {
 	disk, err := machine.GetDiskSpace(directory)
 	if err != nil {
 		return budgets, err
 	}
-	divide := func(totalBytes int64, lower, upper config.ByteSize) config.ByteSize {
-		share := config.ByteSize(totalBytes / int64(nodeCount))
-		return min(max(share-share%(64*config.MiB), lower), upper)
-	}
-	budgets.Memory = cmp.Or(budgets.Memory, divide(machine.GetMemoryBytes()/memoryDivisor, minMemory, maxMemory))
-	budgets.LogRetention = cmp.Or(budgets.LogRetention, divide(disk.FreeBytes/diskDivisor, minLog, maxLog))
+	share := config.ByteSize(disk.FreeBytes) / diskDivisor / config.ByteSize(nodeCount)
+	budgets.LogRetention = cmp.Or(budgets.LogRetention, min(max(share-share%config.MiB, minLogRetention), maxLogRetention))
 	budgets.MinFreeDisk = cmp.Or(budgets.MinFreeDisk, minFreeDisk)
 	return budgets, nil
 }
