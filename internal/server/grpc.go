@@ -45,7 +45,7 @@ func (s *server) serveGRPC() {
 		grpc.MaxRecvMsgSize(kv.MaxMessageBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
-		grpc.WriteBufferSize(socketBufferBytes), grpc.SharedWriteBuffer(true),
+		grpc.WriteBufferSize(socketBufferBytes),
 		grpc.NumStreamWorkers(uint32(4 * runtime.GOMAXPROCS(0))),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
