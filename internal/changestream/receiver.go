@@ -30,9 +30,10 @@ type Receiver struct {
 	timeline uint64
 
 	// accepted is the end of the gap-free run of batches handed to the log.
-	accepted kv.Timestamp
-	source   kv.NodeID
-	streamID uint64
+	accepted    kv.Timestamp
+	isTruncated bool
+	source      kv.NodeID
+	streamID    uint64
 
 	lastBatch, lastRestart, nextAck time.Duration
 }
@@ -58,12 +59,21 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) bool {
 		}
 		return false
 	}
+	if batch.Truncated && kv.Timestamp(batch.After) == r.accepted {
+		r.isTruncated = true
+	}
 	if kv.Timestamp(batch.UpTo) <= r.accepted {
 		return false
 	}
-	r.accepted = kv.Timestamp(batch.UpTo)
+	r.accepted, r.isTruncated = kv.Timestamp(batch.UpTo), false
 	return true
 }
+
+// IsTruncated reports whether the primary no longer retains the next batch.
+func (r *Receiver) IsTruncated() bool { return r.isTruncated }
+
+// GetSource returns the primary node that sent last, or zero.
+func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
 // Tick acknowledges received, the end of the batches that are committed in the
 // log. freeBytes is what remains of the backlog's budget.

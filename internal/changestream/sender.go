@@ -92,12 +92,21 @@ func (s *Sender) Tick() {
 	for s.sent < s.source.Complete() && s.inflightBytes < s.window {
 		batch, ok := s.buildBatch()
 		if !ok {
+			s.reportTruncation()
 			return
 		}
 		s.env.Send(s.subscriber, batch)
 		s.sent = kv.Timestamp(batch.UpTo)
 		s.inflight = append(s.inflight, inflightBatch{s.sent, batch.SizeVT()})
 		s.inflightBytes += batch.SizeVT()
+	}
+}
+
+// reportTruncation tells the subscriber, once per acknowledgment, that it needs a row diff.
+func (s *Sender) reportTruncation() {
+	if len(s.inflight) == 0 {
+		s.env.Send(s.subscriber, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), Truncated: true})
+		s.window = 0
 	}
 }
 

@@ -41,6 +41,7 @@ type Host struct {
 	updates []wal.Update
 	writers []*Replica
 
+	reform        reformOrder
 	lastRebalance time.Duration
 	electionCount uint64
 }
@@ -68,10 +69,15 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.LogQuery:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.answerLogQuery(message)
+		} else if _, exists := h.log.GetGroup(kv.ShardID(message.Shard)); !exists {
+			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
+	case *wire.ReformGroups:
+		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + reformOrderLifetime}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.receiveLogReport(message)
+			r.survey.record(from, message)
 		}
 	case *wire.JoinRequest:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {

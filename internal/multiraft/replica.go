@@ -59,6 +59,7 @@ type Replica struct {
 	isLeading                 bool
 
 	check        *startupCheck // nil once the log is known to be current
+	survey       survey
 	joining      joiningState
 	retention    retentionState
 	election     electionState

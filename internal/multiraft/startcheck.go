@@ -175,7 +175,7 @@ func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 
 func (r *Replica) receiveLogReport(report *wire.LogReport) {
 	check := r.check
-	if check == nil || report.Nonce != check.nonce {
+	if check == nil || report.Nonce != check.nonce || report.From == 0 {
 		return
 	}
 	end := logEnd{report.LastTerm, report.LastIndex}
@@ -208,6 +208,9 @@ func (r *Replica) maybeAcceptReports() {
 	check := r.check
 	if check.hasReports {
 		return
+	}
+	if r.applied.Index > check.membership.Index {
+		check.membership = r.AppliedPosition()
 	}
 	voters := check.membership.Voters
 	reportedCount, isWorthWaiting := 0, false

@@ -19,8 +19,9 @@ const (
 
 // Reasons why a transfer fails. It can be started again.
 var (
-	ErrDeclined = errors.New("the source declined the row diff")
-	ErrStalled  = errors.New("the row diff stalled")
+	ErrDeclined    = errors.New("the source declined the row diff")
+	ErrSourceStale = errors.New("the source's base is stale")
+	ErrStalled     = errors.New("the row diff stalled")
 )
 
 // Pacer limits the combined rate of the transfers that share it.
@@ -70,6 +71,8 @@ func StartFetcher(env actor.Env, runJob JobRunner, transfer Transfer) *Fetcher {
 func (f *Fetcher) Receive(response *wire.DiffResponse) {
 	switch {
 	case f.request == nil || response.TransferId != f.id || response.Sequence != f.sequence:
+	case response.Stale:
+		f.finish(ErrSourceStale)
 	case len(response.Body) == 0:
 		f.finish(ErrDeclined)
 	default:

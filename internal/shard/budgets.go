@@ -44,6 +44,8 @@ func (w *Worker) measureUsage() {
 // isUnderPressure reports whether checkpoints should run as early as they may.
 func (b *budgets) isUnderPressure() bool { return b.usedDeltaBytes > b.deltaBytes/2 }
 
+func (b *budgets) isNearlyFull() bool { return b.isDiskSpaceLow || b.usedDeltaBytes > b.deltaBytes/4*3 }
+
 func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
 
 // checkRoom returns why no more data can be accepted, or FAILURE_NONE.

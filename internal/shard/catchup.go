@@ -1,62 +1,124 @@
 package shard
 
 import (
+	"context"
 	"errors"
+	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// maxCatchUpCount bounds the row diffs that one worker fetches at a time.
-const maxCatchUpCount = 2
+const (
+	// maxFetchCount bounds the row diffs that one worker fetches at a time.
+	maxFetchCount    = 8
+	maxDeclinedCount = 50
+	fetchRetryDelay  = 200 * time.Millisecond
+)
 
-// catchUp replaces the base of a replica that is behind the start of the leader's
-// log by the leader's checkpoint, moving only the rows that differ.
+// catchUp is a row diff into the replica's base. No checkpoint runs meanwhile.
 type catchUp struct {
 	fetcher *rowdiff.Fetcher
 	target  *storage.Import
 	// timelines is the history from which the common point was derived.
 	timelines       []*wire.Timeline
 	initialPosition *wire.LogPosition
+	// refill is set if the source is in the primary site.
+	refill *refill
+}
+
+// repairState tracks the search of a replica with a stale base for a valid one.
+type repairState struct {
+	// staleIndex is the entry that made the base stale.
+	staleIndex uint64
+	// stalePeers have answered that their bases are stale too.
+	stalePeers   []kv.NodeID
+	attemptCount int
+	nextAttempt  time.Duration
+}
+
+// invalidateBase is called when the entry at index makes the base stale.
+func (r *replica) invalidateBase(index uint64) {
+	r.repair = repairState{staleIndex: index}
+	r.worker.reporting.isDue = true
+	if c := r.catchUp; c != nil && c.refill != nil {
+		r.installRefill(c)
+	}
 }
 
 func (r *replica) tickCatchUp() {
 	r.diffSource.Tick()
-	if r.catchUp != nil {
-		r.catchUp.fetcher.Tick()
+	if c := r.catchUp; c != nil {
+		if c.fetcher != nil {
+			c.fetcher.Tick()
+		}
+		if c.refill != nil {
+			r.tickRefill(c)
+		}
 		return
 	}
-	source, isNeeded := r.raft.GetSnapshotSource()
-	if isNeeded && !r.checkpoints.isRunning && r.worker.countCatchUps() < maxCatchUpCount {
-		r.startCatchUp(source)
+	if r.checkpoints.isRunning || r.worker.env.Now() < r.repair.nextAttempt || r.worker.countFetches() >= maxFetchCount {
+		return
+	}
+	if source, found := r.findPeerSource(); found {
+		r.repair.attemptCount++
+		r.startCatchUp(&catchUp{}, source, func(err error) { r.finishCatchUp(source, err) })
+	} else if r.leader != nil && r.leader.needsRefill() {
+		r.startRefill()
 	}
 }
 
-func (w *Worker) countCatchUps() (count int) {
+// findPeerSource returns a replica of this site to copy a checkpoint from, if one is needed.
+func (r *replica) findPeerSource() (kv.NodeID, bool) {
+	if source, isNeeded := r.raft.GetSnapshotSource(); isNeeded || !r.state.IsStale() {
+		return source, isNeeded
+	}
+	var peers []kv.NodeID
+	for _, voter := range r.raft.AppliedPosition().Voters {
+		node := multiraft.NodeOfReplica(voter)
+		isKnownStale := r.leader != nil && slices.Contains(r.repair.stalePeers, node)
+		if node != r.worker.config.Node && !r.worker.host.IsDead(node) && !isKnownStale {
+			peers = append(peers, node)
+		}
+	}
+	if len(peers) == 0 {
+		return 0, false
+	}
+	return peers[r.repair.attemptCount%len(peers)], true
+}
+
+func (w *Worker) countFetches() (count int) {
 	for _, r := range w.replicas {
-		if r.catchUp != nil {
+		if c := r.catchUp; c != nil && (c.refill == nil || c.refill.phase < refillStaged) {
 			count++
 		}
 	}
 	return count
 }
 
-func (r *replica) startCatchUp(source kv.NodeID) {
+func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	w, since := r.worker, r.findCommonTimestamp()
-	w.env.Logger().Info("fetching a row diff", "shard", r.shard, "source", source, "since", since)
-	c := &catchUp{target: r.store.NewImport(since), timelines: w.site.Timelines}
-	r.catchUp = c
+	w.env.Logger().Debug("fetching a row diff", "shard", r.shard, "source", source, "since", since)
+	r.catchUp, c.target, c.timelines = c, r.store.NewImport(since), w.site.Timelines
+	request := &wire.DiffRequest{Shard: uint32(r.shard)}
+	if c.refill != nil {
+		request.Timeline = c.refill.timeline
+	} else {
+		request.MinIndex = r.repair.staleIndex
+	}
 	c.fetcher = rowdiff.StartFetcher(w.env, r.runInfallibleJob, rowdiff.Transfer{
-		Source: source, Request: &wire.DiffRequest{Shard: uint32(r.shard)}, Import: c.target, Pacer: &w.diffPacer,
+		Source: source, Request: request, Import: c.target, Pacer: &w.diffPacer,
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition = response.InitialPosition.CloneVT()
 			w.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
-		OnDone: r.finishCatchUp,
+		OnDone: done,
 	})
 }
 
@@ -65,10 +127,13 @@ func (r *replica) startCatchUp(source kv.NodeID) {
 func (r *replica) findCommonTimestamp() kv.Timestamp {
 	timelines := r.worker.site.Timelines
 	index := slices.IndexFunc(timelines, func(timeline *wire.Timeline) bool { return timeline.Id == r.state.Mode().Timeline })
-	if index < 0 || r.state.IsDiverged() {
+	if index < 0 {
 		return 0
 	}
 	common := r.store.CheckpointTimestamp()
+	if staleness := r.state.GetStaleness(); staleness != nil {
+		common = min(common, staleness.ValidUpTo)
+	}
 	for _, descendant := range timelines[index+1:] {
 		common = min(common, kv.Timestamp(descendant.ForkTimestamp))
 	}
@@ -76,22 +141,46 @@ func (r *replica) findCommonTimestamp() kv.Timestamp {
 }
 
 func (r *replica) receiveDiff(response *wire.DiffResponse) {
-	if r.catchUp != nil {
+	if r.catchUp != nil && r.catchUp.fetcher != nil {
 		r.catchUp.fetcher.Receive(response)
 	}
 }
 
-func (r *replica) finishCatchUp(err error) {
-	w, c := r.worker, r.catchUp
+func (r *replica) finishCatchUp(source kv.NodeID, err error) {
+	// A valid peer declines until it has checkpointed, which a stale leader may itself prevent.
+	isUseless := errors.Is(err, rowdiff.ErrSourceStale) || errors.Is(err, rowdiff.ErrDeclined) && r.repair.attemptCount > maxDeclinedCount
+	if isUseless && !slices.Contains(r.repair.stalePeers, source) {
+		r.repair.stalePeers = append(r.repair.stalePeers, source)
+	}
 	var metadata []storage.Meta
 	if err == nil {
-		metadata, err = c.checkMetadata(r.raft.AppliedPosition().Index)
+		minIndex := r.raft.AppliedPosition().Index + 1
+		if r.state.IsStale() {
+			minIndex = r.repair.staleIndex
+		}
+		metadata, err = r.catchUp.checkMetadata(minIndex)
 	}
 	if err != nil {
-		w.env.Logger().Warn("a row diff was cancelled", "shard", r.shard, "error", err)
-		r.runInfallibleJob(c.target.Abort, func() { r.catchUp = nil })
-		return
+		r.cancelCatchUp(err)
+	} else {
+		r.installDiff(metadata)
 	}
+}
+
+// cancelCatchUp discards a row diff whose fetcher has finished.
+func (r *replica) cancelCatchUp(reason error) {
+	c, level := r.catchUp, slog.LevelWarn
+	if errors.Is(reason, rowdiff.ErrSourceStale) || errors.Is(reason, rowdiff.ErrDeclined) {
+		level = slog.LevelDebug
+	}
+	r.worker.env.Logger().Log(context.Background(), level, "a row diff was cancelled", "shard", r.shard, "error", reason)
+	c.refill, r.repair.nextAttempt = nil, r.worker.env.Now()+fetchRetryDelay
+	r.runInfallibleJob(c.target.Abort, func() { r.catchUp = nil })
+}
+
+// installDiff replaces the base and reopens the replica at the position in metadata.
+func (r *replica) installDiff(metadata []storage.Meta) {
+	w, c := r.worker, r.catchUp
 	progress := c.target.GetProgress()
 	w.env.Logger().Info("installing a row diff", "shard", r.shard, "rows", progress.RowCount, "bytes", progress.RowBytes, "used_digests", progress.UsesDigests)
 	r.close(func() error {
@@ -104,7 +193,7 @@ func (r *replica) finishCatchUp(err error) {
 }
 
 // checkMetadata returns the metadata to install with the staged rows.
-func (c *catchUp) checkMetadata(appliedIndex uint64) ([]storage.Meta, error) {
+func (c *catchUp) checkMetadata(minIndex uint64) ([]storage.Meta, error) {
 	metadata := c.target.Meta()
 	checkpoint, err := shardstate.DecodeCheckpoint(metadata)
 	if err != nil {
@@ -114,7 +203,7 @@ func (c *catchUp) checkMetadata(appliedIndex uint64) ([]storage.Meta, error) {
 		checkpoint = &wire.ShardCheckpoint{Position: c.initialPosition}
 		metadata = []storage.Meta{shardstate.EncodeCheckpoint(checkpoint)}
 	}
-	if checkpoint.Position.GetIndex() <= appliedIndex {
+	if checkpoint.Position.GetIndex() < minIndex {
 		return nil, errors.New("the source's checkpoint is not ahead of this replica")
 	}
 	isKnown := slices.ContainsFunc(c.timelines, func(timeline *wire.Timeline) bool { return timeline.Id == checkpoint.Mode.GetTimeline() })
@@ -126,7 +215,17 @@ func (c *catchUp) checkMetadata(appliedIndex uint64) ([]storage.Meta, error) {
 
 // serveDiff serves the base to another replica, and keeps the log that follows it.
 func (r *replica) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
+	if r.state.IsStale() {
+		r.worker.env.Send(from, &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
+		return
+	}
 	r.diffSource.Serve(from, request, func() (rowdiff.Offer, bool) {
+		if request.Timeline != 0 {
+			return r.offerRefill(request.Timeline)
+		}
+		if r.checkpoints.replayIndex < request.MinIndex {
+			return rowdiff.Offer{}, false
+		}
 		initialPosition, err := r.raft.GetInitialPosition()
 		if err != nil {
 			r.fail(err)

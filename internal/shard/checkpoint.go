@@ -77,7 +77,17 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 	}
 	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention
 	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {
-		return kv.Timestamp(progress.GetWatermark())
+		return min(kv.Timestamp(progress.GetWatermark()), r.getStreamLimit())
 	}
 	return kv.Timestamp(progress.GetCut())
+}
+
+// getStreamLimit keeps the commits that a standby is catching up on, until memory runs short.
+func (r *replica) getStreamLimit() kv.Timestamp {
+	if r.leader != nil && r.leader.sender != nil && !r.worker.budgets.isNearlyFull() {
+		if sent, isSubscribed := r.leader.sender.GetPosition(); isSubscribed {
+			return sent
+		}
+	}
+	return kv.MaxTimestamp
 }

@@ -54,8 +54,9 @@ type leader struct {
 	confirmations confirmationQueue
 
 	// A primary has a sender, a standby a receiver.
-	sender   *changestream.Sender
-	receiver *changestream.Receiver
+	sender           *changestream.Sender
+	receiver         *changestream.Receiver
+	hasSavedLostRows bool
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration
@@ -173,5 +174,5 @@ func (l *leader) isForking() bool { return l.mode.Timeline != l.replica.state.Mo
 
 // isPrimaryOf reports whether the shard decides the transactions of timeline, fenced or not.
 func (l *leader) isPrimaryOf(timeline uint64) bool {
-	return l.mode.Role.IsPrimary() && l.mode.Timeline == timeline && !l.isForking()
+	return l.mode.Role.IsPrimary() && l.replica.isOnTimeline(timeline) && !l.isForking()
 }

@@ -147,3 +147,26 @@ func (w *Worker) deleteRemovedReplicas() {
 		})
 	}
 }
+
+// reformLostGroups re-forms the groups that have lost their majority for good. A
+// standby does so by itself, and then refills the shard from the primary.
+func (w *Worker) reformLostGroups() {
+	isStandby := w.site.GetMode().GetRole() == wire.Role_ROLE_STANDBY
+	for _, r := range w.replicas {
+		if r.catchUp != nil || !r.raft.ShouldReform(isStandby) {
+			continue
+		}
+		var firstEntry []byte
+		if isStandby {
+			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
+			var entry shardstate.EntryBuilder
+			entry.AddRefill(0)
+			entry.AddMode(w.site.Mode)
+			firstEntry = entry.Finish(&w.scratch)
+		}
+		w.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
+		r.close(func() error { return nil }, func() {
+			w.host.Reform(r.raft, firstEntry, func() { w.openInBackground(r.shard) })
+		})
+	}
+}

@@ -30,6 +30,7 @@ type replica struct {
 	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
 	diffSource *rowdiff.Source
 	catchUp    *catchUp
+	repair     repairState
 	// jobCount is the number of background jobs that use the store.
 	jobCount int
 	isDirty  bool
@@ -45,9 +46,12 @@ func (r *replica) Apply(index uint64, data []byte) {
 		observe = r.leader.observe
 		r.markDirty()
 	}
-	previous := r.state.Mode()
+	previous, staleness := r.state.Mode(), r.state.GetStaleness()
 	if err := r.state.Apply(data, observe); err != nil {
 		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
+	}
+	if r.state.GetStaleness() != staleness {
+		r.invalidateBase(index)
 	}
 	if mode := r.state.Mode(); mode != previous {
 		r.changeMode(previous, mode)

@@ -60,6 +60,7 @@ func (l *leader) isReportDue() bool {
 	last, state := l.lastReport, l.replica.state
 	return last == nil || l.env.Now() >= l.nextReport ||
 		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
+		last.BaseStale != state.IsStale() || last.Refill != l.getRefillProgress() ||
 		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(state.InDoubtCount())
 }
 
@@ -71,6 +72,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: uint32(state.InDoubtCount()), BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(len(state.LostBatches())),
+		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
 	position := r.raft.AppliedPosition()
 	for _, voter := range position.Voters {

@@ -20,7 +20,7 @@ const (
 // pauses while the deltas are full; checkpoints then make room.
 func (r *replica) applyUpToCut() {
 	cut := kv.Timestamp(r.getProgress().GetCut())
-	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut {
+	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut || r.state.IsStale() {
 		return
 	}
 	// The replica that holds the visible cut back must go on, or no checkpoint could free memory.
@@ -72,7 +72,7 @@ func (r *replica) resumeAppliedWaiters() {
 
 // isOnTimeline reports whether the replica's data belongs to timeline.
 func (r *replica) isOnTimeline(timeline uint64) bool {
-	return r.state.Mode().Timeline == timeline && !r.state.IsDiverged()
+	return r.state.Mode().Timeline == timeline && !r.state.IsStale()
 }
 
 // readStandby serves a read at or below the cut. Any replica can, because what
@@ -87,7 +87,10 @@ func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
 
 // receiveChangeBatch appends the next batch of the primary's stream to the log.
 func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
-	if l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY) && l.receiver.Accept(from, batch) {
+	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || l.replica.isInstallingRefill() {
+		return
+	}
+	if l.receiver.Accept(from, batch) && !l.replica.state.IsStale() {
 		l.appendRecords().AddChangeBatch(batch)
 	}
 }
@@ -95,8 +98,7 @@ func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
 func (l *leader) tickStreams() {
 	r, w := l.replica, l.replica.worker
 	switch {
-	case r.state.IsDiverged():
-	case l.sender != nil:
+	case l.sender != nil && !r.state.IsStale():
 		l.sender.Tick()
 	case l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY):
 		freeBytes := w.budgets.backlogBytes/len(w.replicas) - r.state.BacklogBytes()
@@ -109,6 +111,10 @@ func (l *leader) tickStreams() {
 
 // fetchLost serves the commits that forks have saved for the reconciliation log.
 func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
+	// The replicas of a stale shard may number their lost batches differently.
+	if l.replica.state.IsStale() {
+		return
+	}
 	lost := l.replica.state.LostBatches()
 	if len(lost) > 0 && lost[0].Sequence <= request.DiscardUpTo {
 		l.appendRecords().AddDiscardLost(request.DiscardUpTo)

@@ -208,6 +208,7 @@ func (w *Worker) runMaintenance() {
 		}
 	}
 	w.deleteRemovedReplicas()
+	w.reformLostGroups()
 	w.publishStats()
 }
 

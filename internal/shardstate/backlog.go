@@ -30,6 +30,10 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 	}
 	batch.After = uint64(s.complete)
 	s.complete = kv.Timestamp(batch.UpTo)
+	if s.staleness != nil {
+		// The log is replayed once the base has been replaced.
+		return
+	}
 	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, batch.WallTime})
 	s.backlog.batches = append(s.backlog.batches, batch)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
@@ -40,7 +44,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 // a large backlog does not block the caller's loop.
 func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 	b := &s.backlog
-	for len(b.batches) > 0 && s.applied < cut && byteLimit > 0 && !s.isDiverged {
+	for len(b.batches) > 0 && s.applied < cut && byteLimit > 0 {
 		batch := b.batches[0]
 		if !b.isHeadDecoded {
 			var err error

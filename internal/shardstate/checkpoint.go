@@ -104,7 +104,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	if err != nil {
 		return nil, err
 	}
-	s.mode, s.lastLostSequence, s.isDiverged = state.Mode, state.LastLostSequence, state.Diverged
+	s.mode, s.lastLostSequence = state.Mode, state.LastLostSequence
 	s.closed, s.complete = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.CompleteTimestamp)
 	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
 	s.applied = s.complete
@@ -132,19 +132,23 @@ func newOutcomeChunk(meta storage.Meta) outcomeChunk {
 func (s *State) AddMark(position *wire.LogPosition) {
 	// While the cut is stuck, more marks would add nothing but memory.
 	const maxMarkCount = 64
-	if s.mode.Version == 0 || len(s.marks) >= maxMarkCount {
+	if s.mode.Version == 0 || s.staleness != nil || len(s.marks) >= maxMarkCount {
 		return
 	}
-	m := &mark{timestamp: max(s.closed, s.complete, s.lastCommit), lost: s.lost, state: &wire.ShardCheckpoint{
+	s.marks = append(s.marks, &mark{timestamp: max(s.closed, s.complete, s.lastCommit), lost: s.lost, state: s.describe(position)})
+	s.sealMarks()
+}
+
+func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
+	state := &wire.ShardCheckpoint{
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
-		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), Diverged: s.isDiverged,
-	}}
-	for prepare := range s.ListPrepares() {
-		m.state.Prepares = append(m.state.Prepares, prepare.body)
+		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete),
 	}
-	s.marks = append(s.marks, m)
-	s.sealMarks()
+	for prepare := range s.ListPrepares() {
+		state.Prepares = append(state.Prepares, prepare.body)
+	}
+	return state
 }
 
 func (s *State) sealMarks() {

@@ -20,11 +20,6 @@ const (
 // ascending by sequence. The result is immutable.
 func (s *State) LostBatches() []*wire.LostBatch { return s.lost }
 
-// IsDiverged reports whether the base holds commits that a fork has removed
-// from the timeline. That happens only if the lag limit was lifted. Such a
-// replica serves nothing until it has been refilled from the primary.
-func (s *State) IsDiverged() bool { return s.isDiverged }
-
 func (s *State) discardLost(sequence uint64) {
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
 }
@@ -36,8 +31,13 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	s.updateResolved()
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
-		if err := s.fork(kv.Timestamp(mode.ForkTimestamp)); err != nil {
+		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		if err := s.fork(forkTimestamp); err != nil {
 			return err
+		}
+		if mode.Role.IsPrimary() && s.complete < forkTimestamp {
+			// The shard lost its disk during the promotion.
+			s.markStale(s.complete)
 		}
 	}
 	s.mode = mode
@@ -54,7 +54,6 @@ func (s *State) fork(forkTimestamp kv.Timestamp) error {
 		return err
 	}
 	checkpoint := s.store.CheckpointTimestamp()
-	s.isDiverged = s.isDiverged || checkpoint > forkTimestamp
 	rolledBack := s.store.Rollback(max(forkTimestamp, checkpoint))
 	for _, commit := range rolledBack {
 		s.outcomes.remove(commit.ID)
@@ -67,13 +66,23 @@ func (s *State) fork(forkTimestamp kv.Timestamp) error {
 		}
 	}
 
+	if checkpoint > forkTimestamp || s.staleness != nil {
+		hasLostRows := checkpoint > forkTimestamp && s.mode.Role.IsPrimary()
+		if s.markStale(forkTimestamp); hasLostRows {
+			s.staleness.LostTimeline = s.mode.Timeline
+		}
+	}
+
 	// A primary has every commit of its timeline, even above its resolved
 	// timestamp. A standby may be behind the fork, and receives the rest later.
 	if s.mode.Role.IsPrimary() || s.complete > forkTimestamp {
 		s.complete = forkTimestamp
 	}
 	s.backlog = backlog{}
-	s.closed, s.applied, s.lastCommit = s.complete, s.complete, min(s.lastCommit, forkTimestamp)
+	s.closed, s.lastCommit = s.complete, min(s.lastCommit, forkTimestamp)
+	if s.staleness == nil {
+		s.applied = s.complete
+	}
 	wallTime := s.GetWallTime(s.complete)
 	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.complete })
 	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, wallTime})

@@ -20,14 +20,16 @@ const (
 
 // A record is a kind byte followed by its fields. Integers are big-endian.
 const (
-	recordCommit      byte = 1 // commit
-	recordPrepare     byte = 2 // length, then: commit (with the vote as its timestamp), read keys, read ranges
-	recordDecision    byte = 3 // ID, commit timestamp or zero
-	recordClose       byte = 4 // timestamp, wall time
-	recordHorizon     byte = 5 // timestamp
-	recordMode        byte = 6 // length, wire.Mode
-	recordChangeBatch byte = 7 // length, wire.ChangeBatch
-	recordDiscardLost byte = 8 // sequence
+	recordCommit      byte = 1  // commit
+	recordPrepare     byte = 2  // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision    byte = 3  // ID, commit timestamp or zero
+	recordClose       byte = 4  // timestamp, wall time
+	recordHorizon     byte = 5  // timestamp
+	recordMode        byte = 6  // length, wire.Mode
+	recordChangeBatch byte = 7  // length, wire.ChangeBatch
+	recordDiscardLost byte = 8  // sequence
+	recordAddLost     byte = 9  // length, wire.LostBatch
+	recordRefill      byte = 10 // timestamp
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -91,6 +93,17 @@ func (b *EntryBuilder) AddChangeBatch(batch *wire.ChangeBatch) {
 
 // AddDiscardLost adds a record that deletes the lost batches up to sequence.
 func (b *EntryBuilder) AddDiscardLost(sequence uint64) { b.addInteger(recordDiscardLost, sequence) }
+
+// AddLost adds a record that saves lost under the next sequence number.
+func (b *EntryBuilder) AddLost(lost *wire.LostBatch) {
+	b.records = kv.AppendField(append(b.records, recordAddLost), wire.Marshal(lost))
+}
+
+// AddRefill adds a record that makes every replica's base stale, and continues
+// the stream of change batches at timestamp.
+func (b *EntryBuilder) AddRefill(timestamp kv.Timestamp) {
+	b.addInteger(recordRefill, uint64(timestamp))
+}
 
 func (b *EntryBuilder) addInteger(kind byte, value uint64) {
 	b.records = binary.BigEndian.AppendUint64(append(b.records, kind), value)

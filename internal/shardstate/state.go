@@ -7,8 +7,8 @@
 // Invariants:
 //   - Per transaction ID, the first vote or refusal in log order wins (C3).
 //   - Votes ascend in log order, and are above the closed timestamp before them.
-//   - checkpoint timestamp <= Applied() <= Complete().
-//   - The store has every commit at or below Applied().
+//   - Unless it is stale, the store has every commit at or below Applied(), and
+//     Applied() <= Complete().
 package shardstate
 
 import (
@@ -54,7 +54,8 @@ type State struct {
 	// lost is immutable: it is replaced, never modified.
 	lost             []*wire.LostBatch
 	lastLostSequence uint64
-	isDiverged       bool
+	// staleness is nil while the store is valid.
+	staleness *Staleness
 
 	marks     []*mark
 	persisted persistedMeta
@@ -170,6 +171,14 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		s.applyChangeBatch(batch)
 	case recordDiscardLost:
 		s.discardLost(reader.readUint64())
+	case recordAddLost:
+		lost := &wire.LostBatch{}
+		if err := lost.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a lost batch record: %w", err)
+		}
+		s.saveLost(lost.Batch, kv.Timestamp(lost.ForkTimestamp))
+	case recordRefill:
+		s.applyRefill(reader.readTimestamp())
 	default:
 		return fmt.Errorf("record kind %d is unknown; it was written by a newer version", kind)
 	}
@@ -251,7 +260,7 @@ func (s *State) updateResolved() {
 		s.prepareQueue[0] = nil
 		s.prepareQueue = s.prepareQueue[1:]
 	}
-	if !s.mode.Role.IsPrimary() {
+	if !s.mode.Role.IsPrimary() || s.staleness != nil {
 		return
 	}
 	resolved := s.closed

@@ -11,6 +11,7 @@ func init() {
 	register[JoinRequest](ToReplica, DataLane)
 	register[Removal](ToReplica, DataLane)
 	register[LogTruncated](ToReplica, DataLane)
+	register[ReformGroups](ToAllActors, LocalLane)
 	register[Read](ToReplica, DataLane)
 	register[ReadResult](ToGateway, DataLane)
 	register[Lock](ToReplica, DataLane)
@@ -144,3 +145,6 @@ func (*DiffRequest) Kind() Kind { return 34 }
 
 // Kind implements Message.
 func (*DiffResponse) Kind() Kind { return 35 }
+
+// Kind implements Message.
+func (*ReformGroups) Kind() Kind { return 36 }

@@ -492,7 +492,7 @@ func (x *LogQuery) GetNonce() uint64 {
 	return 0
 }
 
-// LogReport answers a LogQuery.
+// LogReport answers a LogQuery. A node without a replica sets only shard and nonce.
 type LogReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -787,6 +787,52 @@ func (x *LogTruncated) GetFirstIndex() uint64 {
 	return 0
 }
 
+// ReformGroups is an operator's order to a node's actors: for a limited time,
+// re-form each group that has no majority outside lost_nodes from its best survivor.
+type ReformGroups struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LostNodes     []uint32               `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReformGroups) Reset() {
+	*x = ReformGroups{}
+	mi := &file_internal_wire_raft_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReformGroups) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReformGroups) ProtoMessage() {}
+
+func (x *ReformGroups) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_raft_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReformGroups.ProtoReflect.Descriptor instead.
+func (*ReformGroups) Descriptor() ([]byte, []int) {
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ReformGroups) GetLostNodes() []uint32 {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
 var File_internal_wire_raft_proto protoreflect.FileDescriptor
 
 const file_internal_wire_raft_proto_rawDesc = "" +
@@ -854,7 +900,10 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndexB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"firstIndex\"-\n" +
+	"\fReformGroups\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x01 \x03(\rR\tlostNodesB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_raft_proto_rawDescOnce sync.Once
@@ -868,7 +917,7 @@ func file_internal_wire_raft_proto_rawDescGZIP() []byte {
 	return file_internal_wire_raft_proto_rawDescData
 }
 
-var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_wire_raft_proto_goTypes = []any{
 	(*Raft)(nil),             // 0: plimsoll.wire.Raft
 	(*RaftEntry)(nil),        // 1: plimsoll.wire.RaftEntry
@@ -880,6 +929,7 @@ var file_internal_wire_raft_proto_goTypes = []any{
 	(*JoinRequest)(nil),      // 7: plimsoll.wire.JoinRequest
 	(*Removal)(nil),          // 8: plimsoll.wire.Removal
 	(*LogTruncated)(nil),     // 9: plimsoll.wire.LogTruncated
+	(*ReformGroups)(nil),     // 10: plimsoll.wire.ReformGroups
 }
 var file_internal_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry
@@ -902,7 +952,7 @@ func file_internal_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_raft_proto_rawDesc), len(file_internal_wire_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

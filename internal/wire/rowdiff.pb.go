@@ -30,7 +30,11 @@ type DiffRequest struct {
 	// Starts at 1. Zero ends the transfer.
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// From storage.Import.NextRequest.
-	Body          []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	Body []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
+	// From the other site: the timeline whose rows are requested.
+	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Within a site: the lowest log position at which the checkpoint is useful.
+	MinIndex      uint64 `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +97,20 @@ func (x *DiffRequest) GetBody() []byte {
 	return nil
 }
 
+func (x *DiffRequest) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 type DiffResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -103,8 +121,10 @@ type DiffResponse struct {
 	Body []byte `protobuf:"bytes,4,opt,name=body,proto3" json:"body,omitempty"`
 	// Where the log starts if the source has never checkpointed.
 	InitialPosition *LogPosition `protobuf:"bytes,5,opt,name=initial_position,json=initialPosition,proto3" json:"initial_position,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Without a body: the source's own base is stale.
+	Stale         bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DiffResponse) Reset() {
@@ -172,24 +192,34 @@ func (x *DiffResponse) GetInitialPosition() *LogPosition {
 	return nil
 }
 
+func (x *DiffResponse) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
 var File_internal_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\"t\n" +
+	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\"\xad\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"\xbc\x01\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1a\n" +
+	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12\x1b\n" +
+	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\"\xd2\x01\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
 	"transferId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12E\n" +
-	"\x10initial_position\x18\x05 \x01(\v2\x1a.plimsoll.wire.LogPositionR\x0finitialPositionB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x10initial_position\x18\x05 \x01(\v2\x1a.plimsoll.wire.LogPositionR\x0finitialPosition\x12\x14\n" +
+	"\x05stale\x18\x06 \x01(\bR\x05staleB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_rowdiff_proto_rawDescOnce sync.Once

@@ -136,6 +136,57 @@ func (LimitState) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_site_proto_rawDescGZIP(), []int{1}
 }
 
+// Refill is the progress of a standby shard's row diff from the primary.
+type Refill int32
+
+const (
+	Refill_REFILL_NONE     Refill = 0
+	Refill_REFILL_FETCHING Refill = 1
+	// The diff waits beside the base for SiteProgress.refills_staged.
+	Refill_REFILL_STAGED Refill = 2
+)
+
+// Enum value maps for Refill.
+var (
+	Refill_name = map[int32]string{
+		0: "REFILL_NONE",
+		1: "REFILL_FETCHING",
+		2: "REFILL_STAGED",
+	}
+	Refill_value = map[string]int32{
+		"REFILL_NONE":     0,
+		"REFILL_FETCHING": 1,
+		"REFILL_STAGED":   2,
+	}
+)
+
+func (x Refill) Enum() *Refill {
+	p := new(Refill)
+	*p = x
+	return p
+}
+
+func (x Refill) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Refill) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_site_proto_enumTypes[2].Descriptor()
+}
+
+func (Refill) Type() protoreflect.EnumType {
+	return &file_internal_wire_site_proto_enumTypes[2]
+}
+
+func (x Refill) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Refill.Descriptor instead.
+func (Refill) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{2}
+}
+
 type Fence_Cause int32
 
 const (
@@ -183,11 +234,11 @@ func (x Fence_Cause) String() string {
 }
 
 func (Fence_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_site_proto_enumTypes[2].Descriptor()
+	return file_internal_wire_site_proto_enumTypes[3].Descriptor()
 }
 
 func (Fence_Cause) Type() protoreflect.EnumType {
-	return &file_internal_wire_site_proto_enumTypes[2]
+	return &file_internal_wire_site_proto_enumTypes[3]
 }
 
 func (x Fence_Cause) Number() protoreflect.EnumNumber {
@@ -934,7 +985,10 @@ type SiteProgress struct {
 	// The primary's wall time at the visible cut, in Unix nanoseconds. Advisory.
 	VisibleWallTime int64 `protobuf:"varint,5,opt,name=visible_wall_time,json=visibleWallTime,proto3" json:"visible_wall_time,omitempty"`
 	// On a primary: shards whose standby replica is behind the others, for admission.
-	Backlogs      []*ShardBacklog `protobuf:"bytes,6,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	Backlogs []*ShardBacklog `protobuf:"bytes,6,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
+	// On a standby: staged row diffs may be installed, because no shard is still
+	// fetching one or because there is no promotable cut to preserve.
+	RefillsStaged bool `protobuf:"varint,30,opt,name=refills_staged,json=refillsStaged,proto3" json:"refills_staged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1009,6 +1063,13 @@ func (x *SiteProgress) GetBacklogs() []*ShardBacklog {
 		return x.Backlogs
 	}
 	return nil
+}
+
+func (x *SiteProgress) GetRefillsStaged() bool {
+	if x != nil {
+		return x.RefillsStaged
+	}
+	return false
 }
 
 type ShardBacklog struct {
@@ -1328,6 +1389,12 @@ type ShardReport struct {
 	BacklogBytes uint64 `protobuf:"varint,13,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// The number of LostBatch values that the shard holds.
 	LostBatchCount uint32 `protobuf:"varint,14,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
+	// On a standby.
+	Refill Refill `protobuf:"varint,30,opt,name=refill,proto3,enum=plimsoll.wire.Refill" json:"refill,omitempty"`
+	// The base lacks or contradicts part of the timeline. The shard serves nothing.
+	BaseStale bool `protobuf:"varint,31,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
+	// The lowest timestamp that the shard can serve or be promoted at.
+	FloorTimestamp uint64 `protobuf:"varint,32,opt,name=floor_timestamp,json=floorTimestamp,proto3" json:"floor_timestamp,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1460,6 +1527,27 @@ func (x *ShardReport) GetLostBatchCount() uint32 {
 	return 0
 }
 
+func (x *ShardReport) GetRefill() Refill {
+	if x != nil {
+		return x.Refill
+	}
+	return Refill_REFILL_NONE
+}
+
+func (x *ShardReport) GetBaseStale() bool {
+	if x != nil {
+		return x.BaseStale
+	}
+	return false
+}
+
+func (x *ShardReport) GetFloorTimestamp() uint64 {
+	if x != nil {
+		return x.FloorTimestamp
+	}
+	return 0
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -1581,7 +1669,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\rR\aleaving\"\xe0\x01\n" +
+	"\aleaving\x18\x03 \x03(\rR\aleaving\"\x87\x02\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -1589,7 +1677,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\vvisible_cut\x18\x04 \x01(\x04R\n" +
 	"visibleCut\x12*\n" +
 	"\x11visible_wall_time\x18\x05 \x01(\x03R\x0fvisibleWallTime\x127\n" +
-	"\bbacklogs\x18\x06 \x03(\v2\x1b.plimsoll.wire.ShardBacklogR\bbacklogs\"B\n" +
+	"\bbacklogs\x18\x06 \x03(\v2\x1b.plimsoll.wire.ShardBacklogR\bbacklogs\x12%\n" +
+	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\"B\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"a\n" +
@@ -1608,7 +1697,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xff\x03\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf6\x04\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1624,7 +1713,11 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\blearners\x18\v \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\f \x03(\rR\fsynchronized\x12#\n" +
 	"\rbacklog_bytes\x18\r \x01(\x04R\fbacklogBytes\x12(\n" +
-	"\x10lost_batch_count\x18\x0e \x01(\rR\x0elostBatchCount\"D\n" +
+	"\x10lost_batch_count\x18\x0e \x01(\rR\x0elostBatchCount\x12-\n" +
+	"\x06refill\x18\x1e \x01(\x0e2\x15.plimsoll.wire.RefillR\x06refill\x12\x1d\n" +
+	"\n" +
+	"base_stale\x18\x1f \x01(\bR\tbaseStale\x12'\n" +
+	"\x0ffloor_timestamp\x18  \x01(\x04R\x0efloorTimestamp\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
@@ -1639,7 +1732,11 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x10LIMIT_NO_STANDBY\x10\x01\x12\x13\n" +
 	"\x0fLIMIT_SUSPENDED\x10\x02\x12\x15\n" +
 	"\x11LIMIT_CATCHING_UP\x10\x03\x12\x14\n" +
-	"\x10LIMIT_FIRST_COPY\x10\x04B2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x10LIMIT_FIRST_COPY\x10\x04*A\n" +
+	"\x06Refill\x12\x0f\n" +
+	"\vREFILL_NONE\x10\x00\x12\x13\n" +
+	"\x0fREFILL_FETCHING\x10\x01\x12\x11\n" +
+	"\rREFILL_STAGED\x10\x02B2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_site_proto_rawDescOnce sync.Once
@@ -1653,58 +1750,60 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 	return file_internal_wire_site_proto_rawDescData
 }
 
-var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
-	(Fence_Cause)(0),             // 2: plimsoll.wire.Fence.Cause
-	(*Mode)(nil),                 // 3: plimsoll.wire.Mode
-	(*Timeline)(nil),             // 4: plimsoll.wire.Timeline
-	(*Member)(nil),               // 5: plimsoll.wire.Member
-	(*Placement)(nil),            // 6: plimsoll.wire.Placement
-	(*SiteState)(nil),            // 7: plimsoll.wire.SiteState
-	(*Fence)(nil),                // 8: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 9: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 10: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 11: plimsoll.wire.SiteProgress
-	(*ShardBacklog)(nil),         // 12: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 13: plimsoll.wire.Liveness
-	(*ConnectionLost)(nil),       // 14: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 15: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 16: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 17: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 18: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 19: plimsoll.v1.Procedure
+	(Refill)(0),                  // 2: plimsoll.wire.Refill
+	(Fence_Cause)(0),             // 3: plimsoll.wire.Fence.Cause
+	(*Mode)(nil),                 // 4: plimsoll.wire.Mode
+	(*Timeline)(nil),             // 5: plimsoll.wire.Timeline
+	(*Member)(nil),               // 6: plimsoll.wire.Member
+	(*Placement)(nil),            // 7: plimsoll.wire.Placement
+	(*SiteState)(nil),            // 8: plimsoll.wire.SiteState
+	(*Fence)(nil),                // 9: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 10: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 11: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 12: plimsoll.wire.SiteProgress
+	(*ShardBacklog)(nil),         // 13: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 14: plimsoll.wire.Liveness
+	(*ConnectionLost)(nil),       // 15: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 16: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 17: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 18: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 19: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 20: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
-	3,  // 1: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	4,  // 2: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	5,  // 3: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	6,  // 4: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	6,  // 5: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	4,  // 1: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	5,  // 2: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	6,  // 3: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	7,  // 4: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	7,  // 5: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 6: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	8,  // 7: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	9,  // 8: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	19, // 9: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	19, // 10: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	10, // 11: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	2,  // 12: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	9,  // 7: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	10, // 8: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	20, // 9: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	20, // 10: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	11, // 11: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	3,  // 12: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 13: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	4,  // 14: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	6,  // 15: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	5,  // 14: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	7,  // 15: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
 	1,  // 16: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	8,  // 17: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	6,  // 18: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	6,  // 19: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	12, // 20: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	17, // 21: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	9,  // 17: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	7,  // 18: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	7,  // 19: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	13, // 20: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	2,  // 21: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	18, // 22: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -1717,7 +1816,7 @@ func file_internal_wire_site_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -31,7 +31,9 @@ type ChangeBatch struct {
 	// The primary's wall time at about up_to, in Unix nanoseconds. Advisory.
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// Empty, or the compressed concatenation of AppendCommit encodings in commit order.
-	Commits       []byte `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
+	Commits []byte `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
+	// In place of a batch: the primary no longer retains the commits above after.
+	Truncated     bool `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -106,6 +108,13 @@ func (x *ChangeBatch) GetCommits() []byte {
 		return x.Commits
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
 }
 
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
@@ -387,14 +396,15 @@ var File_internal_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\"\xa1\x01\n" +
+	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\"\xbf\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x1b\n" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12\x18\n" +
-	"\acommits\x18\x06 \x01(\fR\acommits\"\x99\x01\n" +
+	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\"\x99\x01\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +

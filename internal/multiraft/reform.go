@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	surveyInterval      = 500 * time.Millisecond
+	reformOrderLifetime = 10 * time.Second
+)
+
+// reformOrder is an operator's declaration that lostNodes will not return.
+type reformOrder struct {
+	lostNodes []uint32
+	expiry    time.Duration
+}
+
+// survey asks every node of the site which replica of the group it has.
+type survey struct {
+	nonce   uint64
+	endsAt  time.Duration
+	reports map[kv.NodeID]*wire.LogReport
+}
+
+func (s *survey) record(from kv.NodeID, report *wire.LogReport) {
+	if s.reports != nil && report.Nonce == s.nonce {
+		s.reports[from] = report
+	}
+}
+
+// ShouldReform reports whether the group has lost its majority for good and this
+// replica is its best survivor. It must be polled. Re-forming can lose committed
+// entries, so it needs a recent wire.ReformGroups order unless isRecoverable
+// says that the group's data can be fetched again from elsewhere.
+func (r *Replica) ShouldReform(isRecoverable bool) bool {
+	now := r.host.env.Now()
+	isOrdered := now < r.host.reform.expiry
+	// A leader counts a node as live even if that node has lost its replica.
+	isWorking := r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && len(r.leader.synchronized) >= len(r.applied.Voters)/2
+	if isWorking || !isRecoverable && !isOrdered {
+		r.survey = survey{}
+		return false
+	}
+	if now < r.survey.endsAt {
+		return false
+	}
+	var lostNodes []uint32
+	if isOrdered {
+		lostNodes = r.host.reform.lostNodes
+	}
+	if r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0) {
+		return true
+	}
+	r.survey = survey{nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: r.survey.nonce}
+	for _, node := range r.listPeerNodes(nil, true) {
+		r.host.env.Send(node, query)
+	}
+	return false
+}
+
+// isBestSurvivor evaluates a finished survey. A silent node counts as holding
+// its replica, unless it is in lostNodes or has left the site.
+func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
+	membership, existing, end := r.applied, []uint64{r.id}, logEnd{r.lastTerm, r.lastIndex}
+	var silentNodes []kv.NodeID
+	for _, node := range r.host.nodes {
+		report := r.survey.reports[node]
+		switch {
+		case node == r.host.self:
+		case report == nil && !slices.Contains(lostNodes, uint32(node)):
+			silentNodes = append(silentNodes, node)
+		case report.GetFrom() != 0:
+			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && report.From < r.id {
+				return false
+			}
+			if existing = append(existing, report.From); report.Applied.GetIndex() > membership.Index {
+				membership = report.Applied
+			}
+		}
+	}
+	// A silent node that has, or may have, a replica could be the better survivor.
+	// Only a voter's own membership is recent enough to rule that out.
+	for _, node := range silentNodes {
+		hostsVoter := slices.ContainsFunc(membership.Voters, func(voter uint64) bool { return NodeOfReplica(voter) == node })
+		if hostsVoter || slices.Contains(r.placement, uint32(node)) || !slices.Contains(membership.Voters, r.id) {
+			return false
+		}
+	}
+	survivorCount := 0
+	for _, voter := range membership.Voters {
+		if slices.Contains(existing, voter) {
+			survivorCount++
+		}
+	}
+	return len(r.host.nodes) > 0 && survivorCount <= len(membership.Voters)/2
+}
+
+// Reform makes closed, a replica for which ShouldReform was true, the only voter
+// of its group, and commits its whole log followed by firstEntry, which may be
+// nil. WaitForWrites must have finished. done is called when it can be opened.
+func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
+	state, _ := h.log.GetGroup(closed.group)
+	// Routing prefers the highest term, and the lost replicas' terms are unknown.
+	// No group has had an election per millisecond since 1970.
+	term := max(state.HardState.Term+1, uint64(max(h.env.WallTime().UnixMilli(), 0)))
+	var entries []wal.Entry
+	appendEntry := func(kind raftpb.EntryType, data []byte) {
+		entries = append(entries, wal.Entry{Index: state.LastIndex + 1 + uint64(len(entries)), Term: term, Type: uint8(kind), Data: data})
+	}
+	appendChange := func(kind raftpb.ConfChangeType, id uint64) {
+		data, err := proto.Marshal(&raftpb.ConfChange{Type: &kind, NodeId: &id})
+		if err != nil {
+			h.env.Fail(err)
+		}
+		appendEntry(raftpb.EntryConfChange, data)
+	}
+	appendChange(raftpb.ConfChangeAddNode, closed.id)
+	for _, id := range slices.Concat(closed.applied.Voters, closed.applied.Learners) {
+		if id != closed.id {
+			appendChange(raftpb.ConfChangeRemoveNode, id)
+		}
+	}
+	appendEntry(raftpb.EntryNormal, firstEntry)
+	h.appendInOrder(wal.Batch{
+		Updates:  []wal.Update{{Group: closed.group, Entries: entries, HardState: &wal.HardState{Term: term, Commit: entries[len(entries)-1].Index}}},
+		Metadata: []wal.Metadata{{Key: formatSuspectKey(closed.group)}},
+	}, done)
+}

@@ -1,0 +1,49 @@
+package shardstate
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Staleness describes a store that no longer follows the log: a refill record
+// has skipped part of the timeline, or a fork is below the checkpoint, which is
+// possible only if the lag limit was lifted. Such a replica still votes, but it
+// serves nothing and never checkpoints, so a restart derives the same Staleness.
+type Staleness struct {
+	// ValidUpTo is how far the base is a prefix of the timeline.
+	ValidUpTo kv.Timestamp
+	// LostTimeline, if not zero, is the abandoned timeline whose rows above
+	// ValidUpTo are in the base and in no lost batch.
+	LostTimeline uint64
+}
+
+// GetStaleness returns nil while the store is valid, and a new value after every record that invalidates it.
+func (s *State) GetStaleness() *Staleness { return s.staleness }
+
+// IsStale reports whether the base has to be replaced.
+func (s *State) IsStale() bool { return s.staleness != nil }
+
+func (s *State) markStale(validUpTo kv.Timestamp) {
+	staleness := Staleness{ValidUpTo: min(validUpTo, s.store.CheckpointTimestamp())}
+	if s.staleness != nil {
+		staleness = Staleness{min(staleness.ValidUpTo, s.staleness.ValidUpTo), s.staleness.LostTimeline}
+	}
+	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
+}
+
+func (s *State) applyRefill(timestamp kv.Timestamp) {
+	s.markStale(kv.MaxTimestamp)
+	clear(s.prepares)
+	s.prepareQueue = nil
+	// The outcomes up to timestamp are unknown here, so they count as forgotten.
+	s.closed, s.complete, s.horizon = timestamp, timestamp, max(s.horizon, timestamp)
+}
+
+// BuildRefillMetadata returns the metadata for a base that has every commit up
+// to Complete(). position must be that of the refill record.
+func (s *State) BuildRefillMetadata(position *wire.LogPosition) []storage.Meta {
+	state := s.describe(position)
+	state.LastCommitTimestamp = uint64(s.complete)
+	return new(persistedMeta).updateLost([]storage.Meta{EncodeCheckpoint(state)}, s.lost)
+}
