@@ -19,6 +19,8 @@ type VerifyOptions struct {
 	Forks []CommitPoint
 	// SkipStandby omits the comparison of the sites, for a deployment that has no standby now.
 	SkipStandby bool
+	// IsRestored means that the rows were restored from a backup, which gives them new versions.
+	IsRestored bool
 	// RowCount, unless nil, counts the rows that were checked so far.
 	RowCount *atomic.Uint64
 }

@@ -106,7 +106,8 @@ func (s *shardScanner) checkRow(row client.Row) {
 	if !ok {
 		return
 	}
-	if writer := s.histories.findRecord(header.writer); writer != nil && writer.outcome == Acknowledged && writer.commit.Timestamp != row.Version {
+	writer := s.histories.findRecord(header.writer)
+	if !s.options.IsRestored && writer != nil && writer.outcome == Acknowledged && writer.commit.Timestamp != row.Version {
 		s.violations.add(doubleApplication, "%s has version %d, but its writer %d was acknowledged at timestamp %d",
 			row.Key, row.Version, header.writer, writer.commit.Timestamp)
 	}

@@ -1,0 +1,115 @@
+package client_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+)
+
+const (
+	benchmarkTagCount   = 20
+	benchmarkRowsPerTag = 10_000
+	benchmarkValueBytes = 256
+)
+
+func buildBenchmarkKey(tag, row int) []byte { return fmt.Appendf(nil, "row/{%02d}/%05d", tag, row) }
+
+func drawBenchmarkKeys(count int) [][]byte {
+	keys := make([][]byte, count)
+	for index := range keys {
+		keys[index] = buildBenchmarkKey(rand.IntN(benchmarkTagCount), rand.IntN(benchmarkRowsPerTag))
+	}
+	return keys
+}
+
+// BenchmarkOperations times each kind of operation, one at a time, at a size and
+// at ten times that size, on 64 shards with both sites.
+func BenchmarkOperations(b *testing.B) {
+	options := localcluster.Options{ShardCount: 64, MaxProcs: 8, Budgets: config.Budgets{Memory: 2048 * config.MiB}}
+	db := localclustertest.OpenClient(b, localclustertest.Start(b, options))
+	ctx := b.Context()
+	random := make([]byte, client.MaxValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
+	loadBenchmarkRows(b, db, random)
+
+	measure := func(name string, size int, operation func(size int) error) {
+		for _, size := range []int{size, 10 * size} {
+			b.Run(fmt.Sprintf("%s=%d", name, size), func(b *testing.B) {
+				for b.Loop() {
+					if err := operation(size); err != nil {
+						b.Fatal(err)
+					}
+				}
+			})
+		}
+	}
+	getMany := func(size int) func(*client.Txn) error {
+		return func(txn *client.Txn) error {
+			_, err := txn.GetMany(drawBenchmarkKeys(size))
+			return err
+		}
+	}
+	scan := func(keyRange client.Range, size int) error {
+		keyRange.Limit = size
+		_, err := collectRows(db.Scan(ctx, keyRange))
+		return err
+	}
+	measure("get/keys", 1, func(size int) error { return db.View(ctx, getMany(size)) })
+	measure("get/keys", 1000, func(size int) error { return db.View(ctx, getMany(size)) })
+	measure("standby_get/keys", 1, func(size int) error { return db.ViewStandby(ctx, getMany(size)) })
+	measure("one_shard_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/{07}/")), size) })
+	measure("all_shards_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
+	measure("all_shards_scan/rows", 10_000, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
+	measure("put/bytes", benchmarkValueBytes, func(size int) error { return db.Put(ctx, []byte("small"), random[:size]) })
+	measure("put/bytes", client.MaxValueBytes/10, func(size int) error { return db.Put(ctx, fmt.Append(nil, "large/", size), random[:size]) })
+	measure("get/bytes", client.MaxValueBytes/10, func(size int) error {
+		_, err := db.Get(ctx, fmt.Append(nil, "large/", size))
+		return err
+	})
+	measure("commit/keys", client.MaxTransactionKeys/10, func(size int) error {
+		var transaction client.OneShot
+		for index := range size {
+			transaction.Put(fmt.Append(nil, "many/", index), random[index:index+64])
+		}
+		_, err := db.Commit(ctx, &transaction)
+		return err
+	})
+	measure("hot_row/writers", 20, func(size int) error {
+		return runConcurrently(size, func(int) error { return db.Update(ctx, increment([]byte("hot"), (*client.Txn).GetForUpdate)) })
+	})
+	measure("hot_add/writers", 200, func(size int) error {
+		var transaction client.OneShot
+		transaction.Add([]byte("counter"), 1)
+		return runConcurrently(size, func(int) error {
+			_, err := db.Commit(ctx, &transaction)
+			return err
+		})
+	})
+	measure("snapshot/count", 1, func(size int) error {
+		return runConcurrently(size, func(int) error {
+			snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{})
+			if err != nil {
+				return err
+			}
+			return snapshot.Close()
+		})
+	})
+}
+
+func loadBenchmarkRows(b *testing.B, db *client.Client, random []byte) {
+	b.Helper()
+	loader := bulk.NewLoader(b.Context(), db, new(bulk.Progress))
+	for index := range benchmarkTagCount * benchmarkRowsPerTag {
+		// Finish returns the error.
+		_ = loader.Put(buildBenchmarkKey(index%benchmarkTagCount, index/benchmarkTagCount), random[index:index+benchmarkValueBytes])
+	}
+	if err := loader.Finish(); err != nil {
+		b.Fatal(err)
+	}
+}

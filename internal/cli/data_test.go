@@ -1,0 +1,126 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/cli"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+)
+
+// dataCommands runs commands in this process against one cluster.
+type dataCommands struct {
+	t         *testing.T
+	directory string
+	stdin     string
+}
+
+func startDataCommands(t *testing.T) dataCommands {
+	t.Helper()
+	return dataCommands{t: t, directory: localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1}).Directory()}
+}
+
+func (d dataCommands) withStdin(stdin string) dataCommands {
+	d.stdin = stdin
+	return d
+}
+
+func (d dataCommands) execute(arguments []string) (stdout, stderr string, exitCode int) {
+	var output, errorOutput strings.Builder
+	exitCode = cli.Run(d.t.Context(), append([]string{"--dir", d.directory}, arguments...), strings.NewReader(d.stdin), &output, &errorOutput)
+	return output.String(), errorOutput.String(), exitCode
+}
+
+func (d dataCommands) run(arguments ...string) string {
+	d.t.Helper()
+	stdout, stderr, exitCode := d.execute(arguments)
+	if exitCode != 0 {
+		d.t.Fatalf("%q failed: %s", arguments, stderr)
+	}
+	return stdout
+}
+
+func (d dataCommands) expectOutput(expected string, arguments ...string) {
+	d.t.Helper()
+	if stdout := d.run(arguments...); stdout != expected {
+		d.t.Errorf("%q printed %.300q, expected %.300q", arguments, stdout, expected)
+	}
+}
+
+func (d dataCommands) expectError(expected string, arguments ...string) {
+	d.t.Helper()
+	if stdout, stderr, exitCode := d.execute(arguments); exitCode == 0 || stdout != "" || !strings.Contains(stderr, expected) {
+		d.t.Errorf("%q exited with %d, stdout %q and stderr %q, expected an error with %q", arguments, exitCode, stdout, stderr, expected)
+	}
+}
+
+func TestDataCommands(t *testing.T) {
+	t.Parallel()
+	d := startDataCommands(t)
+	var committed struct {
+		Timestamp string `json:"commit_timestamp"`
+	}
+	if err := json.Unmarshal([]byte(d.run("put", "a/1", "one", "-o", "json")), &committed); err != nil {
+		t.Fatal(err)
+	}
+	d.expectOutput("one\n", "get", "a/1")
+	d.expectOutput(`{"key":"a/1","value":"one","version":"`+committed.Timestamp+`"}`+"\n", "get", "a/1", "-o", "json")
+	d.expectError("condition failed", "put", "a/1", "two", "--if-absent")
+
+	d.withStdin("\x1b[2J\xff").run("put", "a/2", "--file", "-")
+	d.expectOutput("\x1b[2J\xff", "get", "--base64", "YS8y", "--raw")
+	d.expectOutput("a/1\tone\na/2\t\"\\x1b[2J\\xff\"\n", "scan", "a/")
+	d.expectOutput("a/1\tone\n", "scan", "--end", "a/2")
+	if page := d.run("scan", "--limit", "1", "-o", "json"); !strings.HasSuffix(page, `],"next_key":"a/2"}`+"\n") {
+		t.Errorf("the page %q does not end with the next key", page)
+	}
+	d.run("delete", "a/2", "absent")
+	d.expectError(`key "a/2" not found`, "get", "a/2")
+	d.expectError("limit is 4096", "put", strings.Repeat("k", 4097), "value")
+
+	d.expectError("condition failed", "txn", "put b 1", "if-value a/1 other")
+	d.expectError("condition failed", "txn", "put b 1", "add account -5 min 0")
+	d.expectOutput("b not found\n", "txn", "get b")
+	d.withStdin("if-version a/1 " + committed.Timestamp + "\r\nput b \"two words\"\r\nadd account 5\r\n").run("txn")
+	d.expectOutput("b\ttwo words\naccount\t5\n", "txn", "if-present b", "if-absent c", "get b", "get account")
+}
+
+func TestImportExportBackupAndRestore(t *testing.T) {
+	t.Parallel()
+	source, directory := startDataCommands(t), t.TempDir()
+	const rowCount = 20_000
+	var stale, rows strings.Builder
+	for index := range rowCount {
+		fmt.Fprintf(&stale, `{"key":"row/%05d","value":"stale"}`+"\n", index)
+		fmt.Fprintf(&rows, `{"key":"row/%05d","value":"%0100d"}`+"\n", index, index)
+	}
+	rows.WriteString(`{"key_base64":"/w==","value_base64":"gAA="}` + "\n")
+
+	source.withStdin(stale.String()).run("import", "--dry-run", "-")
+	source.expectOutput("", "export")
+	source.withStdin(stale.String()+"{\n").expectError("line 20001: unexpected EOF", "import", "-")
+	source.expectOutput(stale.String(), "export")
+	// The last line of a key wins.
+	source.withStdin(stale.String()+rows.String()).run("import", "-")
+	source.expectOutput(rows.String(), "export")
+
+	path := filepath.Join(directory, "rows.jsonl")
+	source.run("export", path, "--prefix", "row/00007")
+	if contents, err := os.ReadFile(path); err != nil || strings.Count(string(contents), "\n") != 1 {
+		t.Errorf("the export is %q with error %v, expected one row", contents, err)
+	}
+	source.expectError("exists", "export", path)
+
+	backup := filepath.Join(directory, "backup")
+	source.run("backup", backup)
+	source.run("restore", "--dry-run", backup)
+	source.expectError("not empty", "restore", backup)
+	target := startDataCommands(t)
+	target.run("restore", backup)
+	target.expectOutput(rows.String(), "export")
+}
