@@ -1,0 +1,165 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const rowBytes = 1000
+
+// writeRows commits the incompressible rows [first, end).
+func (c *testCluster) writeRows(first, end int) {
+	c.t.Helper()
+	random := rand.NewChaCha8([32]byte{byte(c.sequence), byte(c.sequence >> 8)})
+	for index := first; index < end; index++ {
+		value := make([]byte, rowBytes)
+		_, _ = random.Read(value) // Never fails.
+		c.commit(newPut(fmt.Sprintf("row/%05d", index), string(value)))
+	}
+}
+
+// truncateLogs waits for checkpoints and deletes every log entry that they release.
+func (c *testCluster) truncateLogs() {
+	c.advance(75 * time.Second)
+	for _, n := range c.nodes {
+		n.log.Compact()
+	}
+}
+
+func (c *testCluster) requireCatchUpBytes(n *testNode, missedRowCount int) {
+	c.t.Helper()
+	if moved := int(n.stats.CatchUpBytes.Load()); moved < missedRowCount*rowBytes || moved > 2*missedRowCount*rowBytes {
+		c.t.Fatalf("node %d fetched %d bytes for %d missed rows", n.id, moved, missedRowCount)
+	}
+}
+
+func TestLaggingReplicaCatchesUpFromLogOnDisk(t *testing.T) {
+	c := newCluster(t, 1)
+	lagging := c.getNode(3)
+	c.crash(lagging)
+	c.writeRows(0, 2000)
+	c.advance(20 * time.Second)
+	c.start(lagging)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.requireEqualReplicas(2000, 1, 2, 3, 4)
+	c.requireCatchUpBytes(lagging, 0)
+}
+
+func TestLaggingReplicaFetchesOnlyChangedRowsAfterTruncation(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 2000)
+	c.truncateLogs()
+	lagging := c.getNode(3)
+	c.crash(lagging)
+	c.writeRows(1950, 2050)
+	c.commit(newDelete("row/00007"))
+	c.truncateLogs()
+	c.start(lagging)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.requireEqualReplicas(2049, 1, 2, 3, 4)
+	c.requireCatchUpBytes(lagging, 100)
+}
+
+func TestReplicaThatLostAcknowledgedEntriesElectsNoStaleLeader(t *testing.T) {
+	for _, fault := range []string{"wiped", "restored"} {
+		t.Run(fault, func(t *testing.T) {
+			c := newCluster(t, 1)
+			holder, victim, outsider := c.getNode(1), c.getNode(2), c.getNode(3)
+			restore := c.saveDisk(victim)
+			c.setIsolated(outsider, true)
+			c.commit(newPut("key", "acknowledged"))
+			c.setIsolated(holder, true)
+			if fault == "wiped" {
+				c.wipe(victim)
+			} else {
+				restore(true)
+			}
+			c.start(victim)
+			c.setIsolated(outsider, false)
+			c.advance(10 * time.Second)
+			if leader := c.findLeader(c.primary); leader != nil {
+				t.Fatalf("node %d leads without the acknowledged commit", leader.id)
+			}
+			c.setIsolated(holder, false)
+			c.advance(time.Second)
+			c.waitForVoters(c.primary, 1, 2, 3)
+			c.crash(holder)
+			c.requireValue("key", "acknowledged")
+		})
+	}
+}
+
+func TestUndeclaredRollbackIsNoticedByReachablePeer(t *testing.T) {
+	c := newCluster(t, 1)
+	restore := c.saveDisk(c.getNode(2))
+	c.setIsolated(c.getNode(3), true)
+	c.commit(newPut("key", "acknowledged"))
+	restore(false)
+	c.start(c.getNode(2))
+	c.settle()
+	c.setIsolated(c.getNode(3), false)
+	c.advance(time.Second)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.requireEqualReplicas(1, 1, 2, 3, 4)
+}
+
+func TestRestartNeedsOnlyMajority(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	for _, n := range c.primary.nodes {
+		c.crash(n)
+	}
+	c.start(c.getNode(2))
+	c.start(c.getNode(3))
+	c.requireValue("key", "1")
+}
+
+func TestMovedDisksOfWholeSiteResume(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	for _, n := range c.nodes {
+		c.saveDisk(n)(true)
+	}
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.requireValue("key", "1")
+	c.requireEqualReplicas(1, 1, 2, 3, 4)
+}
+
+func TestMembershipFollowsPlacement(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 100)
+	for _, nodes := range [][]uint32{{4, 5, 6}, {6}, {5}} {
+		c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+		c.waitForVoters(c.standby, nodes...)
+		c.requireEqualReplicas(100, 1, kv.NodeID(nodes[0]))
+	}
+	c.waitUntil("the dropped replicas are deleted", 10*time.Second, func() bool {
+		return len(c.getNode(4).log.GetGroups())+len(c.getNode(6).log.GetGroups()) == 0
+	})
+}
+
+func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	for _, id := range []kv.NodeID{1, 2} {
+		c.wipe(c.getNode(id))
+	}
+	c.start(c.getNode(1))
+	c.advance(20 * time.Second)
+	if leader := c.findLeader(c.primary); leader != nil {
+		t.Fatalf("node %d leads without a majority or an order", leader.id)
+	}
+	for _, id := range []kv.NodeID{1, 3} {
+		c.send(c.getNode(id), &wire.ReformGroups{LostNodes: []uint32{2}})
+	}
+	c.waitForVoters(c.primary, 1, 3)
+	c.requireValue("key", "1")
+}

@@ -1,0 +1,191 @@
+package shard_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const secondTimeline = 0x22
+
+func (c *testCluster) setRole(site *testSite, role wire.Role) {
+	c.updateSite(site, func(state *wire.SiteState) {
+		state.Mode.Version++
+		state.Mode.Role = role
+	})
+}
+
+func (c *testCluster) forkSite(site *testSite, role wire.Role, forkTimestamp uint64) {
+	site.progress = &wire.SiteProgress{Timeline: secondTimeline}
+	c.updateSite(site, func(state *wire.SiteState) {
+		state.Mode = &wire.Mode{Version: state.Mode.Version + 1, Role: role, Timeline: secondTimeline, ForkTimestamp: forkTimestamp}
+		state.Timelines = append(state.Timelines, &wire.Timeline{Id: secondTimeline, ForkTimestamp: forkTimestamp})
+	})
+}
+
+// failOver promotes the standby at its cut, and makes the old primary the standby.
+func (c *testCluster) failOver() {
+	cut := c.standby.progress.Cut
+	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
+	c.setRole(c.primary, wire.Role_ROLE_FENCED_PRIMARY)
+	c.requireVote(c.requestVote(c.newPrepare(newPut("fenced", "1"))), aborted, wire.Failure_FAILURE_WRONG_MODE)
+	c.primary, c.standby, c.isCutFrozen = c.standby, c.primary, false
+	c.forkSite(c.primary, wire.Role_ROLE_PRIMARY, cut)
+	c.forkSite(c.standby, wire.Role_ROLE_STANDBY, cut)
+}
+
+// listLostKeys returns the keys that the site's lost commits write, in order.
+func (c *testCluster) listLostKeys(site *testSite) (keys []string) {
+	c.t.Helper()
+	for sequence := uint64(0); ; {
+		c.send(c.waitForLeader(site), &wire.FetchLost{AfterSequence: sequence})
+		lost := take[*wire.FetchLostResult](c).Lost
+		if lost == nil {
+			return keys
+		}
+		commits, err := lost.Batch.DecodeCommits()
+		if err != nil {
+			c.t.Fatal(err)
+		}
+		for _, commit := range commits {
+			for mutation := range commit.Mutations.All() {
+				if commit.Timestamp > kv.Timestamp(lost.ForkTimestamp) {
+					keys = append(keys, string(mutation.Key))
+				}
+			}
+		}
+		sequence = lost.Sequence
+	}
+}
+
+func (c *testCluster) requireLostKeys(site *testSite, expected ...string) {
+	c.t.Helper()
+	if keys := c.listLostKeys(site); !slices.Equal(keys, expected) {
+		c.t.Fatalf("site %s has lost keys %q, expected %q", site.state.Site, keys, expected)
+	}
+}
+
+func (c *testCluster) liftLimit() {
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitLiftedReason = "suspended" })
+}
+
+func TestStandbyAppliesOnlyUpToCut(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isCutFrozen = true
+	timestamp := c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	if report := c.getNode(4).report; kv.Timestamp(report.CompleteTimestamp) < timestamp || report.AppliedTimestamp != c.standby.progress.Cut {
+		t.Fatalf("report is {%v} with the cut frozen at %d and a commit at %d", report, c.standby.progress.Cut, timestamp)
+	}
+	read := c.newRead("key", timestamp)
+	read.Standby = true
+	c.send(c.getNode(4), read)
+	c.requireNoResult()
+	c.isCutFrozen = false
+	c.advance(100 * time.Millisecond)
+	c.requireResult("1")
+}
+
+func TestForkRollsBackAndSavesEachSitesTail(t *testing.T) {
+	c := newCluster(t, 1)
+	kept := c.newPrepare(newPut("kept", "1"), newPut("deleted", "1"), newAdd("counter", kv.UnboundedOperand(1)))
+	c.requireVote(c.requestVote(kept), committed, noFailure)
+	c.advance(time.Second)
+	c.isCutFrozen = true
+	c.commit(newDelete("deleted"))
+	// Checkpoints are due many times over, and none may pass the cut (S1).
+	c.advance(90 * time.Second)
+	c.setIsolated(c.getNode(4), true)
+	c.commit(newAdd("counter", kv.UnboundedOperand(10)))
+	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
+	c.setIsolated(c.getNode(4), false)
+	c.failOver()
+
+	kept.Timeline = secondTimeline
+	c.requireVote(c.requestVote(newQuery(kept)), forgotten, noFailure)
+	c.commit(newPut("new", "1"))
+	for range 2 {
+		c.requireValue("counter", "1")
+		c.requireValue("deleted", "1")
+		c.requireEqualReplicas(4, 4, 1, 2, 3)
+		c.requireLostKeys(c.primary, "deleted")
+		c.requireLostKeys(c.standby, "deleted", "counter")
+		c.truncateLogs()
+		for _, n := range c.nodes {
+			c.requireCatchUpBytes(n, 0)
+			c.crash(n)
+			c.start(n)
+		}
+		c.advance(time.Second)
+	}
+	c.send(c.waitForLeader(c.standby), &wire.FetchLost{DiscardUpTo: 1})
+	take[*wire.FetchLostResult](c)
+	c.requireLostKeys(c.standby, "counter")
+}
+
+func TestPromotedStandbyKnowsRecentOutcomes(t *testing.T) {
+	c := newCluster(t, 1)
+	request := c.newPrepare(newPut("key", "1"))
+	timestamp := c.requireVote(c.requestVote(request), committed, noFailure)
+	c.advance(time.Second)
+	c.failOver()
+	c.requireVote(c.requestVote(request), wire.TxnState_TXN_STATE_UNKNOWN, wire.Failure_FAILURE_WRONG_MODE)
+	request.Timeline = secondTimeline
+	if resolved := c.requireVote(c.requestVote(newQuery(request)), committed, noFailure); resolved != timestamp {
+		t.Fatalf("the promoted site reports a commit at %v, expected %v", resolved, timestamp)
+	}
+}
+
+func TestStandbyBehindPrimaryCheckpointIsRefilledOnceByRowDiff(t *testing.T) {
+	c := newCluster(t, 3)
+	c.writeRows(0, 2000)
+	c.truncateLogs()
+	for _, n := range c.standby.nodes {
+		c.crash(n)
+	}
+	c.liftLimit()
+	c.writeRows(1950, 2050)
+	c.commit(newDelete("row/00007"))
+	c.advance(7 * time.Minute)
+	for _, n := range c.standby.nodes {
+		c.start(n)
+	}
+	c.advance(10 * time.Second)
+	c.requireEqualReplicas(2049, 1, 4, 5, 6)
+	for _, n := range c.standby.nodes {
+		c.requireCatchUpBytes(n, 100)
+	}
+}
+
+func TestWipedStandbyReformsFromPrimary(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 200)
+	c.truncateLogs()
+	c.wipe(c.getNode(4))
+	c.commit(newPut("later", "1"))
+	c.start(c.getNode(4))
+	c.advance(5 * time.Second)
+	c.requireEqualReplicas(201, 1, 4)
+}
+
+func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("kept", "1"), newPut("overwritten", "1"))
+	c.advance(time.Second)
+	c.crash(c.getNode(4))
+	c.liftLimit()
+	c.commit(newPut("inserted", "2"), newPut("overwritten", "2"))
+	c.advance(7 * time.Minute)
+	c.commit(newPut("tail", "3"))
+	c.isCutFrozen = true
+	c.start(c.getNode(4))
+	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
+	c.failOver()
+	c.advance(10 * time.Second)
+	c.requireValue("overwritten", "1")
+	c.requireEqualReplicas(2, 4, 1, 2, 3)
+	c.requireLostKeys(c.standby, "tail", "inserted", "overwritten")
+}
