@@ -1,0 +1,165 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	clientLatency = 200 * time.Microsecond
+	// clientTimeout is below the gateway's timeouts, so that a Resolve races the original request.
+	clientTimeout      = 700 * time.Millisecond
+	maxLateRequestTime = 2 * time.Second
+)
+
+// client sends requests to gateways. It checks nothing: the history sees every call.
+type client struct {
+	sim     *simulation
+	process *process
+	// primarySite is where the client believes the primary to be. It changes only
+	// after a refusal, so clients stay with an old primary for as long as it answers.
+	primarySite string
+	// standbyPoint is the newest that a standby read returned.
+	standbyPoint *pb.ReadPoint
+	// commits holds earlier requests, to be repeated or resolved much later.
+	commits []*pb.CommitRequest
+}
+
+func (s *simulation) startClients() (clients []*client) {
+	for range s.scenario.clientCount {
+		c := &client{sim: s, primarySite: east}
+		c.process = s.startProcess(func(p *process) {
+			for {
+				p.sleep(s.drawDuration(0, s.scenario.maxThinkTime))
+				drawElement(s, clientOperations...)(c)
+			}
+		})
+		clients = append(clients, c)
+	}
+	return clients
+}
+
+// submit runs request on m's gateway, if m is up, and records the call in the history.
+func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Response)) {
+	i := m.instance
+	if i == nil {
+		reply(nil)
+		return
+	}
+	i.loops[actor.Gateway].Post(func() {
+		if request.Commit != nil && s.history.isClosed {
+			return
+		}
+		call := s.recordRequest(m, request)
+		i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(func(response *pb.Response) {
+			s.recordResponse(call, response)
+			reply(response)
+		}), gateway.CallOptions{}))
+	})
+}
+
+// callMachine returns nil if there is no reply in time.
+func (c *client) callMachine(m *machine, request *pb.Request) *pb.Response {
+	s := c.sim
+	return awaitResult(c.process, clientTimeout, func(complete func(*pb.Response)) {
+		delay := clientLatency
+		if s.drawChance(s.faults.clientLossChance) {
+			delay = s.drawDuration(0, maxLateRequestTime)
+		}
+		s.schedule(delay, func() {
+			s.submit(m, request, func(response *pb.Response) {
+				if s.drawChance(s.faults.clientLossChance) {
+					response = nil
+				}
+				s.schedule(clientLatency, func() { complete(response) })
+			})
+		})
+	})
+}
+
+func (c *client) callPrimary(request *pb.Request) *pb.Response {
+	s := c.sim
+	response := c.callMachine(s.drawMachine(c.primarySite), request)
+	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE
+	if s.hasStandby() && (isRefused || response == nil && s.drawChance(0.1)) {
+		c.primarySite = getOtherSite(c.primarySite)
+	}
+	return response
+}
+
+// callAt sends request to the site that serves point.
+func (c *client) callAt(point *pb.ReadPoint, request *pb.Request) *pb.Response {
+	if point.GetStandby() {
+		return c.callMachine(c.sim.drawMachine(getOtherSite(c.primarySite)), request)
+	}
+	return c.callPrimary(request)
+}
+
+func (c *client) getKeys(point *pb.ReadPoint, keys ...[]byte) *pb.GetResponse {
+	return c.callAt(point, &pb.Request{Get: &pb.GetRequest{Keys: keys, ReadPoint: point}}).GetGet()
+}
+
+// scanRange returns the rows of all pages and their read point, which is nil after an error.
+func (c *client) scanRange(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32) (rows []*pb.Row, _ *pb.ReadPoint) {
+	for {
+		request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: pageRowCount, ReadPoint: point}
+		page := c.callAt(point, &pb.Request{Scan: request}).GetScan()
+		if page == nil {
+			return nil, nil
+		}
+		rows, point, keys.Start = append(rows, page.Rows...), page.ReadPoint, page.NextKey
+		if len(page.NextKey) == 0 {
+			return rows, point
+		}
+	}
+}
+
+// commit completes request with an ID and markers, and reports whether it is known to have committed.
+func (c *client) commit(request *pb.CommitRequest) bool {
+	epoch := kv.Timestamp(request.ReadPoint.GetTimestamp()).Epoch()
+	if epoch == 0 {
+		topology := c.callPrimary(&pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetGetTopology()
+		if topology.GetEpoch() == 0 {
+			return false
+		}
+		epoch, request.ReadPoint = kv.Epoch(topology.Epoch), &pb.ReadPoint{Timeline: topology.Timelines[len(topology.Timelines)-1]}
+	}
+	id := kv.NewTxnID(epoch, 0, c.sim.random.Uint64())
+	request.TransactionId = id.Append(nil)
+	addMarkers(request, id)
+	c.commits = append(c.commits, request)
+	response := c.callPrimary(&pb.Request{Commit: request})
+	if response != nil && response.Error.GetCode() != pb.Error_OUTCOME_UNKNOWN {
+		return response.Error == nil
+	}
+	for range 3 {
+		if resolved := c.resolve(request); resolved != nil {
+			return resolved.Committed
+		}
+	}
+	return false
+}
+
+func (c *client) resolve(request *pb.CommitRequest) *pb.ResolveResponse {
+	return c.callPrimary(&pb.Request{Resolve: &pb.ResolveRequest{Request: request}}).GetResolve()
+}
+
+// addMarkers makes a transaction put a key that nothing else writes beside each
+// key that it changes. The final state then shows on which shards it committed, and when.
+func addMarkers(request *pb.CommitRequest, id kv.TxnID) {
+	var tags []byte
+	for _, mutation := range request.Mutations {
+		if tag := getTag(mutation.Key); !slices.Contains(tags, tag) {
+			tags = append(tags, tag)
+		}
+	}
+	for _, tag := range tags {
+		request.Mutations = append(request.Mutations, newPut(fmt.Appendf(nil, "%s{%c}%v", markerPrefix, tag, id), nil))
+	}
+}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
+)
+
+// compactionChance is the probability that a sync also deletes the released entries.
+const compactionChance = 0.05
+
+// disk is a node's log and bases. It implements wal.Log, and syncs after a delay.
+type disk struct {
+	*memlog.Log
+	sim    *simulation
+	engine *membase.Engine
+
+	// extraLatency is added by faults.
+	extraLatency  time.Duration
+	isSyncing     bool
+	syncStartTime time.Duration
+	isDetached    bool
+}
+
+func newDisk(s *simulation) *disk {
+	d := &disk{Log: memlog.New(), sim: s, engine: membase.NewEngine()}
+	d.engine.KeyListLimit = s.scenario.keyListLimit
+	return d
+}
+
+func (d *disk) drawLatency() time.Duration {
+	latency := d.sim.scenario.syncLatency + d.extraLatency
+	return d.sim.drawDuration(latency/2, latency)
+}
+
+// Append implements wal.Log.
+func (d *disk) Append(batch wal.Batch, done func()) {
+	d.Log.Append(batch, done)
+	d.startSync()
+}
+
+// GetStats implements wal.Log.
+func (d *disk) GetStats() wal.Stats {
+	stats := d.Log.GetStats()
+	if d.isSyncing {
+		stats.SyncStall = d.sim.now - d.syncStartTime
+	}
+	return stats
+}
+
+// startSync makes the batches that are queued now durable later.
+func (d *disk) startSync() {
+	count := d.PendingCount()
+	if d.isSyncing || count == 0 {
+		return
+	}
+	d.isSyncing, d.syncStartTime = true, d.sim.now
+	d.sim.schedule(d.drawLatency(), func() {
+		if d.isDetached {
+			return
+		}
+		d.SyncFirst(count)
+		if d.sim.drawChance(compactionChance) {
+			d.Compact()
+		}
+		d.isSyncing = false
+		d.startSync()
+	})
+}
+
+// appendDurably is for a disk whose node is down.
+func (d *disk) appendDurably(batch wal.Batch) {
+	d.Log.Append(batch, nil)
+	d.Sync()
+}
+
+// crash returns the disk that a restart finds: it has a random prefix of the unsynced batches.
+func (d *disk) crash() *disk {
+	d.isDetached = true
+	d.SyncFirst(d.sim.random.IntN(d.PendingCount() + 1))
+	return d.clone()
+}
+
+// clone returns a copy of the durable state.
+func (d *disk) clone() *disk { return &disk{Log: d.Clone(), sim: d.sim, engine: d.engine.Clone()} }

@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// faultKind is one way to disturb a run. inject returns false if the fault does not apply now.
+type faultKind struct {
+	name   string
+	inject func(*simulation) bool
+}
+
+var faultKinds = []faultKind{
+	{"crash", (*simulation).crashNode},
+	{"site crash", (*simulation).crashSite},
+	{"pause", (*simulation).pauseNode},
+	{"partition", (*simulation).partitionNodes},
+	{"unreliable network", (*simulation).degradeNetwork},
+	{"unreliable message kind", (*simulation).degradeMessageKind},
+	{"connection reset", (*simulation).resetConnections},
+	{"unreliable clients", (*simulation).degradeClients},
+	{"link cut", (*simulation).cutLink},
+	{"slow disk", (*simulation).slowDisk},
+	{"low disk space", (*simulation).fillDisk},
+	{"disk loss", (*simulation).loseDisk},
+	{"wall clock jump", (*simulation).jumpWallClock},
+	{"time skip", (*simulation).skipTime},
+	{"membership change", (*simulation).changeMembership},
+	{"suspension", (*simulation).toggleSuspension},
+	{"switchover", (*simulation).switchOver},
+	{"forced failover", (*simulation).forceFailover},
+	{"rejoin", (*simulation).rejoinSite},
+}
+
+// faultState is what the injected faults have left behind.
+type faultState struct {
+	// undos end the faults. Each has an effect only the first time.
+	undos []func()
+	// healTime is when the last fault was healed, or zero before that.
+	healTime time.Duration
+	// clientLossChance is the probability that a client's request or reply is lost or late.
+	clientLossChance float64
+	// sitesWithDiskLoss keeps disk losses to a minority of each group, as P1 requires.
+	sitesWithDiskLoss []string
+	// Both of these void the times of a loss window.
+	hasClockJumped, hasSuspended bool
+}
+
+// injectFaults uses a random subset of the kinds, because some bugs need a kind
+// to be frequent and others need it to be absent.
+func (s *simulation) injectFaults(p *process) {
+	var kinds []faultKind
+	for share := drawElement(s, 0.2, 0.4, 0.8); len(kinds) < 2; {
+		kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !s.drawChance(share) })
+	}
+	// Checkpoints and the outcome horizon need more time than a run has.
+	if s.drawChance(0.6) {
+		kinds = append(kinds, slices.Repeat([]faultKind{{"time skip", (*simulation).skipTime}}, len(kinds)/3+1)...)
+	}
+	for p.sleep(s.drawDuration(0, time.Second)); s.now < s.scenario.faultTime; p.sleep(s.drawDuration(0, s.scenario.maxFaultGap)) {
+		if kind := drawElement(s, kinds...); kind.inject(s) {
+			s.logger.Info("injected a fault", "kind", kind.name)
+			s.counts["fault: "+kind.name]++
+		}
+	}
+}
+
+func (s *simulation) healFaults() {
+	s.logger.Info("healing all faults")
+	for _, undo := range s.faults.undos {
+		undo()
+	}
+	s.faults.healTime = s.now
+}
+
+// scheduleUndo ends a fault after a random time, or when all faults are healed.
+func (s *simulation) scheduleUndo(undo func()) {
+	undo = sync.OnceFunc(undo)
+	s.faults.undos = append(s.faults.undos, undo)
+	s.schedule(s.drawDuration(0, drawElement(s, 100*time.Millisecond, time.Second, 2*time.Second, 5*time.Second)), undo)
+}
+
+// drawVictim prefers the site that starts with most of the replicas.
+func (s *simulation) drawVictim() *machine { return s.drawMachine(drawElement(s, east, s.drawSite())) }
+
+func (s *simulation) crashNode() bool {
+	m := s.drawVictim()
+	m.crash(s.drawChance(0.5))
+	s.scheduleUndo(m.start)
+	return true
+}
+
+func (s *simulation) crashSite() bool {
+	for _, m := range s.listMachines(s.drawSite()) {
+		m.crash(false)
+		s.scheduleUndo(m.start)
+	}
+	return true
+}
+
+func (s *simulation) pauseNode() bool {
+	i := s.drawVictim().instance
+	if i == nil {
+		return false
+	}
+	i.machine.logger.Info("pausing")
+	i.pauseCount++
+	s.scheduleUndo(func() {
+		i.machine.logger.Info("resuming")
+		i.pauseCount--
+	})
+	return true
+}
+
+func (s *simulation) addNetworkFault(rule *networkRule) bool {
+	remove := s.network.addRule(rule)
+	s.scheduleUndo(func() {
+		s.logger.Info("removing a network rule", "loss_chance", rule.lossChance)
+		remove()
+	})
+	return true
+}
+
+// partitionNodes cuts one node off from one peer or from all, in one or both directions.
+func (s *simulation) partitionNodes() bool {
+	victim := s.drawVictim()
+	var peer *machine
+	if s.drawChance(0.3) {
+		peer = s.drawMachine(victim.settings.Site)
+	}
+	direction := drawElement(s, "both", "both", "outbound", "inbound")
+	// With only the data lane cut, the failure detector notices nothing.
+	isDataOnly := s.drawChance(0.2)
+	victim.logger.Info("partitioning", "from_one_peer", peer != nil, "direction", direction, "data_only", isDataOnly)
+	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
+		isOutbound, isInbound := from == victim && (peer == nil || to == peer), to == victim && (peer == nil || from == peer)
+		return (isOutbound && direction != "inbound" || isInbound && direction != "outbound") &&
+			(!isDataOnly || wire.GetLane(message) != wire.ControlLane)
+	}})
+}
+
+func (s *simulation) drawUnreliableRule(chances ...float64) *networkRule {
+	rule := &networkRule{
+		lossChance: drawElement(s, chances...), duplicateChance: drawElement(s, chances...), delayChance: drawElement(s, chances...),
+		maxDelay: drawElement(s, 20*time.Millisecond, 300*time.Millisecond, 3*time.Second),
+	}
+	s.logger.Info("degrading the network", "rule", *rule)
+	return rule
+}
+
+func (s *simulation) degradeNetwork() bool {
+	rule := s.drawUnreliableRule(0, 0.02, 0.1, 0.3)
+	rule.matches = func(_, _ *machine, _ wire.Message) bool { return true }
+	return s.addNetworkFault(rule)
+}
+
+// degradeMessageKind holds the protocol at one step while everything else goes on.
+func (s *simulation) degradeMessageKind() bool {
+	kind := drawElement[wire.Message](s,
+		&wire.Prepare{}, &wire.Prepare{}, &wire.Vote{}, &wire.Decide{}, &wire.Decide{}, &wire.Query{}, &wire.Read{}, &wire.Raft{},
+		&wire.EpochResponse{}, &wire.Leaders{}, &wire.ChangeBatch{}, &wire.Beacon{}, &wire.SiteUpdate{}, &wire.NodeReports{}).Kind()
+	victim, affectsAll := s.drawVictim(), s.drawChance(0.5)
+	victim.logger.Info("selecting messages", "kind", kind, "affects_all_nodes", affectsAll)
+	rule := s.drawUnreliableRule(0, 0, 0.5, 1)
+	rule.matches = func(_, to *machine, message wire.Message) bool {
+		return message.Kind() == kind && (affectsAll || to == victim)
+	}
+	return s.addNetworkFault(rule)
+}
+
+func (s *simulation) resetConnections() bool {
+	s.closeConnections(s.drawVictim())
+	return true
+}
+
+func (s *simulation) degradeClients() bool {
+	s.faults.clientLossChance = drawElement(s, 0.05, 0.3)
+	s.scheduleUndo(func() { s.faults.clientLossChance = 0 })
+	return true
+}
+
+func (s *simulation) cutLink() bool {
+	source, isOneWay := s.drawSite(), s.drawChance(0.3)
+	return s.hasStandby() && s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
+		return from.settings.Site != to.settings.Site && (!isOneWay || from.settings.Site == source)
+	}})
+}
+
+func (s *simulation) slowDisk() bool {
+	m := s.drawMachine(s.drawSite())
+	d, latency := m.disk, drawElement(s, 50*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)
+	m.logger.Info("slowing the disk", "latency", latency)
+	d.extraLatency += latency
+	s.scheduleUndo(func() { d.extraLatency -= latency })
+	return true
+}
+
+func (s *simulation) fillDisk() bool {
+	d := s.drawMachine(s.drawSite()).disk
+	d.Stats.LowSpace = true
+	s.scheduleUndo(func() { d.Stats.LowSpace = false })
+	return true
+}
+
+// loseDisk empties a node's disk or only its log now, or restores its present state later.
+func (s *simulation) loseDisk() bool {
+	m := s.drawMachine(s.drawSite())
+	site, _ := s.scenario.deployment.FindSite(m.settings.Site)
+	if site.ReplicaCount < 3 || slices.Contains(s.faults.sitesWithDiskLoss, site.Name) {
+		return false
+	}
+	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, site.Name)
+	backup, kind := m.disk.clone(), drawElement(s, "wiped", "log lost", "restored")
+	s.counts["disk "+kind]++
+	replaceDisk := func() {
+		m.logger.Info("replacing the disk", "kind", kind)
+		m.crash(s.drawChance(0.5))
+		switch kind {
+		case "wiped":
+			m.disk = newDisk(s)
+		case "log lost":
+			m.disk.Log = memlog.New()
+		default:
+			backup.appendDurably(multiraft.MarkRestored(backup))
+			m.disk = backup
+		}
+	}
+	if kind == "restored" {
+		s.scheduleUndo(func() {
+			replaceDisk()
+			m.start()
+		})
+	} else {
+		replaceDisk()
+		s.scheduleUndo(m.start)
+	}
+	return true
+}
+
+func (s *simulation) jumpWallClock() bool {
+	s.drawMachine(s.drawSite()).wallClockOffset += s.drawDuration(-time.Hour, time.Hour)
+	s.faults.hasClockJumped = true
+	return true
+}
+
+// skipTime suspends the whole deployment. Every timeout and retention period
+// advances, at no cost in events.
+func (s *simulation) skipTime() bool {
+	s.skipped += drawElement(s, 2500*time.Millisecond, 6*time.Second, 12*time.Second, 35*time.Second, 65*time.Second, 65*time.Second, 6*time.Minute)
+	s.logger.Info("skipping time", "total", s.skipped)
+	return true
+}

@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/node"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const workerMemoryBytes = 64 << 20
+
+// wallClockStart is the wall time at which every run begins.
+var wallClockStart = time.Unix(1_800_000_000, 0)
+
+// machine is a node's hardware: what outlasts its process.
+type machine struct {
+	sim          *simulation
+	settings     config.Node
+	initialState *wire.SiteState
+	logger       *slog.Logger
+
+	disk            *disk
+	wallClockOffset time.Duration
+	// instance is nil while the node is down.
+	instance   *instance
+	startCount int
+}
+
+// instance is one run of a node's process, from its start to its crash.
+type instance struct {
+	machine   *machine
+	node      *node.Node
+	loops     []*loop
+	startTime time.Duration
+	// pauseCount is the number of faults that pause the process.
+	pauseCount int
+}
+
+func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
+	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID), disk: newDisk(s)}
+	if !settings.JoinsLater {
+		m.disk.appendDurably(node.Bootstrap(settings.ID, initialState))
+	}
+	return m
+}
+
+// start does nothing if the node is running.
+func (m *machine) start() {
+	if m.instance != nil {
+		return
+	}
+	s := m.sim
+	m.logger.Info("starting")
+	i := &instance{machine: m, startTime: s.getClock()}
+	m.instance = i
+	m.startCount++
+	for range int(actor.FirstWorker) + s.scenario.workerCount {
+		l := &loop{instance: i}
+		l.runBatchEvent = l.runBatch
+		i.loops = append(i.loops, l)
+	}
+	var err error
+	i.node, err = node.New(node.Config{
+		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
+		LagLimit: s.scenario.deployment.LagLimit.Duration, WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: workerMemoryBytes,
+	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine})
+	if err != nil {
+		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)
+	}
+	for id, target := range i.node.ListActors() {
+		i.loops[id].actor = target
+	}
+	s.schedule(s.drawDuration(0, actor.TickInterval), i.tick)
+}
+
+// crash ends the process and loses unsynced writes. Its peers notice at once only if closesConnections.
+func (m *machine) crash(closesConnections bool) {
+	if m.instance == nil {
+		return
+	}
+	m.logger.Info("crashing", "closes_connections", closesConnections)
+	m.instance, m.disk = nil, m.disk.crash()
+	if closesConnections {
+		m.sim.closeConnections(m)
+	}
+}
+
+func (i *instance) isRunning() bool { return i.machine.instance == i }
+
+func (i *instance) tick() {
+	if !i.isRunning() {
+		return
+	}
+	for _, l := range i.loops {
+		l.isTickDue = true
+		l.wake()
+	}
+	i.machine.sim.schedule(actor.TickInterval, i.tick)
+}
+
+func (i *instance) deliver(from kv.NodeID, message wire.Message) {
+	first, end := actor.Route(message, len(i.loops)-int(actor.FirstWorker))
+	for _, l := range i.loops[first:end] {
+		l.mailbox = append(l.mailbox, loopEvent{from: from, message: message})
+		l.wake()
+	}
+}
+
+// loop is the event loop of one actor, and its actor.Env.
+type loop struct {
+	instance               *instance
+	actor                  actor.Actor
+	mailbox, spare         []loopEvent
+	isTickDue, isScheduled bool
+	// runBatchEvent is the method value of runBatch, created once.
+	runBatchEvent func()
+}
+
+// loopEvent is either a message or a posted function.
+type loopEvent struct {
+	from    kv.NodeID
+	message wire.Message
+	posted  func()
+}
+
+// wake schedules a batch. The random delay interleaves a node's actors as threads would.
+func (l *loop) wake() {
+	if l.isScheduled || l.instance.pauseCount > 0 {
+		return
+	}
+	l.isScheduled = true
+	s, maxDelay := l.instance.machine.sim, 100*time.Microsecond
+	if s.drawChance(0.002) {
+		maxDelay = 30 * time.Millisecond
+	}
+	s.schedule(s.drawDuration(0, maxDelay), l.runBatchEvent)
+}
+
+func (l *loop) runBatch() {
+	l.isScheduled = false
+	if !l.instance.isRunning() || l.instance.pauseCount > 0 {
+		return
+	}
+	events := l.mailbox
+	l.mailbox, l.spare = l.spare[:0], events
+	for _, event := range events {
+		if event.posted != nil {
+			event.posted()
+		} else {
+			l.actor.Receive(event.from, event.message)
+		}
+	}
+	if l.isTickDue {
+		l.isTickDue = false
+		l.actor.Tick()
+	}
+	l.actor.Flush()
+}
+
+func (l *loop) Now() time.Duration { return l.instance.machine.sim.getClock() - l.instance.startTime }
+
+func (l *loop) WallTime() time.Time {
+	m := l.instance.machine
+	return wallClockStart.Add(m.sim.getClock() + m.wallClockOffset)
+}
+
+func (l *loop) Random() uint64 { return l.instance.machine.sim.random.Uint64() }
+
+func (l *loop) Send(to kv.NodeID, message wire.Message) {
+	l.instance.machine.sim.sendMessage(l.instance.machine, to, message)
+}
+
+func (l *loop) Go(job, done func()) {
+	m := l.instance.machine
+	m.sim.schedule(m.disk.drawLatency(), func() {
+		if l.instance.isRunning() {
+			job()
+			m.sim.schedule(m.disk.drawLatency(), func() { l.Post(done) })
+		}
+	})
+}
+
+func (l *loop) Post(posted func()) {
+	l.mailbox = append(l.mailbox, loopEvent{posted: posted})
+	l.wake()
+}
+
+func (l *loop) Fail(err error) {
+	m := l.instance.machine
+	m.sim.fail("node failure", "node %d: %v", m.settings.ID, err)
+}
+
+func (l *loop) Logger() *slog.Logger { return l.instance.machine.logger }

@@ -1,0 +1,100 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// The names of the sites. east starts as the primary.
+const (
+	east = "east"
+	west = "west"
+)
+
+// scenario is the part of a run that is drawn before it starts.
+type scenario struct {
+	deployment  *config.Config
+	workerCount int
+	clientCount int
+	// One-way delays within a site and between the sites, and the time of a log sync.
+	siteLatency, linkLatency, syncLatency time.Duration
+	// maxThinkTime separates a client's operations.
+	maxThinkTime time.Duration
+	// faultTime is the length of the first phase, and maxFaultGap separates its faults.
+	faultTime, maxFaultGap time.Duration
+	keyListLimit           int
+}
+
+type siteShape struct{ nodeCount, replicaCount int }
+
+func (s *simulation) createDeployment() {
+	deployment := &config.Config{
+		DeploymentID: "simulation",
+		ShardCount:   drawElement(s, 2, 2, 3, 4),
+		LagLimit:     config.Duration{Duration: drawElement(s, 2*time.Second, 2*time.Second, config.DefaultLagLimit)},
+	}
+	addSite(deployment, east, config.Primary, drawElement(s, siteShape{3, 3}, siteShape{3, 3}, siteShape{3, 3}, siteShape{4, 3}))
+	if shape := drawElement(s, siteShape{}, siteShape{1, 1}, siteShape{1, 1}, siteShape{2, 1}, siteShape{3, 3}); shape.nodeCount > 0 {
+		addSite(deployment, west, config.Standby, shape)
+	}
+	s.scenario = scenario{
+		deployment:   deployment,
+		workerCount:  drawElement(s, 1, 1, 2),
+		clientCount:  drawElement(s, 3, 5, 8),
+		siteLatency:  drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 6*time.Millisecond),
+		linkLatency:  drawElement(s, 10*time.Millisecond, 60*time.Millisecond),
+		syncLatency:  drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		maxThinkTime: drawElement(s, 30*time.Millisecond, 100*time.Millisecond),
+		faultTime:    drawElement(s, 3*time.Second, 5*time.Second, 10*time.Second),
+		maxFaultGap:  drawElement(s, 300*time.Millisecond, time.Second, 2*time.Second),
+		keyListLimit: drawElement(s, 1, 64),
+	}
+	s.logger.Info("scenario", "shard_count", deployment.ShardCount, "lag_limit", deployment.LagLimit,
+		"sites", deployment.Sites, "node_count", len(deployment.Nodes), "settings", s.scenario)
+	s.network, s.monitor, s.history = newNetwork(len(deployment.Nodes)), newMonitor(), newHistory()
+	for _, settings := range deployment.Nodes {
+		s.machines = append(s.machines, newMachine(s, settings, control.NewInitialState(deployment, settings.Site)))
+	}
+	for _, m := range s.machines {
+		if !m.settings.JoinsLater {
+			m.start()
+		}
+	}
+}
+
+// addSite adds shape's nodes, and a spare one that stays off until an operator adds it.
+func addSite(deployment *config.Config, name string, role config.Role, shape siteShape) {
+	deployment.Sites = append(deployment.Sites, config.Site{Name: name, Role: role, ReplicaCount: shape.replicaCount})
+	for index := range shape.nodeCount + 1 {
+		id := kv.NodeID(len(deployment.Nodes) + 1)
+		deployment.Nodes = append(deployment.Nodes, config.Node{
+			ID: id, Site: name, JoinsLater: index == shape.nodeCount,
+			PeerAddress: fmt.Sprintf("node%d.invalid:1", id), ClientAddress: fmt.Sprintf("node%d.invalid:2", id),
+		})
+	}
+}
+
+func (s *simulation) hasStandby() bool { return len(s.scenario.deployment.Sites) > 1 }
+
+func (s *simulation) drawSite() string { return drawElement(s, s.scenario.deployment.Sites...).Name }
+
+func getOtherSite(site string) string {
+	if site == east {
+		return west
+	}
+	return east
+}
+
+// listMachines returns the machines of site that have ever been started.
+func (s *simulation) listMachines(site string) []*machine {
+	return slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.settings.Site != site || m.startCount == 0 })
+}
+
+func (s *simulation) drawMachine(site string) *machine {
+	return drawElement(s, s.listMachines(site)...)
+}

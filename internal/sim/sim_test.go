@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"bufio"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount   = flag.Int("seeds", 0, "the number of seeds of TestSeeds; 0 selects 25 per core, up to 300")
+	maxFailures = flag.Int("max-failures", 10, "the number of failed seeds at which TestSeeds stops")
+	tracedSeed  = flag.Uint64("trace", 0, "run only this seed, and write its log to standard output")
+	messages    = flag.Bool("messages", false, "with -trace, also log every message")
+)
+
+func TestSeeds(t *testing.T) {
+	if *tracedSeed != 0 {
+		output := bufio.NewWriter(os.Stdout)
+		defer output.Flush()
+		if violation := Run(Options{Seed: *tracedSeed, Log: output, LogsMessages: *messages}).Violation; violation != nil {
+			t.Fatal(violation)
+		}
+		return
+	}
+	count := *seedCount
+	if count == 0 {
+		count = min(300, 25*runtime.GOMAXPROCS(0))
+	}
+	// A run allocates much and retains little.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	totals := map[string]int{}
+	for seed := *firstSeed; seed < *firstSeed+uint64(count); seed++ {
+		group.Go(func() error {
+			mutex.Lock()
+			mustStop := totals["failed seed"] >= *maxFailures
+			mutex.Unlock()
+			if mustStop {
+				return nil
+			}
+			result := Run(Options{Seed: seed})
+			mutex.Lock()
+			defer mutex.Unlock()
+			for name, value := range result.Counts {
+				totals[name] += value
+			}
+			totals["seed"]++
+			if result.Violation != nil {
+				totals["failed seed"]++
+				t.Errorf("seed %d: %v", seed, result.Violation)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The functions return no error.
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%9d %s", totals[name], name)
+	}
+}
+
+func TestSeedReproducesRun(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, second := Run(Options{Seed: seed}), Run(Options{Seed: seed})
+			if first.Digest == 0 || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
+				t.Fatalf("two runs gave %+v and %+v", first, second)
+			}
+		})
+	}
+}
