@@ -74,6 +74,7 @@ func (s *simulation) changeMembership() bool {
 	m := drawElement(s, slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.settings.Site != site })...)
 	request := &pb.ProcedureRequest{Nodes: []*pb.NodeDescription{{
 		Id: uint32(m.settings.ID), Site: site, PeerAddress: m.settings.PeerAddress, ClientAddress: m.settings.ClientAddress,
+		CrossSitePeerAddress: m.settings.PeerAddress,
 	}}}
 	switch state := s.monitor.siteStates[site]; {
 	case state == nil:
