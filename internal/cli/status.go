@@ -220,7 +220,20 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 		writeField("Cut", "%v, visible up to %v", kv.Timestamp(standby.GetCut()), kv.Timestamp(standby.GetVisibleCut()))
 	}
 	if standby.GetPinningCause() != "" {
-		writeField("Cut pinned by", "shard %d on node %s: %s", standby.GetPinningShard(), formatOptional(standby.GetPinningNode()), standby.GetPinningCause())
+		cause := standby.GetPinningCause()
+		if standby.GetPinningNode() != 0 {
+			cause += fmt.Sprintf(" (node %d)", standby.GetPinningNode())
+		}
+		writeField("Cut pinned", "%s", cause)
+	}
+	if site.GetFenceReason() != "" {
+		writeField("Fenced", "%s", site.GetFenceReason())
+	}
+	for _, procedure := range []*plimsollv1.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
+		if procedure != nil {
+			name := strings.ToLower(fmt.Sprintf("%v %v", procedure.GetKind(), procedure.GetState()))
+			writeField("Procedure", "%s: %s", name, procedure.GetMessage())
+		}
 	}
 }
 

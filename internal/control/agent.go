@@ -27,7 +27,7 @@ import (
 // Config holds an Agent's settings.
 type Config struct {
 	Self kv.NodeID
-	// InitialState is the site's state until the log or a peer has a newer one.
+	// InitialState names the nodes to ask for the site's state if the log has none.
 	InitialState *wire.SiteState
 	// LagLimit is the deployment's limit on standby lag.
 	LagLimit time.Duration
@@ -51,10 +51,13 @@ type Agent struct {
 
 	// state is the newest committed state that the node has seen, from group or from a leader.
 	state *wire.SiteState
+	// hasState is false on an empty disk. state is then only the initial one, which nothing may act on.
+	hasState bool
 	// localNodes caches the members of state's own site.
 	localNodes []kv.NodeID
 	progress   *wire.SiteProgress
 
+	lifecycle     lifecycle
 	detector      *detector
 	reporter      reporter
 	view          leaderView
@@ -67,7 +70,7 @@ type Agent struct {
 var _ actor.Actor = (*Agent)(nil)
 
 // NewAgent restores an agent from log. Its first event sends the site's state
-// and a Liveness to the node's actors.
+// and a Liveness to the node's actors. If log is empty, the state comes from a peer first.
 func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	known, err := loadSnapshot(log, knownStateKey)
 	if err != nil {
@@ -75,13 +78,14 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	}
 	a := &Agent{env: env, log: log, config: config, host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
 	if known != nil {
-		a.state = known.State
+		a.state, a.hasState = known.State, true
 	}
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
+	a.host.SetNodes(a.localNodes)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {
-		if err := a.openGroup(); err != nil {
+		if err := a.restoreGroup(); err != nil {
 			return nil, err
 		}
 	}
@@ -91,7 +95,9 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 func (a *Agent) ensureStarted() {
 	if !a.isStarted {
 		a.isStarted = true
-		a.env.Send(a.config.Self, a.state)
+		if a.hasState {
+			a.env.Send(a.config.Self, a.state)
+		}
 		a.env.Send(a.config.Self, a.detector.liveness)
 	}
 }
@@ -120,6 +126,10 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.receiveUpdate(from, message)
 	case *wire.Beacon:
 		a.receiveBeacon(from, message)
+	case *wire.ControlSnapshotRequest:
+		a.sendSnapshot(from)
+	case *wire.ControlSnapshot:
+		a.installSnapshot(message)
 	case *wire.ProcedureCall:
 		if a.leader != nil {
 			a.leader.receiveCall(from, message)
@@ -138,6 +148,7 @@ func (a *Agent) Tick() {
 	a.publishLiveness()
 	a.host.Tick()
 	a.retryCalls()
+	a.followPlacement()
 	if a.group != nil {
 		a.group.maybeSaveSnapshot()
 	}
@@ -185,13 +196,21 @@ func (a *Agent) IsDrained() bool {
 	})
 }
 
+func (a *Agent) getStateVersion() uint64 {
+	if !a.hasState {
+		return 0
+	}
+	return a.state.Version
+}
+
 // adoptState makes a committed state the node's own, unless it has a newer one.
 func (a *Agent) adoptState(state *wire.SiteState) {
 	previous := a.state
-	if state.Version <= previous.Version {
+	if state.Version <= a.getStateVersion() {
 		return
 	}
-	a.state, a.localNodes = state, state.ListLocalNodes()
+	a.state, a.hasState, a.localNodes = state, true, state.ListLocalNodes()
+	a.host.SetNodes(a.localNodes)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)
 	if a.group != nil {

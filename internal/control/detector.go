@@ -155,9 +155,9 @@ func (d *detector) canLead(node kv.NodeID) bool {
 }
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
-	if a.leader != nil && heartbeat.StateVersion < a.state.Version {
+	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0) {
 		// This also reaches a node that is about to join or has been removed.
-		a.leader.sendState(from)
+		a.env.Send(from, &wire.SiteUpdate{State: a.state})
 	}
 	p := a.detector.findPeer(from)
 	if p == nil {
@@ -183,7 +183,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
 	a.env.Send(p.node, &wire.Heartbeat{
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining,
-		SyncStallMs: uint32(d.syncStall.Milliseconds()), StateVersion: a.state.Version,
+		SyncStallMs: uint32(d.syncStall.Milliseconds()), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 	})
 }

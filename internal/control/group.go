@@ -82,6 +82,7 @@ func (a *Agent) openGroup() error {
 	g.replica.SetPlacement(a.state.Control.Nodes)
 	g.replica.ReleaseLog(snapshot.Position.GetIndex())
 	a.group = g
+	a.adoptState(snapshot.State)
 	return nil
 }
 
@@ -144,7 +145,11 @@ func (g *group) maybeSaveSnapshot() {
 		return
 	}
 	g.machine.Position, g.ticksSinceSnapshot = position, 0
-	release := func() { g.replica.ReleaseLog(position.Index) }
+	release := func() {
+		if g.agent.group == g {
+			g.replica.ReleaseLog(position.Index)
+		}
+	}
 	batch := wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, g.machine)}}
 	g.agent.log.Append(batch, func() { g.agent.env.Post(release) })
 }

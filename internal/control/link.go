@@ -86,7 +86,7 @@ func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duratio
 
 func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
-	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
+	if !a.hasState || beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
 		return
 	}
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())

@@ -17,7 +17,7 @@ const (
 	callTimeout       = 5 * time.Second
 	maxPendingCalls   = 64
 	// warmUpTime is how long a new leader collects reports and beacons before it refuses a procedure.
-	warmUpTime = 500 * time.Millisecond
+	warmUpTime = 1500 * time.Millisecond
 )
 
 // ErrNoControlLeader reports a request that no control leader answered. The
@@ -54,11 +54,21 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 	a.retryCalls()
 }
 
-// GetProcedure returns the latest that this node knows about a procedure that StartProcedure reported.
-func (a *Agent) GetProcedure(started *pb.Procedure) *pb.Procedure {
-	if !isRunning(started) || a.state.Version < started.Id {
-		return started
+// GetProcedure returns the latest that this node knows about a procedure that
+// StartProcedure reported. It returns ErrNoControlLeader if the procedure is
+// running and the node has been out of contact for long.
+func (a *Agent) GetProcedure(started *pb.Procedure) (*pb.Procedure, error) {
+	procedure := started
+	if isRunning(started) && a.state.Version >= started.Id {
+		procedure = a.findProcedure(started)
 	}
+	if isRunning(procedure) && a.env.Now()-a.view.heardAt >= callTimeout {
+		return nil, ErrNoControlLeader
+	}
+	return procedure, nil
+}
+
+func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
 	status := a.GetStatus()
 	for _, procedure := range []*pb.Procedure{status.SiteProcedure, status.MembershipProcedure} {
 		if procedure.GetId() == started.Id {

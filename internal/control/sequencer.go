@@ -36,9 +36,6 @@ func (s *sequencer) maybeReserve(g *group) {
 }
 
 func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
-	if a.group == nil {
-		return
-	}
 	if len(a.epochRequests) == maxWaitingEpochRequests {
 		a.answerEpochRequests()
 		a.epochRequests = a.epochRequests[:0]
@@ -49,7 +46,8 @@ func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
 // answerEpochRequests reports this replica's term and, on a primary's leader, a
 // new epoch. Requests stay queued while the leader has no range.
 func (a *Agent) answerEpochRequests() {
-	if len(a.epochRequests) == 0 || a.group == nil {
+	if len(a.epochRequests) == 0 || a.group == nil || !a.group.replica.MayAnswer() {
+		a.epochRequests = a.epochRequests[:0]
 		return
 	}
 	replica, mode := a.group.replica, a.group.machine.State.Mode

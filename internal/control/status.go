@@ -22,6 +22,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.Nodes = a.listNodeStatuses()
 	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
+	if !a.hasState {
+		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"
+	}
 	for _, timeline := range state.Timelines {
 		status.Timelines = append(status.Timelines, timeline.Id)
 	}
@@ -73,13 +76,10 @@ func newShardStatus(shard int, leader kv.NodeID, report *wire.ShardReport) *pb.S
 
 // mergeProcedure returns the replicated procedure with the step that the leader has described.
 func mergeProcedure(replicated, described *pb.Procedure) *pb.Procedure {
-	if !isRunning(replicated) {
-		return replicated
-	}
-	if isRunning(described) && described.Id == replicated.Id {
+	if isRunning(replicated) && isRunning(described) && described.Id == replicated.Id {
 		return described
 	}
-	return withMessage(replicated, "started")
+	return replicated
 }
 
 func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {

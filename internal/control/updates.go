@@ -52,8 +52,12 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 			a.adoptState(state)
 		}
 	}
+	if update.StateVersion > a.getStateVersion() && a.detector.findPeer(from) == nil {
+		// The leader joined after this node's state, so it gets no regular heartbeats.
+		a.env.Send(from, &wire.Heartbeat{StateVersion: a.getStateVersion()})
+	}
 	// A re-formed group may have a lower term.
-	if a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
+	if update.Term == 0 || !a.hasState || a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
 		return
 	}
 	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
@@ -82,12 +86,6 @@ func (l *leader) announceState() {
 	update.State = l.state
 	l.broadcast(update)
 	l.beacons = beaconSchedule{}
-}
-
-func (l *leader) sendState(to kv.NodeID) {
-	update := l.newUpdate()
-	update.State = l.state
-	l.env.Send(to, update)
 }
 
 func (l *leader) maybeSendUpdates() {

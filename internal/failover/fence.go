@@ -38,7 +38,7 @@ func (t *transition) reactToRemote() {
 		t.maybeAcceptHandover()
 	case isRemoteAhead && t.state.Remote.Role == wire.Role_ROLE_PRIMARY:
 		// A standby has acknowledged nothing, so it follows without an operator.
-		t.beginProcedure(pb.ProcedureKind_REJOIN, "")
+		t.beginProcedure(pb.ProcedureKind_REJOIN, "the standby follows the new timeline")
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}
 }

@@ -106,7 +106,7 @@ func (t *transition) hasHandoverOffer() bool {
 
 func (t *transition) maybeAcceptHandover() {
 	if t.hasHandoverOffer() {
-		t.beginProcedure(pb.ProcedureKind_SWITCHOVER, "")
+		t.beginProcedure(pb.ProcedureKind_SWITCHOVER, "the standby takes over")
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}
 }

@@ -182,6 +182,43 @@ func (x *ControlSnapshot) GetCut() uint64 {
 	return 0
 }
 
+// ControlSnapshotRequest asks a control replica for a ControlSnapshot.
+type ControlSnapshotRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ControlSnapshotRequest) Reset() {
+	*x = ControlSnapshotRequest{}
+	mi := &file_internal_wire_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ControlSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ControlSnapshotRequest) ProtoMessage() {}
+
+func (x *ControlSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ControlSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*ControlSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{2}
+}
+
 // Heartbeat goes from every node to every other node of its site.
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -189,6 +226,7 @@ type Heartbeat struct {
 	HearsReceiver bool   `protobuf:"varint,1,opt,name=hears_receiver,json=hearsReceiver,proto3" json:"hears_receiver,omitempty"`
 	Draining      bool   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	SyncStallMs   uint32 `protobuf:"varint,3,opt,name=sync_stall_ms,json=syncStallMs,proto3" json:"sync_stall_ms,omitempty"`
+	// Zero if the sender has lost its state.
 	StateVersion  uint64 `protobuf:"varint,4,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	CommitCount   uint64 `protobuf:"varint,5,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	ElectionCount uint64 `protobuf:"varint,6,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
@@ -199,7 +237,7 @@ type Heartbeat struct {
 
 func (x *Heartbeat) Reset() {
 	*x = Heartbeat{}
-	mi := &file_internal_wire_control_proto_msgTypes[2]
+	mi := &file_internal_wire_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +249,7 @@ func (x *Heartbeat) String() string {
 func (*Heartbeat) ProtoMessage() {}
 
 func (x *Heartbeat) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[2]
+	mi := &file_internal_wire_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +262,7 @@ func (x *Heartbeat) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Heartbeat.ProtoReflect.Descriptor instead.
 func (*Heartbeat) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Heartbeat) GetHearsReceiver() bool {
@@ -286,7 +324,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_wire_control_proto_msgTypes[3]
+	mi := &file_internal_wire_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +336,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[3]
+	mi := &file_internal_wire_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +349,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeReports) GetReports() []*ShardReport {
@@ -323,9 +361,10 @@ func (x *NodeReports) GetReports() []*ShardReport {
 
 // SiteUpdate goes from the control leader to every node of its site.
 type SiteUpdate struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Term     uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	Progress *SiteProgress          `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero if the sender is not the leader and only passes on its state.
+	Term     uint64        `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Progress *SiteProgress `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Set if the receiver may not have it.
 	State *SiteState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
 	// Sometimes set: an encoded plimsoll.v1.SiteStatus, as of state_version and mode_version.
@@ -338,7 +377,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +389,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +402,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SiteUpdate) GetTerm() uint64 {
@@ -423,7 +462,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +474,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +487,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Beacon) GetSite() string {
@@ -500,7 +539,7 @@ type BeaconDetails struct {
 
 func (x *BeaconDetails) Reset() {
 	*x = BeaconDetails{}
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -512,7 +551,7 @@ func (x *BeaconDetails) String() string {
 func (*BeaconDetails) ProtoMessage() {}
 
 func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -525,7 +564,7 @@ func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconDetails.ProtoReflect.Descriptor instead.
 func (*BeaconDetails) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeaconDetails) GetMembers() []*Member {
@@ -561,7 +600,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +612,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +625,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -622,7 +661,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +673,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +686,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -683,7 +722,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -695,7 +734,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -708,7 +747,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -735,7 +774,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +786,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +799,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -793,7 +832,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
-	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x87\x02\n" +
+	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
+	"\x16ControlSnapshotRequest\"\x87\x02\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\"\n" +
@@ -852,43 +892,44 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_wire_control_proto_rawDescData
 }
 
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_wire_control_proto_goTypes = []any{
 	(*ControlRecord)(nil),               // 0: plimsoll.wire.ControlRecord
 	(*ControlSnapshot)(nil),             // 1: plimsoll.wire.ControlSnapshot
-	(*Heartbeat)(nil),                   // 2: plimsoll.wire.Heartbeat
-	(*NodeReports)(nil),                 // 3: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                  // 4: plimsoll.wire.SiteUpdate
-	(*Beacon)(nil),                      // 5: plimsoll.wire.Beacon
-	(*BeaconDetails)(nil),               // 6: plimsoll.wire.BeaconDetails
-	(*CutPin)(nil),                      // 7: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 8: plimsoll.wire.LostSource
-	(*ProcedureCall)(nil),               // 9: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 10: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 11: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 12: plimsoll.wire.LogPosition
-	(*ShardReport)(nil),                 // 13: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 14: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 15: plimsoll.wire.SiteSummary
-	(*Member)(nil),                      // 16: plimsoll.wire.Member
-	(*plimsollv1.ProcedureRequest)(nil), // 17: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 18: plimsoll.v1.Procedure
+	(*ControlSnapshotRequest)(nil),      // 2: plimsoll.wire.ControlSnapshotRequest
+	(*Heartbeat)(nil),                   // 3: plimsoll.wire.Heartbeat
+	(*NodeReports)(nil),                 // 4: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                  // 5: plimsoll.wire.SiteUpdate
+	(*Beacon)(nil),                      // 6: plimsoll.wire.Beacon
+	(*BeaconDetails)(nil),               // 7: plimsoll.wire.BeaconDetails
+	(*CutPin)(nil),                      // 8: plimsoll.wire.CutPin
+	(*LostSource)(nil),                  // 9: plimsoll.wire.LostSource
+	(*ProcedureCall)(nil),               // 10: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 11: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 12: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 13: plimsoll.wire.LogPosition
+	(*ShardReport)(nil),                 // 14: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 15: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 16: plimsoll.wire.SiteSummary
+	(*Member)(nil),                      // 17: plimsoll.wire.Member
+	(*plimsollv1.ProcedureRequest)(nil), // 18: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 19: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	11, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	12, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	11, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
-	13, // 3: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	14, // 4: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	11, // 5: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	15, // 6: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	14, // 7: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	6,  // 8: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	16, // 9: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	7,  // 10: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	8,  // 11: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	17, // 12: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	18, // 13: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	12, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	13, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	12, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	14, // 3: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	15, // 4: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	12, // 5: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	16, // 6: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	15, // 7: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	7,  // 8: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	17, // 9: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	8,  // 10: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	9,  // 11: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	18, // 12: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	19, // 13: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
 	14, // [14:14] is the sub-list for method output_type
 	14, // [14:14] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
@@ -909,7 +950,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -9,6 +9,8 @@ func init() {
 	register[Beacon](ToAgent, ControlLane)
 	register[ProcedureCall](ToAgent, ControlLane)
 	register[ProcedureReply](ToAgent, ControlLane)
+	register[ControlSnapshotRequest](ToAgent, ControlLane)
+	register[ControlSnapshot](ToAgent, ControlLane)
 }
 
 // Kind implements Message.
@@ -28,3 +30,9 @@ func (*ProcedureCall) Kind() Kind { return 68 }
 
 // Kind implements Message.
 func (*ProcedureReply) Kind() Kind { return 69 }
+
+// Kind implements Message.
+func (*ControlSnapshotRequest) Kind() Kind { return 70 }
+
+// Kind implements Message.
+func (*ControlSnapshot) Kind() Kind { return 71 }

@@ -1,0 +1,96 @@
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+const (
+	// reportTimeout is the silence after which a node that runs a procedure counts as paused.
+	reportTimeout = 7 * time.Second
+	// reconnectTimeout bounds the search for a node that can report a procedure.
+	reconnectTimeout  = 20 * time.Second
+	reconnectInterval = 100 * time.Millisecond
+)
+
+// DescribeNodes converts nodes for a ProcedureRequest.
+func DescribeNodes(nodes []config.Node) []*plimsollv1.NodeDescription {
+	var descriptions []*plimsollv1.NodeDescription
+	for _, node := range nodes {
+		descriptions = append(descriptions, &plimsollv1.NodeDescription{
+			Id: uint32(node.ID), Site: node.Site, PeerAddress: node.PeerAddress,
+			CrossSitePeerAddress: node.PeerAddressFrom(""), ClientAddress: node.ClientAddress,
+		})
+	}
+	return descriptions
+}
+
+// RunProcedure runs request on the named site and returns the finished procedure.
+// It moves to another node if one fails. onProgress, which may be nil, gets each
+// new step. A procedure that was refused or has failed is returned with an error.
+func RunProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
+	onProgress func(*plimsollv1.Procedure),
+) (*plimsollv1.Procedure, error) {
+	if request.RequestId == 0 {
+		request = request.CloneVT()
+		request.RequestId = rand.Uint64() | 1
+	}
+	lastReport, lastMessage := time.Now(), ""
+	report := func(procedure *plimsollv1.Procedure) {
+		if onProgress != nil && procedure.Message != lastMessage {
+			onProgress(procedure)
+		}
+		lastReport, lastMessage = time.Now(), procedure.Message
+	}
+	for {
+		procedure, err := followProcedure(ctx, config, site, request, report)
+		switch code := status.Code(err); {
+		case err == nil && procedure.State == plimsollv1.Procedure_FAILED:
+			return procedure, errors.New(procedure.Message)
+		case err == nil:
+			return procedure, nil
+		case code == codes.PermissionDenied || code == codes.Unauthenticated || code == codes.Unimplemented:
+			return nil, errors.New(status.Convert(err).Message())
+		case ctx.Err() != nil || time.Since(lastReport) >= reconnectTimeout:
+			return nil, fmt.Errorf("%s; if the procedure has started it continues, and running the command again follows it", status.Convert(err).Message())
+		}
+		time.Sleep(reconnectInterval)
+	}
+}
+
+// followProcedure sends request to one node, and reads its reports until the procedure has finished.
+func followProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
+	report func(*plimsollv1.Procedure),
+) (*plimsollv1.Procedure, error) {
+	connection, err := ConnectToSite(ctx, config, SiteSelector{Name: site})
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	watchdog := time.AfterFunc(reportTimeout, cancel)
+	defer watchdog.Stop()
+	stream, err := connection.RunProcedure(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for {
+		procedure, err := stream.Recv()
+		if err != nil || procedure.State != plimsollv1.Procedure_RUNNING {
+			return procedure, err
+		}
+		watchdog.Reset(reportTimeout)
+		report(procedure)
+	}
+}

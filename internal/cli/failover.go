@@ -1,0 +1,145 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+)
+
+func init() {
+	registerCommand(groupOperate, newStandbyCommand)
+	registerCommand(groupOperate, newSwitchoverCommand)
+	registerCommand(groupOperate, newPromoteCommand)
+	registerCommand(groupOperate, newRejoinCommand)
+}
+
+func newStandbyCommand(a *app) *cobra.Command {
+	suspend := &cobra.Command{
+		Use:   "suspend",
+		Short: "Lift the lag limit, so that writes go on without the standby",
+		Long: `Lift the lag limit, so that writes go on without the standby.
+
+While it is lifted, a forced failover can lose any number of commits. The limit
+returns by itself once the standby has fallen behind and caught up again.`,
+		Args: cobra.NoArgs,
+	}
+	resume := &cobra.Command{Use: "resume", Short: "End a suspension as soon as the standby has caught up", Args: cobra.NoArgs}
+	attach := &cobra.Command{
+		Use:   "attach",
+		Short: "Make the other site of the configuration file the standby",
+		Long: `Make the other site of the configuration file the standby.
+
+Use this for a deployment that had no standby, or to replace a standby that is
+lost. The lag limit stays lifted until the standby has taken its first copy.`,
+		Args: cobra.NoArgs,
+	}
+	for _, p := range []struct {
+		kind       pb.ProcedureKind
+		command    *cobra.Command
+		chooseSite func(context.Context, *procedureCommand, []string) (string, error)
+	}{
+		{pb.ProcedureKind_SUSPEND_STANDBY, suspend, findPrimarySite},
+		{pb.ProcedureKind_RESUME_STANDBY, resume, findPrimarySite},
+		{pb.ProcedureKind_ATTACH_STANDBY, attach, prepareAttachment},
+	} {
+		procedure := newProcedureCommand(a, p.kind, p.command, p.chooseSite)
+		p.command.Flags().StringVar(&procedure.site, "site", "", "`name` of the primary site (default: found by its role)")
+	}
+	return newParentCommand("standby", "Suspend, resume or attach the standby site", suspend, resume, attach)
+}
+
+func prepareAttachment(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+	cfg, err := p.loadConfig()
+	if err != nil {
+		return "", err
+	}
+	primary, err := findPrimarySite(ctx, p, nil)
+	if err != nil {
+		return "", err
+	}
+	standby, exists := cfg.FindOtherSite(primary)
+	if !exists {
+		return "", fmt.Errorf("the configuration has no site other than %q: add the standby site and its nodes to it first", primary)
+	}
+	p.request.Nodes = adminclient.DescribeNodes(cfg.InitialMembersOf(standby.Name))
+	return primary, nil
+}
+
+func newSwitchoverCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "switchover",
+		Short: "Exchange the roles of the sites without losing a commit",
+		Long: `Exchange the roles of the sites without losing a commit.
+
+Writes pause while the primary ships its last commits, and clients then move to
+the new primary. If that does not finish within seconds, the original primary
+resumes writes and the command fails.`,
+		Args: cobra.NoArgs,
+	}
+	p := newProcedureCommand(a, pb.ProcedureKind_SWITCHOVER, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+		isHandingOver := func(site *pb.SiteStatus) bool {
+			return p.hasRun(pb.Procedure_RUNNING)(site) && site.Role != pb.SiteRole_PRIMARY
+		}
+		return p.findSite(ctx, "the primary", isHandingOver, hasRole(pb.SiteRole_PRIMARY))
+	})
+	command.Flags().StringVar(&p.site, "site", "", "`name` of the primary site; with it, a repeated command cannot switch back")
+	command.Flags().BoolVar(&p.request.Force, "allow-fewer-replicas", false, "switch although the standby has fewer replicas per shard")
+	return command
+}
+
+func newPromoteCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "promote --force",
+		Short: "Make the standby the primary, although commits may be lost",
+		Long: `Make the standby the primary, although commits may be lost.
+
+The old primary is fenced if it answers. Commits that the standby does not have
+whole are left out, and go to the reconciliation log. The result names the time
+window that contains them. Afterwards, run "plimsoll rejoin" when the old primary
+is back, and "plimsoll site set-replicas" to restore redundancy.`,
+		Args: cobra.NoArgs,
+	}
+	p := newProcedureCommand(a, pb.ProcedureKind_PROMOTE, command, findSiteToPromote)
+	command.Flags().StringVar(&p.site, "site", "", "`name` of the site to promote, which may be a fenced one (default: the standby)")
+	command.Flags().BoolVar(&p.request.Force, "force", false, "accept the loss of acknowledged commits")
+	return command
+}
+
+func findSiteToPromote(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+	if !p.request.Force && !p.request.DryRun {
+		return "", errors.New("a promotion can lose acknowledged commits: pass --force, or use `plimsoll switchover` while both sites work")
+	}
+	if p.site == "" {
+		// Unlike findSite, this does not wait for the nodes of a silent primary.
+		if connection, err := p.connectToSite(ctx, adminclient.SiteSelector{Role: pb.SiteRole_STANDBY}); err == nil {
+			return connection.Status.Site, connection.Close()
+		}
+	}
+	isPromoted := func(site *pb.SiteStatus) bool {
+		return p.hasRun(pb.Procedure_SUCCEEDED)(site) && site.Role == pb.SiteRole_PRIMARY
+	}
+	return p.findSite(ctx, "the standby", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_STANDBY), isPromoted)
+}
+
+func newRejoinCommand(a *app) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "rejoin",
+		Short: "Make a fenced former primary the standby",
+		Long: `Make a fenced former primary the standby.
+
+Every shard rolls back to the fork and moves its later commits to the
+reconciliation log. The command waits until the site has caught up; only what it
+missed crosses the link. See the lost commits with "plimsoll reconcile list".`,
+		Args: cobra.NoArgs,
+	}
+	p := newProcedureCommand(a, pb.ProcedureKind_REJOIN, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+		return p.findSite(ctx, "fenced", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_FENCED), hasRole(pb.SiteRole_STANDBY))
+	})
+	command.Flags().StringVar(&p.site, "site", "", "`name` of the site that becomes the standby (default: the fenced one)")
+	return command
+}

@@ -1,0 +1,133 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+)
+
+const (
+	// siteSearchTimeout covers a site that has just started and not yet learned its role.
+	siteSearchTimeout  = 5 * time.Second
+	siteSearchInterval = 100 * time.Millisecond
+	// progressInterval limits the progress lines of a step whose description keeps changing.
+	progressInterval = 500 * time.Millisecond
+)
+
+// procedureCommand holds the flags that all commands for replicated procedures share.
+type procedureCommand struct {
+	*app
+	request *pb.ProcedureRequest
+	// site is the value of --site, if the command has that flag.
+	site string
+}
+
+// newProcedureCommand adds --dry-run to command, and makes it run a procedure
+// on the site that chooseSite returns. chooseSite may also complete the request.
+func newProcedureCommand(a *app, kind pb.ProcedureKind, command *cobra.Command,
+	chooseSite func(ctx context.Context, p *procedureCommand, arguments []string) (string, error),
+) *procedureCommand {
+	p := &procedureCommand{app: a, request: &pb.ProcedureRequest{Kind: kind}}
+	command.Flags().BoolVar(&p.request.DryRun, "dry-run", false, "run the checks and print the plan, but change nothing")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		site, err := chooseSite(command.Context(), p, arguments)
+		if err != nil {
+			return err
+		}
+		return p.run(command.Context(), site)
+	}
+	return p
+}
+
+func (p *procedureCommand) run(ctx context.Context, site string) error {
+	clientConfig, err := p.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	var lastProgress time.Time
+	procedure, err := adminclient.RunProcedure(ctx, clientConfig, site, p.request, func(procedure *pb.Procedure) {
+		if time.Since(lastProgress) >= progressInterval {
+			lastProgress = time.Now()
+			p.reportProgress("%s", procedure.Message)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if p.request.DryRun {
+		return p.printLine(procedure, "Dry run: %s.", procedure.Message)
+	}
+	return p.printLine(procedure, "Done: %s.", procedure.Message)
+}
+
+// listSites returns the most current status of each site that replies.
+func (a *app) listSites(ctx context.Context) ([]*pb.SiteStatus, error) {
+	clientConfig, err := a.loadClientConfig()
+	if err != nil {
+		return nil, err
+	}
+	replies := adminclient.FetchAllStatuses(ctx, clientConfig)
+	if sites := combineReplies(replies, nil).sites; len(sites) > 0 {
+		return sites, nil
+	}
+	return nil, fmt.Errorf("no node replied: %s: %w", replies[0].Endpoint, replies[0].Err)
+}
+
+// findSite returns the value of --site, or else the only site for which the
+// earliest possible one of preferences holds. description names them in errors.
+func (p *procedureCommand) findSite(ctx context.Context, description string, preferences ...func(*pb.SiteStatus) bool) (string, error) {
+	if p.site != "" {
+		return p.site, p.checkSiteName(p.site)
+	}
+	for deadline := time.Now().Add(siteSearchTimeout); ; time.Sleep(siteSearchInterval) {
+		sites, err := p.listSites(ctx)
+		if err != nil {
+			return "", err
+		}
+		for _, isPreferred := range preferences {
+			matches := slices.DeleteFunc(slices.Clone(sites), func(site *pb.SiteStatus) bool { return !isPreferred(site) })
+			if len(matches) == 1 {
+				return matches[0].Site, nil
+			}
+			if len(matches) > 1 {
+				return "", fmt.Errorf("both site %q and site %q are %s: choose one with --site", matches[0].Site, matches[1].Site, description)
+			}
+		}
+		if time.Now().After(deadline) {
+			return "", fmt.Errorf("no site that replied is %s: see `plimsoll status`", description)
+		}
+	}
+}
+
+// checkSiteName catches a typing error if there is a configuration file to check against.
+func (p *procedureCommand) checkSiteName(name string) error {
+	if len(p.target.endpoints) > 0 {
+		return nil
+	}
+	cfg, err := p.loadConfig()
+	if err == nil {
+		_, err = cfg.FindSite(name)
+	}
+	return err
+}
+
+func hasRole(role pb.SiteRole) func(*pb.SiteStatus) bool {
+	return func(site *pb.SiteStatus) bool { return site.Role == role }
+}
+
+// hasRun returns a predicate for a site whose latest site procedure is of the command's kind and in state.
+func (p *procedureCommand) hasRun(state pb.Procedure_State) func(*pb.SiteStatus) bool {
+	return func(site *pb.SiteStatus) bool {
+		return site.SiteProcedure.GetKind() == p.request.Kind && site.SiteProcedure.State == state
+	}
+}
+
+func findPrimarySite(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+	return p.findSite(ctx, "the primary", hasRole(pb.SiteRole_PRIMARY))
+}

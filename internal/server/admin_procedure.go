@@ -1,0 +1,48 @@
+package server
+
+import (
+	"errors"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/control"
+)
+
+const (
+	procedurePollInterval = 20 * time.Millisecond
+	// procedureRepeatInterval lets a caller tell a long step from a paused node.
+	procedureRepeatInterval = time.Second
+)
+
+func (a adminService) RunProcedure(request *pb.ProcedureRequest, stream grpc.ServerStreamingServer[pb.Procedure]) error {
+	ctx := stream.Context()
+	procedure, err := callAgent(ctx, a.server, func(agent *control.Agent, reply func(*pb.Procedure, error)) {
+		agent.StartProcedure(request, reply)
+	})
+	ticker := time.NewTicker(procedurePollInterval)
+	defer ticker.Stop()
+	var sent *pb.Procedure
+	var sentAt time.Time
+	for err == nil {
+		if !proto.Equal(procedure, sent) || time.Since(sentAt) >= procedureRepeatInterval {
+			if err := stream.Send(procedure); err != nil || procedure.State != pb.Procedure_RUNNING {
+				return err
+			}
+			sent, sentAt = procedure, time.Now()
+		}
+		if _, err = receiveResult(ctx, a.server.runtime, ticker.C); err == nil {
+			procedure, err = callAgent(ctx, a.server, func(agent *control.Agent, reply func(*pb.Procedure, error)) {
+				reply(agent.GetProcedure(sent))
+			})
+		}
+	}
+	if errors.Is(err, control.ErrNoControlLeader) {
+		return status.Error(codes.Unavailable, err.Error())
+	}
+	return err
+}
