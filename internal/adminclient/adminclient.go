@@ -91,6 +91,9 @@ func summarizeError(err error) string {
 		return "timed out"
 	}
 	message := status.Convert(err).Message()
+	if strings.Contains(message, "error reading server preface") {
+		return "the node closed the connection; if it uses TLS, it needs a CA bundle and valid credentials"
+	}
 	if quoted, isWrapped := strings.CutPrefix(message, "connection error: desc = "); isWrapped {
 		message = strings.TrimPrefix(strings.TrimPrefix(strings.Trim(quoted, `"`), "transport: "), "Error while dialing: ")
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -18,6 +19,8 @@ import (
 )
 
 func init() { registerCommand(groupSetup, newLocalCommand) }
+
+const writableTimeout = 5 * time.Second
 
 // nodeAction changes the processes of a local cluster.
 type nodeAction func(ctx context.Context, cluster *localcluster.Cluster, ids []kv.NodeID) error
@@ -137,7 +140,16 @@ func (a *app) startLocalCluster(ctx context.Context, options localcluster.Option
 		return nil, fmt.Errorf("--%s applies only to a new cluster, and %s already holds one; omit the flag, or run `plimsoll local down --delete%s` first",
 			changedFlag, cluster.Directory(), a.formatDirectoryFlag())
 	}
-	return cluster, cluster.Up(ctx)
+	if err := cluster.Up(ctx); err != nil {
+		return nil, err
+	}
+	// The primary first has to hear from the standby, which a cut link prevents.
+	ctx, cancel := context.WithTimeout(ctx, writableTimeout)
+	defer cancel()
+	if cluster.WaitUntilWritable(ctx) != nil {
+		a.reportProgress("The primary does not accept writes yet; `plimsoll status` shows why.")
+	}
+	return cluster, nil
 }
 
 func newLocalDownCommand(a *app) *cobra.Command {

@@ -1,0 +1,80 @@
+package e2e
+
+import (
+	"encoding/json"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+)
+
+const (
+	waitTimeout  = 2 * time.Minute
+	pollInterval = 50 * time.Millisecond
+)
+
+// commandLine runs plimsoll with --dir.
+type commandLine struct {
+	t         *testing.T
+	directory string
+}
+
+func (c commandLine) tryRun(arguments ...string) (string, error) {
+	c.t.Helper()
+	return localclustertest.RunCommand(c.t, append(arguments, "--dir", c.directory)...)
+}
+
+func (c commandLine) run(arguments ...string) string {
+	c.t.Helper()
+	return localclustertest.MustRunCommand(c.t, append(arguments, "--dir", c.directory)...)
+}
+
+func (c commandLine) expectOutput(expected string, arguments ...string) {
+	c.t.Helper()
+	if output := c.run(arguments...); !strings.Contains(output, expected) {
+		c.t.Fatalf("%q printed:\n%s\nexpected %q", arguments, output, expected)
+	}
+}
+
+// expectFailure requires a non-zero exit code and expected on stderr.
+func (c commandLine) expectFailure(expected string, arguments ...string) {
+	c.t.Helper()
+	if _, err := c.tryRun(arguments...); err == nil || !strings.Contains(err.Error(), expected) {
+		c.t.Fatalf("%q returned %v, expected an error with %q", arguments, err, expected)
+	}
+}
+
+// waitForOutput repeats a command until it succeeds and prints expected.
+func (c commandLine) waitForOutput(expected string, arguments ...string) {
+	c.t.Helper()
+	waitUntil(c.t, func() (bool, string) {
+		output, err := c.tryRun(arguments...)
+		return err == nil && strings.Contains(output, expected), "expected " + expected + " in:\n" + output
+	})
+}
+
+func runForJSON[T any](c commandLine, arguments ...string) (result T) {
+	c.t.Helper()
+	requireNoError(c.t, json.Unmarshal([]byte(c.run(append(arguments, "--output", "json")...)), &result))
+	return result
+}
+
+// waitUntil polls check, which also describes what it saw.
+func waitUntil(t *testing.T, check func() (isDone bool, description string)) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+		if isDone, description := check(); isDone {
+			return
+		} else if time.Now().After(deadline) {
+			t.Fatalf("timed out: %s", description)
+		}
+	}
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
