@@ -19,7 +19,7 @@ type Advisory struct {
 type advisoryLock struct {
 	owner   uint64
 	expiry  time.Duration
-	waiters []Waiter
+	waiters []*Waiter
 }
 
 type advisoryExpiry struct {
@@ -32,6 +32,7 @@ type Waiter struct {
 	// Owner is granted the lock when its turn comes. Zero only waits for the turn.
 	Owner uint64
 	// Deadline is when the waiter's turn is given up: it is then resumed without the lock.
+	// It may be changed while the waiter is queued.
 	Deadline time.Duration
 	Resume   func()
 }
@@ -73,7 +74,7 @@ func (a *Advisory) grant(key string, owner uint64, now time.Duration) {
 }
 
 // Enqueue adds waiter to the queue of key, which must be locked.
-func (a *Advisory) Enqueue(key []byte, waiter Waiter) {
+func (a *Advisory) Enqueue(key []byte, waiter *Waiter) {
 	lock := a.keys[string(key)]
 	lock.waiters = append(lock.waiters, waiter)
 }
@@ -112,7 +113,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 	lock.owner = 0
 	for len(lock.waiters) > 0 && lock.owner == 0 {
 		waiter := lock.waiters[0]
-		lock.waiters[0] = Waiter{}
+		lock.waiters[0] = nil
 		lock.waiters = lock.waiters[1:]
 		if waiter.Owner != 0 && now < waiter.Deadline {
 			a.grant(key, waiter.Owner, now)

@@ -17,8 +17,26 @@ const (
 	advisoryWaitTimeout = 5 * time.Second
 )
 
+// advisoryWait is an owner's queued Lock. An owner has at most one: a second one
+// would be granted after the owner has finished, and idle the row for advisoryLockTTL.
+type advisoryWait struct {
+	locks.Waiter
+	from    kv.NodeID
+	request *wire.Lock
+}
+
 // receiveLock takes or releases the advisory locks of GetForUpdate.
 func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
+	if wait := l.advisoryWaits[request.Owner]; wait != nil {
+		if !request.Unlock && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
+			// A retransmission or a client's retry keeps its position in the queue.
+			if from != wait.from || request.RequestId != wait.request.RequestId {
+				wait.from, wait.request, wait.Deadline = from, request, l.env.Now()+advisoryWaitTimeout
+			}
+			return
+		}
+		l.cancelAdvisoryWait(wait)
+	}
 	switch {
 	case request.Unlock:
 		l.advisory.Release(request.Owner, l.env.Now())
@@ -31,23 +49,40 @@ func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	}
 }
 
+// cancelAdvisoryWait gives up the turn of wait. The answer ends the gateway's retransmissions.
+func (l *leader) cancelAdvisoryWait(wait *advisoryWait) {
+	wait.Deadline = 0
+	delete(l.advisoryWaits, wait.request.Owner)
+	l.replica.worker.reject(wait.from, wait.request, wire.Failure_FAILURE_CONFLICT)
+}
+
 func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [][]byte) {
 	for i, key := range keys {
-		if !l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
-			l.enqueueAdvisory(key, request.Owner, func() { l.acquireAdvisoryLocks(from, request, keys[i+1:]) })
-			return
+		if l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
+			continue
 		}
+		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner}, from: from, request: request}
+		l.advisoryWaits[request.Owner] = wait
+		l.enqueueAdvisory(key, &wait.Waiter, func() {
+			if l.advisoryWaits[request.Owner] == wait {
+				delete(l.advisoryWaits, request.Owner)
+				l.acquireAdvisoryLocks(wait.from, wait.request, keys[i+1:])
+			}
+		})
+		return
 	}
 	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
 // enqueueAdvisory defers resume, so that it never runs inside the advisory table.
-func (l *leader) enqueueAdvisory(key []byte, owner uint64, resume func()) {
+func (l *leader) enqueueAdvisory(key []byte, waiter *locks.Waiter, resume func()) {
 	l.waiterCount++
-	l.advisory.Enqueue(key, locks.Waiter{Owner: owner, Deadline: l.env.Now() + advisoryWaitTimeout, Resume: func() {
+	waiter.Deadline = l.env.Now() + advisoryWaitTimeout
+	waiter.Resume = func() {
 		l.resumable = append(l.resumable, resume)
 		l.replica.markDirty()
-	}})
+	}
+	l.advisory.Enqueue(key, waiter)
 }
 
 // waitForAdvisoryLocks returns true if t writes a key that another owner has
@@ -68,7 +103,7 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 		} else {
 			t.hasQueued = true
 			l.startLockWait(t, mutation.Key)
-			l.enqueueAdvisory(mutation.Key, 0, func() { l.tryVote(t, nil) })
+			l.enqueueAdvisory(mutation.Key, &locks.Waiter{}, func() { l.tryVote(t, nil) })
 		}
 		return true
 	}

@@ -45,6 +45,8 @@ type leader struct {
 	transactions map[kv.TxnID]*transaction
 	locks        *locks.Table[*transaction]
 	advisory     *locks.Advisory
+	// advisoryWaits is keyed by owner.
+	advisoryWaits map[uint64]*advisoryWait
 	// lockWaits is in deadline order.
 	lockWaits []lockWait
 	// resumable has the waiters of released locks. They run after the entry is applied.
@@ -66,10 +68,11 @@ func newLeader(r *replica) *leader {
 	w, mode := r.worker, r.state.Mode()
 	l := &leader{
 		replica: r, env: w.env, mode: mode,
-		maxTimestamp: max(r.state.Closed(), r.state.LastCommit()),
-		transactions: map[kv.TxnID]*transaction{},
-		locks:        locks.NewTable[*transaction](),
-		advisory:     locks.NewAdvisory(advisoryLockTTL),
+		maxTimestamp:  max(r.state.Closed(), r.state.LastCommit()),
+		transactions:  map[kv.TxnID]*transaction{},
+		locks:         locks.NewTable[*transaction](),
+		advisory:      locks.NewAdvisory(advisoryLockTTL),
+		advisoryWaits: map[uint64]*advisoryWait{},
 	}
 	if mode.Role.IsPrimary() {
 		l.sender = changestream.NewSender(w.env, r.shard, mode.Timeline, r.state, &w.scratch)

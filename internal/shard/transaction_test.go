@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -175,6 +176,34 @@ func TestAdvisoryLockPassesOnAtCommitOrExpiry(t *testing.T) {
 	requireGrant(2)
 	c.advance(600 * time.Millisecond)
 	requireGrant(3)
+}
+
+func TestAdvisoryLockSkipsRepeatedAndCanceledRequests(t *testing.T) {
+	c := newCluster(t, 1)
+	leader := c.waitForLeader(c.primary)
+	lock := func(owner, requestID uint64) {
+		c.send(leader, &wire.Lock{RequestId: requestID, Owner: owner, Keys: [][]byte{[]byte("hot")}})
+	}
+	unlock := func(owner uint64) { c.send(leader, &wire.Lock{Owner: owner, Unlock: true}) }
+	lock(1, 10)
+	lock(2, 20)
+	lock(2, 20) // A retransmission.
+	lock(3, 30)
+	lock(4, 40)
+	lock(2, 21) // A client's retry.
+	unlock(3)
+	unlock(1)
+	unlock(2)
+
+	var grants []uint64
+	for result := take[*wire.ReadResult](c); result != nil; result = take[*wire.ReadResult](c) {
+		if result.RequestId != 0 && result.Failure == noFailure {
+			grants = append(grants, result.RequestId)
+		}
+	}
+	if expected := []uint64{10, 21, 40}; !slices.Equal(grants, expected) {
+		t.Fatalf("the granted requests are %v, expected %v", grants, expected)
+	}
 }
 
 func TestOutcomesOutliveRestartUntilTheHorizon(t *testing.T) {
