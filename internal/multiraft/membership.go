@@ -102,7 +102,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	case !r.IsLeading() || r.isMember(request.From) || len(r.placement) == 0:
 	case r.isPlaced(request.From):
 		r.leader.applicant = request.From
-	default:
+	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
 		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term()})
 	}
 }

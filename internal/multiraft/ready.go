@@ -16,6 +16,8 @@ type pendingWrite struct {
 	entries []*raftpb.Entry
 	// responses are delivered once the write is durable.
 	responses []*raftpb.Message
+	// commitsMembership means that the write has the commit index of a membership change.
+	commitsMembership bool
 }
 
 // processReady performs all work that the library has pending.
@@ -118,6 +120,11 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	membership := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
 	r.refreshStatus()
+	// A restart must not bring back a voter that has deleted its replica since.
+	state := r.loggedState
+	r.host.updates = append(r.host.updates, wal.Update{Group: r.group, HardState: &state})
+	r.host.writers = append(r.host.writers, r)
+	r.writes = append(r.writes, pendingWrite{commitsMembership: true})
 }
 
 // receiveRaft passes a peer's message to the library.
