@@ -130,7 +130,11 @@ func (r *Replica) maybeChangeMembership() {
 func (r *Replica) planMembershipChange() (kind raftpb.ConfChangeType, replicaID uint64) {
 	applicant := r.leader.applicant
 	for _, learner := range r.applied.Learners {
-		isSuperseded := applicant != learner && NodeOfReplica(applicant) == NodeOfReplica(learner) && !r.IsSynchronized(learner)
+		// A late request can add a replica that its node has replaced since.
+		isSuccessor := func(id uint64) bool {
+			return id != learner && NodeOfReplica(id) == NodeOfReplica(learner) && (id == applicant || r.IsSynchronized(id))
+		}
+		isSuperseded := !r.IsSynchronized(learner) && (isSuccessor(applicant) || slices.ContainsFunc(r.applied.Voters, isSuccessor))
 		if !r.isPlaced(learner) || isSuperseded {
 			return raftpb.ConfChangeRemoveNode, learner
 		}
