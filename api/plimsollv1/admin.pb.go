@@ -83,8 +83,12 @@ type SiteStatus struct {
 	Timelines []uint64 `protobuf:"fixed64,15,rep,packed,name=timelines,proto3" json:"timelines,omitempty"`
 	// Batches of lost commits that either site still holds outside the reconciliation log.
 	LostBatchCount uint64 `protobuf:"varint,16,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a primary: those of them that the reconciliation log does not have yet.
+	UnmergedLostBatchCount uint64 `protobuf:"varint,17,opt,name=unmerged_lost_batch_count,json=unmergedLostBatchCount,proto3" json:"unmerged_lost_batch_count,omitempty"`
+	// Empty if the deployment has one site.
+	OtherSite     string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -227,6 +231,20 @@ func (x *SiteStatus) GetLostBatchCount() uint64 {
 		return x.LostBatchCount
 	}
 	return 0
+}
+
+func (x *SiteStatus) GetUnmergedLostBatchCount() uint64 {
+	if x != nil {
+		return x.UnmergedLostBatchCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetOtherSite() string {
+	if x != nil {
+		return x.OtherSite
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -521,12 +539,294 @@ func (x *StandbyStatus) GetPinningCause() string {
 	return ""
 }
 
+type ReformGroupsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Nodes that will not return with their disks.
+	LostNodes     []uint32 `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	DryRun        bool     `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReformGroupsRequest) Reset() {
+	*x = ReformGroupsRequest{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReformGroupsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReformGroupsRequest) ProtoMessage() {}
+
+func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
+func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
+	if x != nil {
+		return x.LostNodes
+	}
+	return nil
+}
+
+func (x *ReformGroupsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type ReformGroupsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Shards that are left with a minority of their replicas, and with none.
+	MinorityShards  []uint32 `protobuf:"varint,1,rep,packed,name=minority_shards,json=minorityShards,proto3" json:"minority_shards,omitempty"`
+	DestroyedShards []uint32 `protobuf:"varint,2,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
+	// The control group has lost its majority.
+	ControlGroup  bool `protobuf:"varint,3,opt,name=control_group,json=controlGroup,proto3" json:"control_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReformGroupsResponse) Reset() {
+	*x = ReformGroupsResponse{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReformGroupsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReformGroupsResponse) ProtoMessage() {}
+
+func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
+func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
+	if x != nil {
+		return x.MinorityShards
+	}
+	return nil
+}
+
+func (x *ReformGroupsResponse) GetDestroyedShards() []uint32 {
+	if x != nil {
+		return x.DestroyedShards
+	}
+	return nil
+}
+
+func (x *ReformGroupsResponse) GetControlGroup() bool {
+	if x != nil {
+		return x.ControlGroup
+	}
+	return false
+}
+
+type CollectDigestsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a PinSnapshot call on either site, made within the last few seconds.
+	Timestamp     uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectDigestsRequest) Reset() {
+	*x = CollectDigestsRequest{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectDigestsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectDigestsRequest) ProtoMessage() {}
+
+func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
+func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CollectDigestsRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+type CollectDigestsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In shard order.
+	Digests       []*ReplicaDigest `protobuf:"bytes,1,rep,name=digests,proto3" json:"digests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CollectDigestsResponse) Reset() {
+	*x = CollectDigestsResponse{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CollectDigestsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CollectDigestsResponse) ProtoMessage() {}
+
+func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
+func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
+	if x != nil {
+		return x.Digests
+	}
+	return nil
+}
+
+type ReplicaDigest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Node     uint32                 `protobuf:"varint,2,opt,name=node,proto3" json:"node,omitempty"`
+	Digest   []byte                 `protobuf:"bytes,3,opt,name=digest,proto3" json:"digest,omitempty"`
+	RowCount uint64                 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// Why there is no digest. Empty on success.
+	Failure       string `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaDigest) Reset() {
+	*x = ReplicaDigest{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaDigest) ProtoMessage() {}
+
+func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
+func (*ReplicaDigest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *ReplicaDigest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetDigest() []byte {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
+func (x *ReplicaDigest) GetRowCount() uint64 {
+	if x != nil {
+		return x.RowCount
+	}
+	return 0
+}
+
+func (x *ReplicaDigest) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x94\x05\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\"\x12\n" +
+	"\x10GetStatusRequest\"\xee\x05\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -545,7 +845,10 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0esite_procedure\x18\r \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
 	"\x14membership_procedure\x18\x0e \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12\x1c\n" +
 	"\ttimelines\x18\x0f \x03(\x06R\ttimelines\x12(\n" +
-	"\x10lost_batch_count\x18\x10 \x01(\x04R\x0elostBatchCount\"\xa2\x01\n" +
+	"\x10lost_batch_count\x18\x10 \x01(\x04R\x0elostBatchCount\x129\n" +
+	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
+	"\n" +
+	"other_site\x18\x12 \x01(\tR\totherSite\"\xa2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -573,10 +876,33 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12#\n" +
 	"\rpinning_shard\x18\a \x01(\rR\fpinningShard\x12!\n" +
 	"\fpinning_node\x18\b \x01(\rR\vpinningNode\x12#\n" +
-	"\rpinning_cause\x18\t \x01(\tR\fpinningCause2\x95\x01\n" +
+	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\"M\n" +
+	"\x13ReformGroupsRequest\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"\x8f\x01\n" +
+	"\x14ReformGroupsResponse\x12'\n" +
+	"\x0fminority_shards\x18\x01 \x03(\rR\x0eminorityShards\x12)\n" +
+	"\x10destroyed_shards\x18\x02 \x03(\rR\x0fdestroyedShards\x12#\n" +
+	"\rcontrol_group\x18\x03 \x01(\bR\fcontrolGroup\"5\n" +
+	"\x15CollectDigestsRequest\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\"N\n" +
+	"\x16CollectDigestsResponse\x124\n" +
+	"\adigests\x18\x01 \x03(\v2\x1a.plimsoll.v1.ReplicaDigestR\adigests\"\x88\x01\n" +
+	"\rReplicaDigest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
+	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
+	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\x96\x05\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
-	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
+	"\fReformGroups\x12 .plimsoll.v1.ReformGroupsRequest\x1a!.plimsoll.v1.ReformGroupsResponse\x12Y\n" +
+	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12k\n" +
+	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12o\n" +
+	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
+	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_admin_proto_rawDescOnce sync.Once
@@ -590,33 +916,55 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_admin_proto_rawDescData
 }
 
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil), // 0: plimsoll.v1.GetStatusRequest
-	(*SiteStatus)(nil),       // 1: plimsoll.v1.SiteStatus
-	(*NodeStatus)(nil),       // 2: plimsoll.v1.NodeStatus
-	(*ShardStatus)(nil),      // 3: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),    // 4: plimsoll.v1.StandbyStatus
-	(SiteRole)(0),            // 5: plimsoll.v1.SiteRole
-	(*Procedure)(nil),        // 6: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil), // 7: plimsoll.v1.ProcedureRequest
+	(*GetStatusRequest)(nil),                 // 0: plimsoll.v1.GetStatusRequest
+	(*SiteStatus)(nil),                       // 1: plimsoll.v1.SiteStatus
+	(*NodeStatus)(nil),                       // 2: plimsoll.v1.NodeStatus
+	(*ShardStatus)(nil),                      // 3: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 4: plimsoll.v1.StandbyStatus
+	(*ReformGroupsRequest)(nil),              // 5: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 6: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 7: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 8: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 9: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 10: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 11: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 12: plimsoll.v1.ProcedureRequest
+	(*ListLostTransactionsRequest)(nil),      // 13: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 14: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 15: plimsoll.v1.SettleLostTransactionsRequest
+	(*ListLostTransactionsResponse)(nil),     // 16: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 17: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 18: plimsoll.v1.SettleLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	5, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
-	2, // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	3, // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	4, // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	6, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	6, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	0, // 6: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	7, // 7: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	1, // 8: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	6, // 9: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	10, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	2,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
+	3,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	4,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	11, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	11, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	9,  // 6: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	0,  // 7: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	12, // 8: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	5,  // 9: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	7,  // 10: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	13, // 11: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	14, // 12: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	15, // 13: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	1,  // 14: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	11, // 15: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	6,  // 16: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	8,  // 17: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	16, // 18: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	17, // 19: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	18, // 20: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	14, // [14:21] is the sub-list for method output_type
+	7,  // [7:14] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -626,13 +974,14 @@ func file_api_plimsollv1_admin_proto_init() {
 	}
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
+	file_api_plimsollv1_reconcile_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

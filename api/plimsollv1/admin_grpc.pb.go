@@ -19,8 +19,13 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetStatus_FullMethodName    = "/plimsoll.v1.Admin/GetStatus"
-	Admin_RunProcedure_FullMethodName = "/plimsoll.v1.Admin/RunProcedure"
+	Admin_GetStatus_FullMethodName                 = "/plimsoll.v1.Admin/GetStatus"
+	Admin_RunProcedure_FullMethodName              = "/plimsoll.v1.Admin/RunProcedure"
+	Admin_ReformGroups_FullMethodName              = "/plimsoll.v1.Admin/ReformGroups"
+	Admin_CollectDigests_FullMethodName            = "/plimsoll.v1.Admin/CollectDigests"
+	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
+	Admin_SummarizeLostTransactions_FullMethodName = "/plimsoll.v1.Admin/SummarizeLostTransactions"
+	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
 )
 
 // AdminClient is the client API for Admin service.
@@ -35,6 +40,18 @@ type AdminClient interface {
 	// A refusal is a Procedure in the state FAILED. Cancelling the call does not
 	// stop the procedure.
 	RunProcedure(ctx context.Context, in *ProcedureRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[Procedure], error)
+	// ReformGroups lets this node, for the next 10 seconds, restart the groups that
+	// have lost their majority from the surviving replicas. It needs no quorum, and
+	// can lose acknowledged commits. Call it on every surviving node of the site.
+	ReformGroups(ctx context.Context, in *ReformGroupsRequest, opts ...grpc.CallOption) (*ReformGroupsResponse, error)
+	// CollectDigests returns a digest from every replica of this site.
+	CollectDigests(ctx context.Context, in *CollectDigestsRequest, opts ...grpc.CallOption) (*CollectDigestsResponse, error)
+	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
+	ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error)
+	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
+	SummarizeLostTransactions(ctx context.Context, in *SummarizeLostTransactionsRequest, opts ...grpc.CallOption) (*LostTransactionSummary, error)
+	// SettleLostTransactions applies or dismisses entries, each at most once.
+	SettleLostTransactions(ctx context.Context, in *SettleLostTransactionsRequest, opts ...grpc.CallOption) (*SettleLostTransactionsResponse, error)
 }
 
 type adminClient struct {
@@ -74,6 +91,56 @@ func (c *adminClient) RunProcedure(ctx context.Context, in *ProcedureRequest, op
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_RunProcedureClient = grpc.ServerStreamingClient[Procedure]
 
+func (c *adminClient) ReformGroups(ctx context.Context, in *ReformGroupsRequest, opts ...grpc.CallOption) (*ReformGroupsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReformGroupsResponse)
+	err := c.cc.Invoke(ctx, Admin_ReformGroups_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) CollectDigests(ctx context.Context, in *CollectDigestsRequest, opts ...grpc.CallOption) (*CollectDigestsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CollectDigestsResponse)
+	err := c.cc.Invoke(ctx, Admin_CollectDigests_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListLostTransactionsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SummarizeLostTransactions(ctx context.Context, in *SummarizeLostTransactionsRequest, opts ...grpc.CallOption) (*LostTransactionSummary, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LostTransactionSummary)
+	err := c.cc.Invoke(ctx, Admin_SummarizeLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) SettleLostTransactions(ctx context.Context, in *SettleLostTransactionsRequest, opts ...grpc.CallOption) (*SettleLostTransactionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SettleLostTransactionsResponse)
+	err := c.cc.Invoke(ctx, Admin_SettleLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -86,6 +153,18 @@ type AdminServer interface {
 	// A refusal is a Procedure in the state FAILED. Cancelling the call does not
 	// stop the procedure.
 	RunProcedure(*ProcedureRequest, grpc.ServerStreamingServer[Procedure]) error
+	// ReformGroups lets this node, for the next 10 seconds, restart the groups that
+	// have lost their majority from the surviving replicas. It needs no quorum, and
+	// can lose acknowledged commits. Call it on every surviving node of the site.
+	ReformGroups(context.Context, *ReformGroupsRequest) (*ReformGroupsResponse, error)
+	// CollectDigests returns a digest from every replica of this site.
+	CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error)
+	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
+	ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error)
+	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
+	SummarizeLostTransactions(context.Context, *SummarizeLostTransactionsRequest) (*LostTransactionSummary, error)
+	// SettleLostTransactions applies or dismisses entries, each at most once.
+	SettleLostTransactions(context.Context, *SettleLostTransactionsRequest) (*SettleLostTransactionsResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -101,6 +180,21 @@ func (UnimplementedAdminServer) GetStatus(context.Context, *GetStatusRequest) (*
 }
 func (UnimplementedAdminServer) RunProcedure(*ProcedureRequest, grpc.ServerStreamingServer[Procedure]) error {
 	return status.Error(codes.Unimplemented, "method RunProcedure not implemented")
+}
+func (UnimplementedAdminServer) ReformGroups(context.Context, *ReformGroupsRequest) (*ReformGroupsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReformGroups not implemented")
+}
+func (UnimplementedAdminServer) CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CollectDigests not implemented")
+}
+func (UnimplementedAdminServer) ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) SummarizeLostTransactions(context.Context, *SummarizeLostTransactionsRequest) (*LostTransactionSummary, error) {
+	return nil, status.Error(codes.Unimplemented, "method SummarizeLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) SettleLostTransactions(context.Context, *SettleLostTransactionsRequest) (*SettleLostTransactionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SettleLostTransactions not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -152,6 +246,96 @@ func _Admin_RunProcedure_Handler(srv interface{}, stream grpc.ServerStream) erro
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_RunProcedureServer = grpc.ServerStreamingServer[Procedure]
 
+func _Admin_ReformGroups_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReformGroupsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReformGroups(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReformGroups_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReformGroups(ctx, req.(*ReformGroupsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_CollectDigests_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CollectDigestsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CollectDigests(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CollectDigests_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CollectDigests(ctx, req.(*CollectDigestsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListLostTransactions(ctx, req.(*ListLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SummarizeLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SummarizeLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SummarizeLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SummarizeLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SummarizeLostTransactions(ctx, req.(*SummarizeLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_SettleLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SettleLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SettleLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SettleLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SettleLostTransactions(ctx, req.(*SettleLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,6 +346,26 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetStatus",
 			Handler:    _Admin_GetStatus_Handler,
+		},
+		{
+			MethodName: "ReformGroups",
+			Handler:    _Admin_ReformGroups_Handler,
+		},
+		{
+			MethodName: "CollectDigests",
+			Handler:    _Admin_CollectDigests_Handler,
+		},
+		{
+			MethodName: "ListLostTransactions",
+			Handler:    _Admin_ListLostTransactions_Handler,
+		},
+		{
+			MethodName: "SummarizeLostTransactions",
+			Handler:    _Admin_SummarizeLostTransactions_Handler,
+		},
+		{
+			MethodName: "SettleLostTransactions",
+			Handler:    _Admin_SettleLostTransactions_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -141,5 +141,6 @@ missed crosses the link. See the lost commits with "plimsoll reconcile list".`,
 		return p.findSite(ctx, "fenced", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_FENCED), hasRole(pb.SiteRole_STANDBY))
 	})
 	command.Flags().StringVar(&p.site, "site", "", "`name` of the site that becomes the standby (default: the fenced one)")
+	p.onSuccess = a.reportLostTransactions
 	return command
 }

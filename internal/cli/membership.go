@@ -37,7 +37,7 @@ waits until the replicas are balanced; interrupting it does not stop the moves.`
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_REMOVE_NODES, remove, prepareNodeRemoval)
 	remove.Flags().StringVar(&p.site, "site", "", "`name` of the nodes' site (default: found by membership)")
-	return newParentCommand("node", "Add or remove nodes", add, remove)
+	return newParentCommand("node", "Add or remove nodes, or recover from the loss of a majority", add, remove, newRecoverCommand(a))
 }
 
 func prepareNodeAddition(_ context.Context, p *procedureCommand, arguments []string) (string, error) {

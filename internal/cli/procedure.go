@@ -26,6 +26,8 @@ type procedureCommand struct {
 	request *pb.ProcedureRequest
 	// site is the value of --site, if the command has that flag.
 	site string
+	// onSuccess, which may be nil, reports more after a run that was not dry.
+	onSuccess func(context.Context)
 }
 
 // newProcedureCommand adds --dry-run to command, and makes it run a procedure
@@ -63,7 +65,10 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	if p.request.DryRun {
 		return p.printLine(procedure, "Dry run: %s.", procedure.Message)
 	}
-	return p.printLine(procedure, "Done: %s.", procedure.Message)
+	if err = p.printLine(procedure, "Done: %s.", procedure.Message); err == nil && p.onSuccess != nil {
+		p.onSuccess(ctx)
+	}
+	return err
 }
 
 // listSites returns the most current status of each site that replies.

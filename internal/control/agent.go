@@ -130,6 +130,10 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.sendSnapshot(from)
 	case *wire.ControlSnapshot:
 		a.installSnapshot(message)
+	case *wire.MergeProgress:
+		if a.leader != nil {
+			a.leader.mergeProgress = message
+		}
 	case *wire.ProcedureCall:
 		if a.leader != nil {
 			a.leader.receiveCall(from, message)
@@ -149,6 +153,7 @@ func (a *Agent) Tick() {
 	a.host.Tick()
 	a.retryCalls()
 	a.followPlacement()
+	a.maybeReformGroup()
 	if a.group != nil {
 		a.group.maybeSaveSnapshot()
 	}
@@ -240,12 +245,14 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
-		update.VisibleCut <= current.VisibleCut && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
+		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged &&
+		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
+		RefillsStaged: update.RefillsStaged,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

@@ -155,12 +155,13 @@ func (d *detector) canLead(node kv.NodeID) bool {
 }
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
-	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0) {
+	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0 || a.getControlLeader() == 0) {
 		// This also reaches a node that is about to join or has been removed.
 		a.env.Send(from, &wire.SiteUpdate{State: a.state})
 	}
 	p := a.detector.findPeer(from)
 	if p == nil {
+		a.requestState(from, heartbeat.StateVersion)
 		return
 	}
 	isNews := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining

@@ -108,14 +108,17 @@ func (g *group) Apply(index uint64, data []byte) {
 }
 
 func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
-	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)
+	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.Reforms && version > machine.State.Version {
+		applyState(machine, record.State)
+	}
 	if record.ModeVersion == machine.State.Mode.Version {
 		machine.Cut = max(machine.Cut, record.Cut)
 	}
-	if record.State.GetVersion() != machine.State.Version+1 {
-		return
-	}
-	switch previous, next := machine.State.Mode, record.State.Mode; {
+	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)
+}
+
+func applyState(machine *wire.ControlSnapshot, state *wire.SiteState) {
+	switch previous, next := machine.State.Mode, state.Mode; {
 	case next.Timeline == previous.Timeline:
 	case next.Role.IsPrimary():
 		machine.Cut = 0
@@ -125,7 +128,7 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 	default:
 		machine.Cut = min(machine.Cut, next.ForkTimestamp)
 	}
-	machine.State = record.State
+	machine.State = state
 }
 
 // SetLeading implements multiraft.StateMachine.

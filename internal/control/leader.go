@@ -40,6 +40,10 @@ type leader struct {
 	procedureID     uint64
 	procedureSeenAt time.Duration
 
+	// mergeProgress is the latest from the local collector of lost commits, or nil.
+	mergeProgress   *wire.MergeProgress
+	nextLostSources time.Duration
+
 	updates updateSchedule
 	beacons beaconSchedule
 }
@@ -72,6 +76,7 @@ func (l *leader) tick() {
 		l.advanceMembership()
 	}
 	l.sendStatus()
+	l.sendLostSources()
 }
 
 func (l *leader) flush() {
@@ -108,7 +113,11 @@ func (l *leader) updateProgress() {
 	progress := &wire.SiteProgress{Timeline: l.state.Mode.Timeline}
 	if l.state.Mode.Role.IsStandby() {
 		progress.Cut = l.group.machine.Cut
-		progress.VisibleCut, progress.VisibleWallTime = min(uint64(l.shards.Applied), progress.Cut), l.shards.AppliedWallTime
+		cut := kv.Timestamp(progress.Cut)
+		if visible := min(l.shards.Applied, cut); visible >= l.shards.Floor && l.shards.HasCut(cut) {
+			progress.VisibleCut, progress.VisibleWallTime = uint64(visible), l.shards.AppliedWallTime
+		}
+		progress.RefillsStaged = l.shards.PendingCount == 0 && (l.shards.FetchingCount == 0 || !l.shards.HasCut(cut))
 	} else {
 		progress.Watermark = uint64(l.shards.Complete)
 		if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil {

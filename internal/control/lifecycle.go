@@ -15,12 +15,13 @@ import (
 const snapshotRequestInterval = 200 * time.Millisecond
 
 // lifecycle creates, refills and deletes the node's control replica. A new
-// replica always starts from a snapshot, because the state before the group's
-// first entry depends on a configuration file that may have changed since.
+// replica has an empty log, which no leader can continue, so it always gets a snapshot.
 type lifecycle struct {
 	// isChanging is set while log writes that open or delete the replica are in flight.
 	isChanging  bool
 	nextRequest time.Duration
+	// orderExpiry is when an operator's order to re-form the group ends.
+	orderExpiry time.Duration
 }
 
 // restoreGroup opens the control replica at startup. If its log is unusable, the
@@ -37,28 +38,27 @@ func (a *Agent) restoreGroup() error {
 }
 
 func (a *Agent) followPlacement() {
-	if a.group != nil && a.group.replica.IsRemoved() {
+	switch {
+	case a.group == nil:
+		if a.hasState && slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
+			a.createGroup()
+		}
+	case a.group.replica.IsRemoved():
 		a.env.Logger().Info("deleting the control replica, which has moved to another node")
 		a.deleteGroup()
-	}
-	if source := a.findSnapshotSource(); source != 0 && a.env.Now() >= a.lifecycle.nextRequest {
-		a.lifecycle.nextRequest = a.env.Now() + snapshotRequestInterval
-		a.env.Send(source, &wire.ControlSnapshotRequest{})
+	case a.env.Now() >= a.lifecycle.nextRequest:
+		if source, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded {
+			a.lifecycle.nextRequest = a.env.Now() + snapshotRequestInterval
+			a.env.Send(source, &wire.ControlSnapshotRequest{})
+		}
 	}
 }
 
-// findSnapshotSource returns zero unless this node needs a snapshot and knows where to get it.
-func (a *Agent) findSnapshotSource() kv.NodeID {
-	if a.group != nil {
-		if source, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded {
-			return source
-		}
-		return 0
+func (a *Agent) createGroup() {
+	if !a.lifecycle.isChanging {
+		a.replaceSnapshot(&wire.ControlSnapshot{State: a.state})
+		a.host.CreateReplica(kv.ControlGroup, a.reopenGroup)
 	}
-	if a.lifecycle.isChanging || !slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
-		return 0
-	}
-	return a.getControlLeader()
 }
 
 func (a *Agent) sendSnapshot(to kv.NodeID) {
@@ -71,18 +71,19 @@ func (a *Agent) sendSnapshot(to kv.NodeID) {
 }
 
 func (a *Agent) installSnapshot(snapshot *wire.ControlSnapshot) {
-	isNew := a.group == nil
-	if a.findSnapshotSource() == 0 || snapshot.State.GetSite() != a.state.Site || snapshot.Position == nil ||
-		!isNew && snapshot.Position.Index <= a.group.replica.AppliedPosition().Index {
+	if a.group == nil || snapshot.State.GetSite() != a.state.Site || snapshot.Position.GetIndex() <= a.group.replica.AppliedPosition().Index {
 		return
 	}
-	a.closeGroup()
-	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, snapshot.CloneVT())}}, nil)
-	if isNew {
-		a.host.CreateReplica(kv.ControlGroup, a.reopenGroup)
-	} else {
+	if _, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded {
+		a.replaceSnapshot(snapshot.CloneVT())
 		a.host.WaitForWrites(a.reopenGroup)
 	}
+}
+
+// replaceSnapshot closes the replica, and logs the snapshot that it will be opened from.
+func (a *Agent) replaceSnapshot(snapshot *wire.ControlSnapshot) {
+	a.closeGroup()
+	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, snapshot)}}, nil)
 }
 
 // closeGroup begins a change of the replica.

@@ -85,8 +85,12 @@ func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duratio
 }
 
 func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
+	if !a.hasState {
+		a.maybeRestartAsStandby(beacon)
+		return
+	}
 	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
-	if !a.hasState || beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
+	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
 		return
 	}
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())

@@ -39,7 +39,8 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 		cmp.Compare(report.ModeVersion, entry.GetModeVersion()),
 		cmp.Compare(report.CompleteTimestamp, entry.GetCompleteTimestamp()),
 		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
-	if order >= 0 || now-entry.receivedAt >= reorderWindow {
+	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
+	if order >= 0 || isNewlyStale || now-entry.receivedAt >= reorderWindow {
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
 	}
 }
@@ -70,7 +71,15 @@ func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duratio
 		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
-		if complete := kv.Timestamp(entry.CompleteTimestamp); complete < shards.Complete {
+		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
+		if entry.Refill == wire.Refill_REFILL_FETCHING {
+			shards.FetchingCount++
+		}
+		complete := kv.Timestamp(entry.CompleteTimestamp)
+		if entry.BaseStale && mode.Role.IsStandby() {
+			complete = 0
+		}
+		if complete < shards.Complete {
 			shards.Complete, shards.SlowestShard = complete, shard
 		}
 		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {

@@ -22,6 +22,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.Nodes = a.listNodeStatuses()
 	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
+	if remote := state.ListMembers(false); len(remote) > 0 {
+		status.OtherSite = remote[0].Site
+	}
 	if !a.hasState {
 		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"
 	}
@@ -125,9 +128,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		entry := &l.table[shard]
 		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)
 	}
-	for _, source := range l.listLostSources() {
-		status.LostBatchCount += uint64(source.BatchCount)
-	}
+	status.LostBatchCount, status.UnmergedLostBatchCount = l.countLostBatches()
 	if isRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
 	}
@@ -135,11 +136,6 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		status.MembershipProcedure = withMessage(l.state.MembershipProcedure, l.describeMembershipStep())
 	}
 	return status
-}
-
-// listLostSources returns the shards of both sites that hold lost commits.
-func (l *leader) listLostSources() []*wire.LostSource {
-	return append(l.table.listLostSources(), l.link.details.GetLostSources()...)
 }
 
 // findPin returns what holds the cut back, or nil. A cause in the primary
@@ -185,13 +181,15 @@ func (l *leader) findShardPin() *wire.CutPin {
 	case isStandby && silence >= failover.LinkTimeout:
 		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent", l.state.Site)}
 	case isStandby && uint64(l.shards.Complete) < l.group.machine.Cut:
-		return newPin(l.shards.SlowestShard, "is below the cut and is being refilled")
+		return newPin(l.shards.SlowestShard, "has lost its data and is being refilled")
 	case len(l.backlogs) == 0:
 		return nil
 	}
 	slowest := l.backlogs[0]
 	shard, entry := kv.ShardID(slowest.Shard), &l.table[slowest.Shard]
 	switch {
+	case entry.Refill != wire.Refill_REFILL_NONE:
+		return newPin(shard, "is catching up by row diff")
 	case !isStandby && entry.InDoubtCount > 0:
 		return newPin(shard, fmt.Sprintf("has %d transactions in doubt", entry.InDoubtCount))
 	case !isStandby:

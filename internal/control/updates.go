@@ -52,9 +52,8 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 			a.adoptState(state)
 		}
 	}
-	if update.StateVersion > a.getStateVersion() && a.detector.findPeer(from) == nil {
-		// The leader joined after this node's state, so it gets no regular heartbeats.
-		a.env.Send(from, &wire.Heartbeat{StateVersion: a.getStateVersion()})
+	if a.detector.findPeer(from) == nil {
+		a.requestState(from, update.StateVersion)
 	}
 	// A re-formed group may have a lower term.
 	if update.Term == 0 || !a.hasState || a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
@@ -65,6 +64,14 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		a.view.status = update
 	}
 	a.adoptProgress(update.Progress)
+}
+
+// requestState asks a node for its state if its version is higher. Members get
+// the same request with every heartbeat, but node may have joined since this node's state.
+func (a *Agent) requestState(node kv.NodeID, version uint64) {
+	if version > a.getStateVersion() {
+		a.env.Send(node, &wire.Heartbeat{StateVersion: a.getStateVersion()})
+	}
 }
 
 func (l *leader) newUpdate() *wire.SiteUpdate {

@@ -21,8 +21,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -41,7 +39,12 @@ type Shards struct {
 	LeaderlessCount int
 	FirstLeaderless kv.ShardID
 	InDoubtCount    int
-	// Complete is the lowest resolved or received timestamp, which SlowestShard has.
+	// FetchingCount standby shards are fetching a row diff.
+	FetchingCount int
+	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
+	Floor kv.Timestamp
+	// Complete is the lowest resolved or received timestamp, which SlowestShard
+	// has. A standby shard with a stale base counts as zero.
 	Complete     kv.Timestamp
 	SlowestShard kv.ShardID
 	// Applied is a standby's lowest applied timestamp.
@@ -50,6 +53,9 @@ type Shards struct {
 	AppliedWallTime int64
 	LastCommit      kv.Timestamp
 }
+
+// HasCut reports whether a standby with the given cut can be promoted.
+func (s Shards) HasCut(cut kv.Timestamp) bool { return cut > 0 && s.Complete >= max(cut, s.Floor) }
 
 // Observation is what the control leader knows beyond the replicated state.
 type Observation struct {
@@ -212,10 +218,13 @@ func newSuccess(format string, arguments ...any) *pb.Procedure {
 
 // recordRemote replicates the other site's summary and members.
 func (t *transition) recordRemote() {
-	if t.Remote != nil && t.Remote != t.state.Remote && !proto.Equal(t.Remote, t.state.Remote) {
+	if t.Remote != nil && (t.state.Remote == nil || t.Remote.Version != t.state.Remote.Version) {
 		t.edit().Remote = t.Remote
 	}
-	isEqual := func(left, right *wire.Member) bool { return left == right || proto.Equal(left, right) }
+	isEqual := func(left, right *wire.Member) bool {
+		return left.Id == right.Id && left.PeerAddress == right.PeerAddress &&
+			left.RemotePeerAddress == right.RemotePeerAddress && left.ClientAddress == right.ClientAddress
+	}
 	if len(t.RemoteMembers) > 0 && !slices.EqualFunc(t.RemoteMembers, t.state.ListMembers(false), isEqual) {
 		t.edit().Members = slices.Concat(t.state.ListMembers(true), t.RemoteMembers)
 	}

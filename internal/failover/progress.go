@@ -25,6 +25,8 @@ func (t *transition) describeStep() string {
 		return "waiting for the other site to take over"
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_STANDBY:
 		return "asking the old primary to fence itself"
+	case t.Shards.FetchingCount > 0:
+		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:
 		return fmt.Sprintf("catching up from timestamp %v: the cut is %v", kv.Timestamp(t.state.Mode.ForkTimestamp), t.Cut)
 	case t.getRole() == wire.Role_ROLE_PRIMARY:

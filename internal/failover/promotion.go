@@ -53,16 +53,16 @@ func (t *transition) requirePromotable() error {
 		return nil
 	}
 	if t.Cut == 0 || t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
-		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy, and its slowest shard, %d, is at timestamp %v",
-			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete)
+		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
+			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.Complete)
 	}
 	return t.requireCompleteCut()
 }
 
 func (t *transition) requireCompleteCut() error {
-	if t.getRole().IsStandby() && t.Shards.Complete < t.Cut {
-		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v, below the cut %v, and must be refilled from the primary",
-			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete, t.Cut)
+	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) {
+		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary",
+			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete, max(t.Cut, t.Shards.Floor))
 	}
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -47,6 +48,9 @@ type Node struct {
 	Workers []*shard.Worker
 	// ShardStats is shared by the workers. Any goroutine may read it.
 	ShardStats *shard.Stats
+
+	// collector wraps Gateway on its loop.
+	collector *reconcile.Collector
 }
 
 // Bootstrap returns the log batch that makes self an initial member of a new site.
@@ -64,6 +68,7 @@ func New(config Config, host Host) (*Node, error) {
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit,
 	})
+	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
 	for index := range n.Workers {
 		constructors = append(constructors, func() error { return n.createWorker(config, host, index) })
@@ -119,7 +124,7 @@ func (n *Node) getCounters() control.Counters {
 
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
-	actors := []actor.Actor{actor.Gateway: n.Gateway, actor.Agent: n.Agent}
+	actors := []actor.Actor{actor.Gateway: n.collector, actor.Agent: n.Agent}
 	for _, worker := range n.Workers {
 		actors = append(actors, worker)
 	}

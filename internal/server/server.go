@@ -222,7 +222,7 @@ func (s *server) startActors() (err error) {
 	}
 	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets.responseBytes)
 	actors := s.node.ListActors()
-	actors[actor.Gateway] = topologyWatcher{Actor: s.node.Gateway, frontend: s.frontend}
+	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	s.runtime.Start(actors)
 	return nil
 }

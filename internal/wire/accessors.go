@@ -42,3 +42,12 @@ func (state *SiteState) listNodes(local bool) []kv.NodeID {
 	}
 	return nodes
 }
+
+// LostSourceID identifies a shard of either site.
+type LostSourceID struct {
+	Shard    uint32
+	IsRemote bool
+}
+
+// ID returns the shard that source describes.
+func (source *LostSource) ID() LostSourceID { return LostSourceID{source.Shard, source.Remote} }

@@ -32,7 +32,9 @@ type ControlRecord struct {
 	EpochCeiling uint64     `protobuf:"varint,3,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	Cut          uint64     `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
 	// With cut: the record has no effect under another Mode.
-	ModeVersion   uint64 `protobuf:"varint,5,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	ModeVersion uint64 `protobuf:"varint,5,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// The first record of a re-formed group. It sets all fields, and its state replaces any older one.
+	Reforms       bool `protobuf:"varint,6,opt,name=reforms,proto3" json:"reforms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,6 +102,13 @@ func (x *ControlRecord) GetModeVersion() uint64 {
 		return x.ModeVersion
 	}
 	return 0
+}
+
+func (x *ControlRecord) GetReforms() bool {
+	if x != nil {
+		return x.Reforms
+	}
+	return false
 }
 
 // ControlSnapshot is the control group's state machine at a log position.
@@ -651,10 +660,12 @@ func (x *CutPin) GetCause() string {
 
 // LostSource is a shard that holds LostBatch values.
 type LostSource struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Leader        uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
-	BatchCount    uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Leader     uint32                 `protobuf:"varint,2,opt,name=leader,proto3" json:"leader,omitempty"`
+	BatchCount uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
+	// The shard is in the standby site.
+	Remote        bool `protobuf:"varint,4,opt,name=remote,proto3" json:"remote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -710,6 +721,217 @@ func (x *LostSource) GetBatchCount() uint32 {
 	return 0
 }
 
+func (x *LostSource) GetRemote() bool {
+	if x != nil {
+		return x.Remote
+	}
+	return false
+}
+
+// LostSources goes from a primary's control leader to the collector on its
+// gateway's loop, periodically while there are any.
+type LostSources struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timeline      uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Sources       []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostSources) Reset() {
+	*x = LostSources{}
+	mi := &file_internal_wire_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostSources) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostSources) ProtoMessage() {}
+
+func (x *LostSources) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
+func (*LostSources) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LostSources) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *LostSources) GetSources() []*LostSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// MergeProgress answers LostSources. Each batch_count is the number of the
+// source's batches that are in the reconciliation log.
+type MergeProgress struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Timeline      uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Sources       []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeProgress) Reset() {
+	*x = MergeProgress{}
+	mi := &file_internal_wire_control_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeProgress) ProtoMessage() {}
+
+func (x *MergeProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
+func (*MergeProgress) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *MergeProgress) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *MergeProgress) GetSources() []*LostSource {
+	if x != nil {
+		return x.Sources
+	}
+	return nil
+}
+
+// LostChunk is a value in the reconciliation log: a piece of one shard's part of a lost transaction.
+type LostChunk struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	Timeline      uint64                 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	ForkTimestamp uint64                 `protobuf:"varint,3,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
+	// In Unix nanoseconds.
+	WallTime int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// A kv.ShardList. Empty for a one-shard transaction.
+	Participants []byte `protobuf:"bytes,5,opt,name=participants,proto3" json:"participants,omitempty"`
+	ChunkCount   uint32 `protobuf:"varint,6,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
+	// The part's chunks concatenate to a kv.Mutations.
+	Data          []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LostChunk) Reset() {
+	*x = LostChunk{}
+	mi := &file_internal_wire_control_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LostChunk) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LostChunk) ProtoMessage() {}
+
+func (x *LostChunk) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
+func (*LostChunk) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *LostChunk) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *LostChunk) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *LostChunk) GetForkTimestamp() uint64 {
+	if x != nil {
+		return x.ForkTimestamp
+	}
+	return 0
+}
+
+func (x *LostChunk) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+func (x *LostChunk) GetParticipants() []byte {
+	if x != nil {
+		return x.Participants
+	}
+	return nil
+}
+
+func (x *LostChunk) GetChunkCount() uint32 {
+	if x != nil {
+		return x.ChunkCount
+	}
+	return 0
+}
+
+func (x *LostChunk) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
 // ProcedureCall goes to the control leader, and is repeated until it is answered.
 type ProcedureCall struct {
 	state   protoimpl.MessageState       `protogen:"open.v1"`
@@ -722,7 +944,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +956,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +969,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -774,7 +996,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +1008,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +1021,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -820,13 +1042,14 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xc0\x01\n" +
+	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xda\x01\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x03 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\x04R\x03cut\x12!\n" +
-	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\"\xd7\x01\n" +
+	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12\x18\n" +
+	"\areforms\x18\x06 \x01(\bR\areforms\"\xd7\x01\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +
@@ -865,13 +1088,29 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"[\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"s\n" +
 	"\n" +
 	"LostSource\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
-	"batchCount\"k\n" +
+	"batchCount\x12\x16\n" +
+	"\x06remote\x18\x04 \x01(\bR\x06remote\"^\n" +
+	"\vLostSources\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
+	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\"`\n" +
+	"\rMergeProgress\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
+	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\"\xeb\x01\n" +
+	"\tLostChunk\x12%\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
+	"\x0efork_timestamp\x18\x03 \x01(\x04R\rforkTimestamp\x12\x1b\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\x12\"\n" +
+	"\fparticipants\x18\x05 \x01(\fR\fparticipants\x12\x1f\n" +
+	"\vchunk_count\x18\x06 \x01(\rR\n" +
+	"chunkCount\x12\x12\n" +
+	"\x04data\x18\a \x01(\fR\x04data\"k\n" +
 	"\rProcedureCall\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.plimsoll.v1.ProcedureRequestR\arequest\x12!\n" +
 	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\"e\n" +
@@ -892,7 +1131,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_wire_control_proto_rawDescData
 }
 
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_control_proto_goTypes = []any{
 	(*ControlRecord)(nil),               // 0: plimsoll.wire.ControlRecord
 	(*ControlSnapshot)(nil),             // 1: plimsoll.wire.ControlSnapshot
@@ -904,37 +1143,42 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*BeaconDetails)(nil),               // 7: plimsoll.wire.BeaconDetails
 	(*CutPin)(nil),                      // 8: plimsoll.wire.CutPin
 	(*LostSource)(nil),                  // 9: plimsoll.wire.LostSource
-	(*ProcedureCall)(nil),               // 10: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 11: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 12: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 13: plimsoll.wire.LogPosition
-	(*ShardReport)(nil),                 // 14: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 15: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 16: plimsoll.wire.SiteSummary
-	(*Member)(nil),                      // 17: plimsoll.wire.Member
-	(*plimsollv1.ProcedureRequest)(nil), // 18: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 19: plimsoll.v1.Procedure
+	(*LostSources)(nil),                 // 10: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),               // 11: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                   // 12: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),               // 13: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 14: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 15: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 16: plimsoll.wire.LogPosition
+	(*ShardReport)(nil),                 // 17: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 18: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 19: plimsoll.wire.SiteSummary
+	(*Member)(nil),                      // 20: plimsoll.wire.Member
+	(*plimsollv1.ProcedureRequest)(nil), // 21: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 22: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	12, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	13, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	12, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
-	14, // 3: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	15, // 4: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	12, // 5: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	16, // 6: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	15, // 7: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	15, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	16, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	15, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	17, // 3: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	18, // 4: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	15, // 5: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	19, // 6: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	18, // 7: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
 	7,  // 8: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	17, // 9: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	20, // 9: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
 	8,  // 10: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
 	9,  // 11: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	18, // 12: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	19, // 13: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 12: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	9,  // 13: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	21, // 14: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	22, // 15: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -950,7 +1194,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

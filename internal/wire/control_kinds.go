@@ -11,6 +11,8 @@ func init() {
 	register[ProcedureReply](ToAgent, ControlLane)
 	register[ControlSnapshotRequest](ToAgent, ControlLane)
 	register[ControlSnapshot](ToAgent, ControlLane)
+	register[LostSources](ToGateway, LocalLane)
+	register[MergeProgress](ToAgent, LocalLane)
 }
 
 // Kind implements Message.
@@ -36,3 +38,9 @@ func (*ControlSnapshotRequest) Kind() Kind { return 70 }
 
 // Kind implements Message.
 func (*ControlSnapshot) Kind() Kind { return 71 }
+
+// Kind implements Message.
+func (*LostSources) Kind() Kind { return 72 }
+
+// Kind implements Message.
+func (*MergeProgress) Kind() Kind { return 73 }

@@ -1,0 +1,59 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+)
+
+const (
+	mergePollInterval = 100 * time.Millisecond
+	// mergeStallTimeout is how long merging may make no progress.
+	mergeStallTimeout = 15 * time.Second
+)
+
+// ConnectToReconciliationLog connects to the primary and waits until its
+// reconciliation log has every lost commit that the reachable shards hold.
+// onProgress, which may be nil, gets the number of batches that remain. If
+// merging stalls, it returns the connection with that number in its Status.
+func ConnectToReconciliationLog(ctx context.Context, config client.Config, onProgress func(batchCount uint64)) (*Connection, error) {
+	connection, err := ConnectToSite(ctx, config, SiteSelector{Role: plimsollv1.SiteRole_PRIMARY})
+	if err != nil {
+		return nil, err
+	}
+	for lastProgress := time.Now(); time.Since(lastProgress) < mergeStallTimeout; {
+		remaining := connection.Status.UnmergedLostBatchCount
+		if remaining == 0 && connection.Status.Available {
+			break
+		}
+		if onProgress != nil {
+			onProgress(remaining)
+		}
+		time.Sleep(mergePollInterval)
+		if connection.Status, err = connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{}); err != nil {
+			connection.Close()
+			return nil, fmt.Errorf("wait for the reconciliation log: %w", err)
+		}
+		if connection.Status.UnmergedLostBatchCount != remaining {
+			lastProgress = time.Now()
+		}
+	}
+	return connection, nil
+}
+
+// ListLostPages iterates over the pages of the reconciliation log, from request.After to its end.
+func (c *Connection) ListLostPages(ctx context.Context, request *plimsollv1.ListLostTransactionsRequest) iter.Seq2[[]*plimsollv1.LostTransaction, error] {
+	return func(yield func([]*plimsollv1.LostTransaction, error) bool) {
+		for request := request.CloneVT(); ; {
+			page, err := c.ListLostTransactions(ctx, request)
+			if !yield(page.GetTransactions(), err) || page.GetNext() == "" {
+				return
+			}
+			request.After = page.Next
+		}
+	}
+}

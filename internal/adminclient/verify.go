@@ -1,0 +1,103 @@
+package adminclient
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+)
+
+// pinTTL covers the time until every replica has taken its own pin.
+const pinTTL = time.Minute
+
+// Verification is the result of comparing all replicas at one timestamp.
+type Verification struct {
+	// IsVerified means that Problems is empty.
+	IsVerified   bool     `json:"verified"`
+	Timestamp    uint64   `json:"timestamp,string"`
+	Sites        []string `json:"sites"`
+	ShardCount   int      `json:"shard_count"`
+	ReplicaCount int      `json:"replica_count"`
+	// RowCount counts each row once.
+	RowCount uint64 `json:"row_count"`
+	// MismatchCount is the number of replicas that differ from the first replica of their shard.
+	MismatchCount int      `json:"mismatch_count"`
+	Problems      []string `json:"problems"`
+}
+
+// VerifyReplicas compares the digests of every replica in sites at a timestamp
+// that the first site chooses. Writes may go on meanwhile.
+func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (*Verification, error) {
+	connections := make([]*Connection, len(sites))
+	for index, site := range sites {
+		connection, err := ConnectToSite(ctx, config, SiteSelector{Name: site})
+		if err != nil {
+			return nil, err
+		}
+		defer connection.Close()
+		connections[index] = connection
+	}
+	first, store := connections[0].Status, plimsollv1.NewKeyValueClient(connections[0].ClientConn)
+	pin, err := store.PinSnapshot(ctx, &plimsollv1.PinSnapshotRequest{
+		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY}, TtlMs: uint64(pinTTL.Milliseconds()),
+	})
+	if err != nil {
+		return nil, fmt.Errorf("pin a snapshot in site %q: %s", first.Site, status.Convert(err).Message())
+	}
+	defer func() {
+		_, _ = store.PinSnapshot(ctx, &plimsollv1.PinSnapshotRequest{ReadPoint: pin.ReadPoint}) // The pin also expires.
+	}()
+
+	responses, errs := make([]*plimsollv1.CollectDigestsResponse, len(sites)), make([]error, len(sites))
+	var group sync.WaitGroup
+	for index, connection := range connections {
+		group.Go(func() {
+			responses[index], errs[index] = connection.CollectDigests(ctx, &plimsollv1.CollectDigestsRequest{Timestamp: pin.ReadPoint.Timestamp})
+		})
+	}
+	group.Wait()
+	result := &Verification{Timestamp: pin.ReadPoint.Timestamp, Sites: sites, ShardCount: len(first.Shards), Problems: []string{}}
+	var digests []*plimsollv1.ReplicaDigest
+	for index, site := range sites {
+		if errs[index] != nil {
+			result.addProblem("site %q returned no digests: %s", site, status.Convert(errs[index]).Message())
+		}
+		digests = append(digests, responses[index].GetDigests()...)
+	}
+	result.compareDigests(digests)
+	return result, nil
+}
+
+func (v *Verification) addProblem(format string, arguments ...any) {
+	v.Problems = append(v.Problems, fmt.Sprintf(format, arguments...))
+}
+
+func (v *Verification) compareDigests(digests []*plimsollv1.ReplicaDigest) {
+	references := map[uint32]*plimsollv1.ReplicaDigest{}
+	for _, digest := range digests {
+		if digest.Failure != "" {
+			v.addProblem("shard %d on node %d has no digest: %s", digest.Shard, digest.Node, digest.Failure)
+			continue
+		}
+		v.ReplicaCount++
+		switch reference := references[digest.Shard]; {
+		case reference == nil:
+			references[digest.Shard] = digest
+			v.RowCount += digest.RowCount
+		case digest.RowCount != reference.RowCount || !bytes.Equal(digest.Digest, reference.Digest):
+			v.MismatchCount++
+			v.addProblem("shard %d differs: node %d has %d rows with digest %x, and node %d has %d rows with digest %x",
+				digest.Shard, reference.Node, reference.RowCount, reference.Digest, digest.Node, digest.RowCount, digest.Digest)
+		}
+	}
+	if len(references) < v.ShardCount {
+		v.addProblem("only %d of %d shards have a digest", len(references), v.ShardCount)
+	}
+	v.IsVerified = len(v.Problems) == 0
+}

@@ -1,0 +1,156 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+)
+
+const (
+	recoveryTimeout      = 30 * time.Second
+	recoveryPollInterval = 500 * time.Millisecond
+)
+
+// recoverCommand re-forms the groups of one site from their surviving replicas.
+type recoverCommand struct {
+	*app
+	lostNodes       []uint32
+	isForced, isDry bool
+	clientConfig    client.Config
+}
+
+func newRecoverCommand(a *app) *cobra.Command {
+	r := &recoverCommand{app: a}
+	var lost []string
+	command := &cobra.Command{
+		Use:   "recover --lost ID,... --force",
+		Short: "Restart groups that have lost their majority for good, although commits may be lost",
+		Long: `Restart groups that have lost their majority for good, although commits may be lost.
+
+Each such group continues from its most current surviving replica. Commits that
+only the lost nodes had are gone, and a cross-shard transaction among them can be
+left partial. If the standby works, "plimsoll promote --force" is safer: it keeps
+whole transactions and names the loss.
+
+A lost node must never start with its old disk again. Wipe it, or remove it with
+"plimsoll node remove". A node that is already running with an empty disk may be
+listed too.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			ids, err := parseNodeIDs(lost)
+			if err != nil {
+				return err
+			}
+			for _, id := range ids {
+				r.lostNodes = append(r.lostNodes, uint32(id))
+			}
+			return r.run(command.Context())
+		},
+	}
+	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the nodes whose disks are gone")
+	command.Flags().BoolVar(&r.isForced, "force", false, "accept the loss of acknowledged commits")
+	command.Flags().BoolVar(&r.isDry, "dry-run", false, "list the affected groups, but change nothing")
+	return command
+}
+
+func (r *recoverCommand) run(ctx context.Context) (err error) {
+	if len(r.lostNodes) == 0 {
+		return errors.New("--lost must name at least one node")
+	}
+	if r.clientConfig, err = r.loadClientConfig(); err != nil {
+		return err
+	}
+	survivors, err := r.findSurvivors(ctx)
+	if err != nil {
+		return err
+	}
+	plan, err := r.sendOrder(ctx, survivors[0].Endpoint, true)
+	if err != nil {
+		return err
+	}
+	switch description := describeRecovery(plan); {
+	case len(plan.DestroyedShards) > 0 && survivors[0].Status.Role != pb.SiteRole_STANDBY:
+		return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", formatShardList(plan.DestroyedShards))
+	case description == "":
+		return r.printLine(plan, "Every group still has a majority. Use `plimsoll node remove` to replace the lost replicas.")
+	case r.isDry:
+		return r.printLine(plan, "Dry run: %s.", description)
+	case !r.isForced:
+		return fmt.Errorf("%s: pass --force to accept that", description)
+	default:
+		r.reportProgress("%s", description)
+	}
+	if err := r.reformGroups(ctx); err != nil {
+		return err
+	}
+	return r.printLine(plan, "Done: site %q is available. Wipe or remove node %s, and run `plimsoll verify`.", survivors[0].Status.Site, formatIDs(r.lostNodes))
+}
+
+// reformGroups repeats the order, which expires, until the site is available.
+func (r *recoverCommand) reformGroups(ctx context.Context) error {
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
+		survivors, err := r.findSurvivors(ctx)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(survivors, func(reply adminclient.Reply) bool { return reply.Status.Available }) {
+			return nil
+		}
+		for _, survivor := range survivors {
+			if _, err := r.sendOrder(ctx, survivor.Endpoint, false); err != nil {
+				return err
+			}
+		}
+	}
+	return fmt.Errorf("the site is still unavailable after %v: every node that is not in --lost must be running; see `plimsoll status`", recoveryTimeout)
+}
+
+// findSurvivors returns the other nodes of the lost nodes' site that reply.
+func (r *recoverCommand) findSurvivors(ctx context.Context) ([]adminclient.Reply, error) {
+	survivors := slices.DeleteFunc(adminclient.FetchAllStatuses(ctx, r.clientConfig), func(reply adminclient.Reply) bool {
+		isInSite := slices.ContainsFunc(reply.Status.GetNodes(), func(node *pb.NodeStatus) bool { return node.Id == r.lostNodes[0] })
+		return !isInSite || slices.Contains(r.lostNodes, reply.Status.NodeId)
+	})
+	if len(survivors) == 0 {
+		return nil, fmt.Errorf("no other node of the site of node %d replied", r.lostNodes[0])
+	}
+	return survivors, nil
+}
+
+func (r *recoverCommand) sendOrder(ctx context.Context, endpoint string, isDry bool) (*pb.ReformGroupsResponse, error) {
+	connection, err := adminclient.Dial(r.clientConfig, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	response, err := connection.ReformGroups(ctx, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: isDry})
+	if err != nil {
+		return nil, fmt.Errorf("%s: %s", endpoint, status.Convert(err).Message())
+	}
+	return response, nil
+}
+
+// describeRecovery returns "" if no group has to be re-formed.
+func describeRecovery(plan *pb.ReformGroupsResponse) string {
+	var groups []string
+	if shards := slices.Concat(plan.MinorityShards, plan.DestroyedShards); len(shards) > 0 {
+		groups = append(groups, formatShardList(shards))
+	}
+	if plan.ControlGroup {
+		groups = append(groups, "the control group")
+	}
+	if len(groups) == 0 {
+		return ""
+	}
+	return "re-forming " + strings.Join(groups, " and ") + " loses the commits that only the lost nodes had, and can leave such a transaction partial"
+}

@@ -1,0 +1,47 @@
+package control
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const lostSourcesInterval = 50 * time.Millisecond
+
+// listLostSources returns the shards that hold lost commits. The other site's
+// count only while it is a standby of this timeline, because only then can this
+// site tell which of its commits are lost.
+func (l *leader) listLostSources() []*wire.LostSource {
+	sources := l.table.listLostSources()
+	if l.link.getStandbyProgress(l.state.Mode.Timeline) != nil {
+		for _, source := range l.link.details.GetLostSources() {
+			sources = append(sources, &wire.LostSource{Shard: source.Shard, Leader: source.Leader, BatchCount: source.BatchCount, Remote: true})
+		}
+	}
+	return sources
+}
+
+// sendLostSources puts this node's collector to work.
+func (l *leader) sendLostSources() {
+	if l.state.Mode.Role != wire.Role_ROLE_PRIMARY || l.env.Now() < l.nextLostSources {
+		return
+	}
+	l.nextLostSources = l.env.Now() + lostSourcesInterval
+	if sources := l.listLostSources(); len(sources) > 0 {
+		l.env.Send(l.config.Self, &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: sources})
+	}
+}
+
+func (l *leader) countLostBatches() (totalCount, unmergedCount uint64) {
+	mergedCounts := map[wire.LostSourceID]uint32{}
+	if l.mergeProgress.GetTimeline() == l.state.Mode.Timeline {
+		for _, source := range l.mergeProgress.Sources {
+			mergedCounts[source.ID()] = source.BatchCount
+		}
+	}
+	for _, source := range l.listLostSources() {
+		totalCount += uint64(source.BatchCount)
+		unmergedCount += uint64(source.BatchCount - min(source.BatchCount, mergedCounts[source.ID()]))
+	}
+	return totalCount, unmergedCount
+}

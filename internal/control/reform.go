@@ -1,0 +1,103 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/placement"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
+	reformEpochGap = 256 * epochRangeSize
+	// reformOrderLifetime matches the time for which the Raft hosts obey an order.
+	reformOrderLifetime = 10 * time.Second
+	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
+	emptySiteDelay = 2 * time.Second
+)
+
+// ReformGroups reports the groups that have no majority without request.LostNodes
+// and, unless this is a dry run, lets the node's replicas re-form them.
+func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsResponse, error) {
+	if !a.hasState {
+		return nil, fmt.Errorf("node %d has an empty disk and has not heard from its site", a.config.Self)
+	}
+	for _, node := range request.LostNodes {
+		if a.detector.findPeer(kv.NodeID(node)) == nil {
+			return nil, fmt.Errorf("lost node %d is not one of the other nodes of site %q", node, a.state.Site)
+		}
+	}
+	hasMajority := func(group *wire.Placement) bool {
+		return len(placement.Subtract(group.Nodes, request.LostNodes)) > len(group.Nodes)/2
+	}
+	response := &pb.ReformGroupsResponse{ControlGroup: !hasMajority(a.state.Control)}
+	for shard, group := range a.state.Shards {
+		if len(placement.Subtract(group.Nodes, request.LostNodes)) == 0 {
+			response.DestroyedShards = append(response.DestroyedShards, uint32(shard))
+		} else if !hasMajority(group) {
+			response.MinorityShards = append(response.MinorityShards, uint32(shard))
+		}
+	}
+	if !request.DryRun {
+		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
+		a.lifecycle.orderExpiry = a.env.Now() + reformOrderLifetime
+		a.env.Send(a.config.Self, &wire.ReformGroups{LostNodes: request.LostNodes})
+		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
+			a.createGroup()
+		}
+	}
+	return response, nil
+}
+
+// maybeReformGroup restarts the control group from this replica. Every node has
+// the state, so an empty replica will do. A standby needs no order: it has
+// issued no epochs, and its cut follows from its shards.
+func (a *Agent) maybeReformGroup() {
+	isAllowed := a.state.Mode.Role == wire.Role_ROLE_STANDBY || a.env.Now() < a.lifecycle.orderExpiry
+	if a.group == nil || !a.group.replica.ShouldReform(isAllowed) {
+		return
+	}
+	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
+	record := &wire.ControlRecord{FormatVersion: formatVersion, Reforms: true, State: a.state, ModeVersion: a.state.Mode.Version}
+	if a.state.Mode.Role.IsPrimary() {
+		record.EpochCeiling = uint64(a.findHighestEpoch() + reformEpochGap)
+	} else {
+		record.Cut = a.progress.Cut
+	}
+	replica := a.group.replica
+	a.closeGroup()
+	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
+}
+
+// findHighestEpoch returns the highest epoch that this node has evidence of.
+func (a *Agent) findHighestEpoch() kv.Epoch {
+	timestamp := max(a.progress.Watermark, a.link.beacon.GetProgress().GetCut())
+	for _, report := range a.reporter.reports {
+		timestamp = max(timestamp, report.GetCompleteTimestamp())
+	}
+	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
+}
+
+// maybeRestartAsStandby gives a state to a site that has lost all of its disks,
+// once the other site is the primary. Only the node with the lowest ID does this.
+func (a *Agent) maybeRestartAsStandby(beacon *wire.Beacon) {
+	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
+	timelines := beacon.Summary.GetTimelines()
+	if beacon.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || beacon.Details == nil || beacon.Site == a.state.Site ||
+		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < emptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
+		return
+	}
+	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", beacon.Site)
+	// The lost versions are unknown, but no site has had one per millisecond since 1970.
+	version := uint64(max(a.env.WallTime().UnixMilli(), 1))
+	a.adoptState(&wire.SiteState{
+		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
+		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},
+		Members: slices.Concat(a.state.ListMembers(true), beacon.Details.Members),
+		Shards:  a.state.Shards, Control: a.state.Control, ReplicaCount: a.state.ReplicaCount,
+	})
+}

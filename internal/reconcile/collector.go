@@ -1,0 +1,257 @@
+package reconcile
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// maxActiveSources bounds the lost batches that are being fetched or merged.
+	maxActiveSources = 64
+	// maxCommitsInFlight leaves most of the site's capacity to its clients.
+	maxCommitsInFlight = 4
+	maxCommitRows      = 4000
+	maxCommitBytes     = 2 << 20
+	// fetchTimeout allows for a large batch on a slow link.
+	fetchTimeout = 3 * time.Second
+	pollInterval = 250 * time.Millisecond
+	retryDelay   = 50 * time.Millisecond
+	// assignmentTimeout stops a collector whose node no longer leads the control group.
+	assignmentTimeout = time.Second
+)
+
+// Collector is the actor on a node's gateway loop: the gateway, and the merging
+// of lost batches. It merges while the local agent sends it wire.LostSources. It
+// keeps nothing durable, so its successor starts over, which is harmless.
+type Collector struct {
+	*gateway.Gateway
+	env  actor.Env
+	self kv.NodeID
+
+	state      *wire.SiteState
+	visibleCut kv.Timestamp
+
+	sources     []*source
+	assignedAt  time.Duration
+	commitCount int
+}
+
+// source is the collector's position in one shard's lost batches.
+type source struct {
+	*wire.LostSource
+	// mergedSequence is the last batch whose rows are committed, and mergedCount counts such batches.
+	mergedSequence uint64
+	mergedCount    uint32
+	// barrier is above the commits of the batches up to barrierSequence. Those
+	// may be discarded once the standby has reached it.
+	barrier         kv.Timestamp
+	barrierSequence uint64
+
+	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
+	requestID      uint64
+	requestedCount uint32
+	// sequence is the batch that is being merged, or zero. rows are its uncommitted writes.
+	sequence uint64
+	rows     []*pb.Mutation
+	// isBusy is set while a job or a gateway call is in flight.
+	isBusy   bool
+	nextStep time.Duration
+}
+
+// NewCollector returns the actor that wraps target, the gateway of node self.
+func NewCollector(env actor.Env, self kv.NodeID, target *gateway.Gateway) *Collector {
+	return &Collector{Gateway: target, env: env, self: self}
+}
+
+// Receive implements actor.Actor.
+func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.LostSources:
+		c.assignSources(message)
+		return
+	case *wire.FetchLostResult:
+		c.receiveBatch(message)
+		return
+	case *wire.SiteState:
+		if message.Mode.Version != c.state.GetMode().GetVersion() {
+			c.sources, c.visibleCut = nil, 0
+		}
+		c.state = message
+	case *wire.SiteProgress:
+		if message.Timeline == c.state.GetMode().GetTimeline() {
+			c.visibleCut = kv.Timestamp(message.VisibleCut)
+		}
+	}
+	c.Gateway.Receive(from, message)
+}
+
+// Tick implements actor.Actor.
+func (c *Collector) Tick() {
+	if c.env.Now()-c.assignedAt >= assignmentTimeout {
+		c.sources = nil
+	}
+	c.advanceSources()
+	c.Gateway.Tick()
+}
+
+func (c *Collector) assignSources(assignment *wire.LostSources) {
+	if assignment.Timeline != c.state.GetMode().GetTimeline() {
+		return
+	}
+	known := map[wire.LostSourceID]*source{}
+	for _, s := range c.sources {
+		known[s.ID()] = s
+	}
+	progress := &wire.MergeProgress{Timeline: assignment.Timeline}
+	c.sources, c.assignedAt = nil, c.env.Now()
+	for _, assigned := range assignment.Sources {
+		s := known[assigned.ID()]
+		if s == nil {
+			s = &source{}
+		} else if s.Leader != assigned.Leader {
+			s.nextStep = 0
+		}
+		s.LostSource, c.sources = assigned, append(c.sources, s)
+		progress.Sources = append(progress.Sources, &wire.LostSource{Shard: s.Shard, Remote: s.Remote, BatchCount: s.mergedCount})
+	}
+	c.env.Send(c.self, progress)
+}
+
+func (c *Collector) advanceSources() {
+	now, activeCount := c.env.Now(), 0
+	for _, s := range c.sources {
+		if s.requestID != 0 && now >= s.nextStep {
+			// Let the other sources have a turn.
+			s.requestID, s.nextStep = 0, now+retryDelay
+		}
+		if s.requestID != 0 || s.sequence != 0 {
+			activeCount++
+		}
+	}
+	for _, s := range c.sources {
+		switch {
+		case s.isBusy || now < s.nextStep:
+		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
+			c.commitRows(s)
+		case s.sequence == 0 && activeCount < maxActiveSources:
+			activeCount++
+			c.fetchBatch(s)
+		}
+	}
+}
+
+func (c *Collector) fetchBatch(s *source) {
+	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
+	request := &wire.FetchLost{Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence}
+	if c.visibleCut >= s.barrier {
+		request.DiscardUpTo = s.barrierSequence
+	}
+	c.env.Send(kv.NodeID(s.Leader), request)
+}
+
+func (c *Collector) receiveBatch(result *wire.FetchLostResult) {
+	for _, s := range c.sources {
+		if s.requestID == 0 || s.requestID != result.RequestId {
+			continue
+		}
+		s.requestID, s.nextStep = 0, 0
+		if result.Lost.GetBatch() != nil {
+			c.decodeBatch(s, result.Lost)
+			return
+		}
+		s.mergedCount, s.nextStep = s.requestedCount, c.env.Now()+pollInterval
+		if s.barrierSequence < s.mergedSequence {
+			c.placeBarrier(s)
+		}
+	}
+}
+
+func (c *Collector) decodeBatch(s *source, lost *wire.LostBatch) {
+	var rows []*pb.Mutation
+	var err error
+	shard, timelines := s.Shard, c.state.Timelines
+	s.sequence, s.isBusy = lost.Sequence, true
+	c.env.Go(func() { rows, err = convertBatch(shard, lost, timelines) }, func() {
+		if err != nil {
+			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
+			s.sequence, s.nextStep = 0, c.env.Now()+fetchTimeout
+		}
+		s.rows, s.isBusy = rows, false
+		c.advanceSources()
+	})
+}
+
+// convertBatch returns the rows for the commits of lost that timelines does not contain.
+func convertBatch(shard uint32, lost *wire.LostBatch, timelines []*wire.Timeline) ([]*pb.Mutation, error) {
+	commits, err := lost.Batch.DecodeCommits()
+	if err != nil {
+		return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
+	}
+	var rows []*pb.Mutation
+	for _, commit := range commits {
+		isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
+		if !isLive && !IsOwnTransaction(commit.ID) {
+			rows = appendRows(rows, shard, lost, commit)
+		}
+	}
+	return rows, nil
+}
+
+// commitRows writes the next rows of s. It repeats them after any error, even an unknown outcome.
+func (c *Collector) commitRows(s *source) {
+	if len(s.rows) == 0 {
+		s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
+		s.mergedCount++
+		c.fetchBatch(s)
+		return
+	}
+	rowCount := 0
+	for byteCount := 0; rowCount < min(len(s.rows), maxCommitRows) && byteCount < maxCommitBytes; rowCount++ {
+		byteCount += len(s.rows[rowCount].Value)
+	}
+	c.commitCount++
+	c.callGateway(s, &pb.Request{Commit: &pb.CommitRequest{
+		TransactionId: newTransactionID(c.GetEpoch(), c.env.Random()),
+		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: s.rows[:rowCount],
+	}}, func(response *pb.Response) {
+		if c.commitCount--; response.Error == nil {
+			s.rows = s.rows[rowCount:]
+		}
+	})
+}
+
+// placeBarrier takes a fresh timestamp. It does so even if nothing was written,
+// so that a primary that has been replaced unawares never discards anything.
+func (c *Collector) placeBarrier(s *source) {
+	sequence := s.mergedSequence
+	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline}}
+	c.callGateway(s, &pb.Request{Begin: request}, func(response *pb.Response) {
+		if response.Error == nil {
+			s.barrier, s.barrierSequence = kv.Timestamp(response.Begin.ReadPoint.Timestamp), sequence
+		}
+	})
+}
+
+func (c *Collector) callGateway(s *source, request *pb.Request, done func(*pb.Response)) {
+	s.isBusy = true
+	sink := gateway.SinkFunc(func(response *pb.Response) {
+		// The gateway may not be called from within Reply.
+		c.env.Post(func() {
+			if s.isBusy = false; response.Error != nil {
+				s.nextStep = c.env.Now() + retryDelay
+			}
+			done(response)
+			c.advanceSources()
+		})
+	})
+	// Planning thousands of rows would delay the clients' requests on this loop.
+	var call *gateway.Call
+	c.env.Go(func() { call = c.NewCall(request, sink, gateway.CallOptions{Internal: true}) }, func() { c.Submit(call) })
+}

@@ -1,0 +1,123 @@
+// Package reconcile keeps the reconciliation log: the transactions that a forced
+// failover has removed from the database.
+//
+// A fork leaves lost batches in the shards of both sites. The Collector merges
+// them into a system key range on the primary, and Log reads and settles the
+// entries there.
+//
+// Invariants:
+//   - A row's key depends only on the commit timestamp, the transaction ID and the
+//     shard, so merging a commit again, or the other site's copy of it, changes nothing.
+//   - A commit that the current timeline contains is never merged.
+//   - A shard discards a lost batch only after both sites hold its rows.
+//   - An entry's mutations and its mark are written in one transaction, on the
+//     condition that there is no mark.
+//   - This package's own transactions never become entries. If a failover loses
+//     an apply, it loses the mark with it, and the original entry is pending again.
+package reconcile
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A row's key is keyPrefix, the entry's hash tag in hexadecimal, a closing brace,
+// a shard and a chunk index. So entries are in commit order, and each is on one shard.
+const (
+	keyPrefix = kv.SystemKeyPrefix + "lost/{"
+	tagBytes  = 8 + kv.TxnIDBytes
+	// entryPrefixBytes is the length of the part of a key that an entry's rows share.
+	entryPrefixBytes = len(keyPrefix) + 2*tagBytes + 1
+	keyBytes         = entryPrefixBytes + 4
+	// markSuffix takes the place of the shard and the chunk index in the row that
+	// holds the state of a settled entry, as one byte.
+	markSuffix = "\xff\xff\xff\xff"
+
+	formatVersion = 1
+	// maxChunkBytes keeps a row below kv.MaxValueBytes.
+	maxChunkBytes = 1 << 20
+)
+
+// The IDs of this package's transactions have these 48 bits set, which a random ID has with negligible probability.
+const (
+	ownIDHigh uint16 = 0x7265
+	ownIDLow  uint32 = 0x636f6e63
+)
+
+// KeyRange returns the system keys that hold the reconciliation log.
+func KeyRange() kv.Range { return kv.PrefixRange([]byte(keyPrefix)) }
+
+func newTransactionID(epoch kv.Epoch, random uint64) []byte {
+	return kv.NewTxnID(epoch, ownIDHigh, uint64(ownIDLow)<<32|random>>32).Append(nil)
+}
+
+// IsOwnTransaction reports whether id belongs to a transaction that merges or settles entries.
+func IsOwnTransaction(id kv.TxnID) bool {
+	return uint16(id.High) == ownIDHigh && uint32(id.Low>>32) == ownIDLow
+}
+
+// entryID identifies a lost transaction. It leaves out the timeline, because the
+// two sites can hold the same commit under different timelines.
+type entryID struct {
+	timestamp   kv.Timestamp
+	transaction kv.TxnID
+}
+
+func (id entryID) String() string { return fmt.Sprintf("%d-%v", uint64(id.timestamp), id.transaction) }
+
+func parseEntryID(text string) (entryID, error) {
+	timestampText, transactionText, _ := strings.Cut(text, "-")
+	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)
+	encoded, encodingErr := hex.DecodeString(transactionText)
+	transaction, isValid := kv.DecodeTxnID(encoded)
+	if timestampErr != nil || encodingErr != nil || !isValid {
+		return entryID{}, fmt.Errorf("entry ID %q is not a commit timestamp, a hyphen and 32 hexadecimal digits", text)
+	}
+	return entryID{kv.Timestamp(timestamp), transaction}, nil
+}
+
+// getPrefix returns the prefix of the entry's keys.
+func (id entryID) getPrefix() []byte {
+	var tag [tagBytes]byte
+	key := append(make([]byte, 0, keyBytes), keyPrefix...)
+	key = hex.AppendEncode(key, id.transaction.Append(binary.BigEndian.AppendUint64(tag[:0], uint64(id.timestamp))))
+	return append(key, '}')
+}
+
+func (id entryID) getMarkKey() []byte { return append(id.getPrefix(), markSuffix...) }
+
+func decodeKey(key []byte) (entryID, error) {
+	if len(key) == keyBytes {
+		if tag, err := hex.AppendDecode(nil, key[len(keyPrefix):entryPrefixBytes-1]); err == nil {
+			transaction, _ := kv.DecodeTxnID(tag[8:])
+			return entryID{kv.Timestamp(binary.BigEndian.Uint64(tag)), transaction}, nil
+		}
+	}
+	return entryID{}, fmt.Errorf("key %q of the reconciliation log is malformed", key)
+}
+
+// appendRows appends the writes that store shard's part of a commit of lost.
+func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit kv.Commit) []*pb.Mutation {
+	chunks := slices.Collect(slices.Chunk([]byte(commit.Mutations), maxChunkBytes))
+	if len(chunks) == 0 {
+		// The transaction only read from this shard, but the row shows that nothing is missing.
+		chunks = [][]byte{nil}
+	}
+	for index, data := range chunks {
+		key := entryID{commit.Timestamp, commit.ID}.getPrefix()
+		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
+		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
+			FormatVersion: formatVersion, Timeline: lost.Batch.Timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
+			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data,
+		})})
+	}
+	return rows
+}

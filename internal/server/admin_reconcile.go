@@ -1,0 +1,39 @@
+package server
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/reconcile"
+)
+
+func (a adminService) getReconciliationLog() reconcile.Log {
+	return reconcile.Log{Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		return a.server.frontend.callGateway(ctx, request, true)
+	}}
+}
+
+func convertLogError(err error) error {
+	if _, isInvalid := errors.AsType[reconcile.InvalidRequestError](err); isInvalid {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return err
+}
+
+func (a adminService) ListLostTransactions(ctx context.Context, request *pb.ListLostTransactionsRequest) (*pb.ListLostTransactionsResponse, error) {
+	response, err := a.getReconciliationLog().List(ctx, request)
+	return response, convertLogError(err)
+}
+
+func (a adminService) SummarizeLostTransactions(ctx context.Context, _ *pb.SummarizeLostTransactionsRequest) (*pb.LostTransactionSummary, error) {
+	return a.getReconciliationLog().Summarize(ctx)
+}
+
+func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.SettleLostTransactionsRequest) (*pb.SettleLostTransactionsResponse, error) {
+	response, err := a.getReconciliationLog().Settle(ctx, request)
+	return response, convertLogError(err)
+}
