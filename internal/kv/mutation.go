@@ -64,10 +64,12 @@ func (list Mutations) All() iter.Seq[Mutation] {
 
 // Validate returns ErrMalformedMutations unless all of list decodes.
 func (list Mutations) Validate() error {
-	for ok := true; len(list) > 0; {
-		if _, list, ok = list.Cut(); !ok {
+	for len(list) > 0 {
+		_, rest, ok := list.Cut()
+		if !ok {
 			return ErrMalformedMutations
 		}
+		list = rest
 	}
 	return nil
 }

@@ -2,13 +2,17 @@ package wire
 
 import (
 	"errors"
+	"fmt"
+	"slices"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/minio/minlz"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 const (
-	// maxBlockBytes bounds what Decompress allocates for a damaged length field.
-	maxBlockBytes = 256 << 20
+	// maxDecompressedBytes bounds what Decompress allocates for damaged input.
+	maxDecompressedBytes = 256 << 20
 	// maxReusedBytes keeps one large transaction from pinning a large buffer.
 	maxReusedBytes = 1 << 20
 )
@@ -21,22 +25,41 @@ func ReuseBuffer(buffer []byte) []byte {
 	return buffer[:0]
 }
 
-// Scratch is working memory for S2 block compression, shared within one actor.
+// Scratch is working memory for compression, shared within one actor.
+// Compressed data is a sequence of length-prefixed MinLZ blocks.
 type Scratch struct{ encoded, decoded []byte }
 
 // Compress returns a new slice with prefix followed by the compressed data.
 func (s *Scratch) Compress(prefix, data []byte) []byte {
-	encoded := s2.Encode(s.encoded[:cap(s.encoded)], data)
-	s.encoded = ReuseBuffer(encoded)
-	return append(append(make([]byte, 0, len(prefix)+len(encoded)), prefix...), encoded...)
+	result := slices.Clip(prefix)
+	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
+		block, err := minlz.Encode(s.encoded[:cap(s.encoded)], chunk, minlz.LevelFastest)
+		if err != nil {
+			panic(fmt.Sprintf("compress %d bytes: %v", len(chunk), err))
+		}
+		const maxLengthBytes = 4
+		result, s.encoded = kv.AppendField(slices.Grow(result, maxLengthBytes+len(block)), block), ReuseBuffer(block)
+	}
+	return result
 }
 
 // Decompress reverses Compress. The result is valid until the next call.
-func (s *Scratch) Decompress(block []byte) ([]byte, error) {
-	if size, err := s2.DecodedLen(block); err != nil || size > maxBlockBytes {
-		return nil, errors.New("compressed block has an invalid length")
+func (s *Scratch) Decompress(compressed []byte) ([]byte, error) {
+	result := s.decoded
+	for len(compressed) > 0 {
+		block, rest, ok := kv.CutField(compressed)
+		size, err := minlz.DecodedLen(block)
+		if !ok || err != nil || size > maxDecompressedBytes-len(result) {
+			return nil, errors.New("compressed block has an invalid length")
+		}
+		result = slices.Grow(result, size)
+		decoded, err := minlz.Decode(result[len(result):][:size], block)
+		if err != nil {
+			return nil, fmt.Errorf("decompress a block: %w", err)
+		}
+
+		result, compressed = append(result, decoded...), rest
 	}
-	decoded, err := s2.Decode(s.decoded[:cap(s.decoded)], block)
-	s.decoded = ReuseBuffer(decoded)
-	return decoded, err
+	s.decoded = ReuseBuffer(result)
+	return result, nil
 }

@@ -1,0 +1,137 @@
+package shardstate_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/locks"
+	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func buildEntry(build func(*shardstate.EntryBuilder)) []byte {
+	var builder shardstate.EntryBuilder
+	build(&builder)
+	return builder.Finish(&wire.Scratch{})
+}
+
+func openPrimary(t *testing.T) *shardstate.State {
+	t.Helper()
+	base, err := membase.NewEngine().OpenBase(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	store, metadata, err := storage.Open(base, storage.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, _, err := shardstate.Open(store, metadata, &wire.Scratch{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddMode(&wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1})
+	})
+	return state
+}
+
+func apply(t *testing.T, state *shardstate.State, build func(*shardstate.EntryBuilder)) {
+	t.Helper()
+	if err := state.Apply(buildEntry(build), nil); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestFirstRecordOfEachIDWins(t *testing.T) {
+	id, vote := kv.NewTxnID(5, 0, 1), kv.Epoch(5).Timestamp()+1
+	refuse := func(b *shardstate.EntryBuilder) { b.AddDecision(id, 0) }
+	commit := func(b *shardstate.EntryBuilder) { b.AddCommit(id, vote, nil) }
+	prepare := func(b *shardstate.EntryBuilder) { b.AddPrepare(id, vote+1, nil, &locks.Claim{}) }
+	raiseHorizon := func(b *shardstate.EntryBuilder) { b.AddHorizon(id.Epoch().Timestamp()) }
+	fence := func(b *shardstate.EntryBuilder) {
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_FENCED_PRIMARY, Timeline: 1})
+	}
+	for name, test := range map[string]struct {
+		first, second func(*shardstate.EntryBuilder)
+		expected      wire.TxnState
+	}{
+		"refusal before prepare": {refuse, prepare, wire.TxnState_TXN_STATE_ABORTED},
+		"refusal before commit":  {refuse, commit, wire.TxnState_TXN_STATE_ABORTED},
+		"commit before refusal":  {commit, refuse, wire.TxnState_TXN_STATE_COMMITTED},
+		"commit before prepare":  {commit, prepare, wire.TxnState_TXN_STATE_COMMITTED},
+		"horizon before prepare": {raiseHorizon, prepare, wire.TxnState_TXN_STATE_FORGOTTEN},
+		"prepare before horizon": {prepare, raiseHorizon, wire.TxnState_TXN_STATE_PREPARED},
+		"fence before commit":    {fence, commit, wire.TxnState_TXN_STATE_ABORTED},
+	} {
+		state := openPrimary(t)
+		apply(t, state, test.first)
+		apply(t, state, test.second)
+		if status := state.GetStatus(id); status.State != test.expected {
+			t.Errorf("%s: state is %v, expected %v", name, status.State, test.expected)
+		}
+	}
+}
+
+func TestOutcomesAboveHorizonAreKept(t *testing.T) {
+	const count, horizonEpoch = 20_000, 12_000
+	state := openPrimary(t)
+	// Each ID is older than its commit, and every tenth is far older.
+	newID := func(epoch kv.Epoch) kv.TxnID {
+		if epoch%10 == 0 {
+			return kv.NewTxnID(epoch/2, 1, uint64(epoch))
+		}
+		return kv.NewTxnID(epoch-1, 0, uint64(epoch))
+	}
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		for epoch := kv.Epoch(2); epoch < count; epoch++ {
+			b.AddCommit(newID(epoch), epoch.Timestamp(), nil)
+		}
+		b.AddHorizon(kv.Epoch(horizonEpoch).Timestamp())
+	})
+	for epoch := kv.Epoch(horizonEpoch); epoch < count; epoch++ {
+		if status := state.GetStatus(newID(epoch)); status.Timestamp != epoch.Timestamp() {
+			t.Fatalf("the commit in epoch %d has status %v", epoch, status)
+		}
+	}
+	if status := state.GetStatus(newID(3)); status.State != wire.TxnState_TXN_STATE_FORGOTTEN {
+		t.Errorf("an outcome far below the horizon has status %v", status)
+	}
+}
+
+func TestNewerFormatsAreRefused(t *testing.T) {
+	for _, entry := range [][]byte{{3}, {1, 200}} {
+		if err := openPrimary(t).Apply(entry, nil); err == nil || !strings.Contains(err.Error(), "newer version") {
+			t.Errorf("entry %v: error is %v", entry, err)
+		}
+	}
+	metadata := []storage.Meta{{Key: "state", Value: wire.Marshal(&wire.ShardCheckpoint{FormatVersion: 2})}}
+	if _, err := shardstate.DecodeCheckpoint(metadata); err == nil || !strings.Contains(err.Error(), "version 2") {
+		t.Errorf("error is %v", err)
+	}
+}
+
+// FuzzApply checks that no entry makes the record decoder panic or the resolved timestamp pass a vote.
+func FuzzApply(f *testing.F) {
+	f.Add(buildEntry(func(b *shardstate.EntryBuilder) {
+		mutations := kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte("key"), Payload: []byte("value")})
+		b.AddCommit(kv.NewTxnID(1, 0, 1), 1<<17, mutations)
+		b.AddPrepare(kv.NewTxnID(1, 0, 2), 1<<18, kv.ShardList(nil).Append(1), &locks.Claim{ReadKeys: [][]byte{{1}}, ReadRanges: []kv.Range{{}}})
+		b.AddClose(1<<19, 0)
+		b.AddChangeBatch(&wire.ChangeBatch{UpTo: 1})
+	}))
+	f.Fuzz(func(t *testing.T, entry []byte) {
+		state := openPrimary(t)
+		if state.Apply(entry, nil) != nil {
+			return
+		}
+		for prepare := range state.ListPrepares() {
+			prepare.DecodeClaim()
+		}
+		if state.Applied() > state.Complete() {
+			t.Fatalf("applied %v is above complete %v", state.Applied(), state.Complete())
+		}
+	})
+}

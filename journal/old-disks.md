@@ -1,0 +1,42 @@
+# Returning with an old, empty or damaged disk
+
+## Problem
+
+A replica that forgets a vote or an acknowledged entry can elect a leader that lacks a commit. The Raft
+library assumes that this never happens: it panics on the first heartbeat whose commit index is past the log.
+
+## Options
+
+1. **Peers remember each node's durable log position,** carried in every frame and logged by the receiver; a
+   node that starts behind it gives up all its Raft IDs. This was the plan. Working it through showed three
+   problems. The position grows as soon as one group resumes, so a second restart hides the rollback from the
+   others. A leader sends entries before they are durable, so its messages prove nothing about its own disk.
+   And two old disks in one group would both give up their IDs, turning a recoverable state into a lost
+   majority.
+2. **Wait for all voters at every start.** Safe, but one dead node blocks every restart.
+3. **Vote only for candidates as current as the peers say they are.** Chosen. A starting replica collects the
+   other voters' terms and log ends. A committed entry that it forgot is in one of those logs, and a vote that
+   it forgot is in one of those terms. It needs no persistent memory of peers and no change to frames, and the
+   replica keeps its ID and log, so it fetches only what it missed.
+
+An ordinary start accepts answers from a majority; a disk that is known to be a copy (inode and birth time of
+the log files, `--restored`, or a leader that remembers more than the log holds) needs all of them.
+
+## Details that were not obvious
+
+- A reported log end can vanish: it was not durable, or a later leader overwrote it. The replica would wait
+  for it forever, so it keeps asking and takes the lower of each peer's answers.
+- A leader never lowers its record of a follower within a term. The replica therefore raises the term by one,
+  which costs an election and resets the record.
+- The rule "no vote in the reported term" cannot end when a leader of that term is known, because a
+  pre-candidate forgets its leader. It ends with the next term.
+- An empty disk has no ID to keep. The node draws a random one and asks to join, so the control group is not
+  involved, and the same code serves the control group itself. The old voter is removed only after the new
+  learner has caught up; otherwise a delayed request from an earlier life could remove a healthy voter.
+
+## The log on disk
+
+`raft.Storage.Entries` is synchronous, and a shard's loop must not wait for the disk. Building append messages
+outside the library was the first idea. The library, however, treats `ErrCompacted` followed by
+`ErrSnapshotTemporarilyUnavailable` as "try this follower later", so the cache reports a miss that way, loads
+the entries in the background and nudges the library. That is about 40 lines and keeps its flow control.
