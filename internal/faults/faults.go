@@ -30,6 +30,20 @@ type Set struct {
 	LogDelayMilliseconds uint32 `json:"log_delay_ms,omitempty"`
 	// LowDiskSpace makes the log report that the disk is nearly full.
 	LowDiskSpace bool `json:"low_disk_space,omitempty"`
+	// HeldCommitCount is the number of cross-shard commits that the node will prepare
+	// as their coordinator, and then neither decide nor acknowledge.
+	HeldCommitCount int `json:"held_commit_count,omitempty"`
+	// StreamBytesPerSecond limits the change stream that each listed standby shard
+	// receives. Zero stops the stream.
+	StreamBytesPerSecond map[kv.ShardID]int `json:"stream_bytes_per_second,omitempty"`
+	// ApplyStalled keeps a standby node from applying the changes that it has logged.
+	ApplyStalled bool `json:"apply_stalled,omitempty"`
+}
+
+// String returns the JSON form of s.
+func (s Set) String() string {
+	text, _ := json.Marshal(s) // Every field can be encoded.
+	return string(text)
 }
 
 // NewHandler returns the handler of PUT requests to Path.

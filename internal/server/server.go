@@ -61,6 +61,8 @@ type server struct {
 	transport *transport.Transport
 	node      *node.Node
 	frontend  *frontend
+	// faultyWorkers is empty unless debug.fault_controls is set.
+	faultyWorkers []*faults.Worker
 
 	// cleanups run in reverse order when Run returns.
 	cleanups []func() error
@@ -223,6 +225,12 @@ func (s *server) startActors() (err error) {
 	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets.responseBytes)
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
+	if s.deployment.Debug.FaultControls {
+		for id := actor.FirstWorker; int(id) < len(actors); id++ {
+			worker := faults.WrapWorker(s.runtime.GetLoop(id), actors[id])
+			actors[id], s.faultyWorkers = worker, append(s.faultyWorkers, worker)
+		}
+	}
 	s.runtime.Start(actors)
 	return nil
 }
@@ -244,4 +252,8 @@ func (s *server) applyFaults(set faults.Set) {
 	s.logger.Warn("setting injected faults", "faults", set)
 	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom})
 	s.log.SetFaults(set)
+	s.runtime.GetLoop(actor.Gateway).Post(func() { s.node.Gateway.HoldCommits(set.HeldCommitCount) })
+	for _, worker := range s.faultyWorkers {
+		worker.SetFaults(set)
+	}
 }

@@ -17,8 +17,8 @@ const (
 
 // Options configures a FileLog. A zero field selects its default.
 type Options struct {
-	// SegmentBytes is the size of a segment file, from 4 KiB to 1 GiB; default 64 MiB.
-	// The first segments of a log are smaller.
+	// SegmentBytes is the size of a segment file, from 4 KiB to 1 GiB; default 64 MiB,
+	// or a quarter of RetentionBytes if that is less. The first segments of a log are smaller.
 	SegmentBytes uint64
 	// RetentionBytes is the total size up to which released segments are kept for
 	// catch-up; default 1 GiB. They are deleted earlier when less than twice
@@ -39,8 +39,9 @@ type Options struct {
 
 // applyDefaults validates o and fills its zero fields for a file system of totalBytes.
 func (o *Options) applyDefaults(totalBytes uint64) error {
-	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
 	o.RetentionBytes = cmp.Or(o.RetentionBytes, defaultRetentionBytes)
+	// The log shrinks by whole segments, so a small budget needs small ones.
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(defaultSegmentBytes, max(o.RetentionBytes/4/blockSize*blockSize, initialSegmentBytes)))
 	o.MinFreeBytes = cmp.Or(o.MinFreeBytes, min(defaultMinFreeBytes, totalBytes/20))
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, max(min(defaultReserveBytes, totalBytes/50), blockSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))

@@ -1,0 +1,182 @@
+package drill
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/checker"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+var diskScenarios = []Scenario{
+	{Name: "wipe-disk", Description: "restart a node with an empty disk, also while it is the only link to the newest commits", script: newDiskScript(wipeFault)},
+	{Name: "old-disk", Description: "the same with an old copy of its disk", script: newDiskScript(oldDiskFault)},
+	{Name: "corrupt-disk", Description: "the same with a flipped bit in the middle of its log", script: newDiskScript(corruptionFault)},
+	{Name: "full-disk", Description: "report low disk space on every primary node", script: runFullDisk},
+}
+
+// diskFault kills a node and damages its disk.
+type diskFault struct {
+	// prepare, unless nil, runs some time before damage.
+	prepare, damage func(*trial, kv.NodeID)
+	// logMessage is what the node must log when it starts. It may be empty.
+	logMessage string
+}
+
+var (
+	wipeFault    = diskFault{damage: wipeDisk}
+	oldDiskFault = diskFault{
+		prepare:    func(t *trial, node kv.NodeID) { t.require(t.cluster.SaveDisk(node)) },
+		damage:     restoreDisk,
+		logMessage: "is a copy or was restored",
+	}
+	corruptionFault = diskFault{damage: corruptLog, logMessage: "log is damaged"}
+)
+
+func wipeDisk(t *trial, node kv.NodeID) {
+	t.logf("killing node %d and wiping its disk", node)
+	t.require(t.cluster.Wipe(node))
+	if segments := t.listLogSegments(node); len(segments) > 0 {
+		t.fail("node %d still has the log segments %v", node, segments)
+	}
+}
+
+func restoreDisk(t *trial, node kv.NodeID) {
+	t.logf("killing node %d and restoring an old copy of its disk", node)
+	t.require(t.cluster.RestoreDisk(node))
+}
+
+// corruptLog flips a bit near the start of the oldest segment, so that synced records follow it.
+func corruptLog(t *trial, node kv.NodeID) {
+	const offset = 5000
+	t.killNodes(node)
+	segments := t.listLogSegments(node)
+	if len(segments) == 0 {
+		t.fail("node %d has no log segment", node)
+	}
+	t.logf("flipping a bit at offset %d of %s", offset, segments[0])
+	file, err := os.OpenFile(segments[0], os.O_RDWR, 0)
+	t.require(err)
+	defer file.Close()
+	var data [1]byte
+	_, err = file.ReadAt(data[:], offset)
+	t.require(err)
+	_, err = file.WriteAt([]byte{data[0] ^ 1}, offset)
+	t.require(err)
+}
+
+// listLogSegments returns the paths of node's log segments, oldest first.
+func (t *trial) listLogSegments(node kv.NodeID) []string {
+	paths, err := filepath.Glob(filepath.Join(t.findNode(node).DataDirectory, "wal", "*.wal"))
+	t.require(err)
+	return paths
+}
+
+func checkDeleted(paths []string) error {
+	for _, path := range paths {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s still exists", path)
+		}
+	}
+	return nil
+}
+
+// restartDamaged starts node, and confirms that it noticed fault.
+func (t *trial) restartDamaged(fault diskFault, node kv.NodeID) {
+	readLog := func() []byte {
+		text, err := os.ReadFile(t.cluster.LogPath(node))
+		t.require(err)
+		return text
+	}
+	earlierLength := len(readLog())
+	t.startNodes(node)
+	if !bytes.Contains(readLog()[earlierLength:], []byte(fault.logMessage)) {
+		t.fail("node %d started without logging %q", node, fault.logMessage)
+	}
+}
+
+func (f diskFault) toNodeFault() nodeFault {
+	return nodeFault{
+		inject: f.damage,
+		heal:   func(t *trial, node kv.NodeID) { t.restartDamaged(f, node) },
+	}
+}
+
+func (t *trial) prepareDiskFault(fault diskFault, node kv.NodeID) {
+	if fault.prepare != nil {
+		fault.prepare(t, node)
+		t.sleep(t.options.FaultDuration / 2)
+		t.waitUntilHealthy()
+	}
+}
+
+func newDiskScript(fault diskFault) func(*trial) {
+	return func(t *trial) {
+		node := t.selectNode(t.primarySite)
+		t.prepareDiskFault(fault, node)
+		t.failPrimaryNode(fault.toNodeFault(), node)
+		start := t.getTime()
+		t.restartDamaged(fault, node)
+		t.waitUntilHealthy()
+		t.report.Details["catch_up_ms"] = toMilliseconds(t.getTime() - start)
+		if len(t.listPrimaryNodes()) == 3 {
+			t.runFalseMajority(fault, node)
+		}
+	}
+}
+
+// runFalseMajority commits on damaged and one peer only, damages the former, and
+// pauses the latter. The two nodes that remain lack these commits, and must wait.
+func (t *trial) runFalseMajority(fault diskFault, damaged kv.NodeID) {
+	peers := t.listPeers(damaged)
+	current, stale := peers[0], peers[1]
+	t.prepareDiskFault(fault, damaged)
+	t.failPrimaryNode(partitionFault, stale)
+	t.waitForCommit()
+	pauseNode(t, current)
+	fault.damage(t, damaged)
+	partitionFault.heal(t, stale)
+	t.restartDamaged(fault, damaged)
+
+	ctx, cancel := context.WithTimeout(t.ctx, t.options.FaultDuration)
+	defer cancel()
+	if _, err := t.commitProbe(ctx); err == nil {
+		t.addViolation(checker.FaultTolerance, "nodes %d and %d committed without node %d, which alone has the newest commits", damaged, stale, current)
+	}
+	t.startNodes(current)
+	t.measureResolution(t.getTime(), current)
+}
+
+func runFullDisk(t *trial) {
+	nodes := t.listPrimaryNodes()
+	start := t.getTime()
+	t.setFaults(faults.Set{LowDiskSpace: true}, nodes...)
+	t.waitForRefusal("disk")
+	// Reads go on, and the reserved space lets the prepared transactions finish.
+	t.measureResolution(start, nodes[0])
+	t.report.Details["commits_per_second_while_full"] = t.measureCommitRate(t.options.FaultDuration)
+	t.setFaults(faults.Set{}, nodes...)
+}
+
+// waitForRefusal waits until a write fails with client.ErrThrottled, and a message that contains cause.
+func (t *trial) waitForRefusal(cause string) {
+	t.waitUntil("a refused write", func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		defer cancel()
+		_, err := t.commitProbe(ctx)
+		if !errors.Is(err, client.ErrThrottled) || !strings.Contains(err.Error(), cause) {
+			return fmt.Errorf("the result of a write is %q, expected a refusal that names %q", fmt.Sprint(err), cause)
+		}
+		t.logf("a write was refused: %v", err)
+		return nil
+	})
+}

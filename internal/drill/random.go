@@ -1,0 +1,103 @@
+package drill
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+)
+
+// A random scenario lasts randomDurationFactor times FaultDuration.
+const randomDurationFactor = 8
+
+var randomScenarios = []Scenario{
+	{
+		Name: "random", Description: "overlapping node, disk and link faults in both sites, chosen by --seed", script: runRandomFaults,
+		// A short log makes some of the returning nodes need a row diff.
+		configure: func(options *localcluster.Options) {
+			options.Budgets.LogRetention = cmp.Or(options.Budgets.LogRetention, config.MinLogRetention)
+		},
+	},
+	{
+		Name: "random-failover", Description: "the same between switchovers and forced failovers, with 3 replicas in both sites", script: runRandomFailovers,
+		configure: func(options *localcluster.Options) { options.StandbyReplicaCount = config.DefaultPrimaryReplicaCount },
+	},
+}
+
+// transientFaults lose no data, so any number of them may overlap.
+var transientFaults = []nodeFault{
+	killFault, killFault, pauseFault, partitionFault, outboundPartitionFault, inboundPartitionFault, stalledDiskFault,
+	// A partial partition: the node loses only its first peer.
+	{
+		inject: func(t *trial, node kv.NodeID) {
+			peer := t.listPeers(node)[:1]
+			t.setFaults(faults.Set{DropTo: peer, DropFrom: peer}, node)
+		},
+		heal: partitionFault.heal,
+	},
+	newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: 100} }),
+}
+
+func runRandomFaults(t *trial) {
+	for end := t.getTime() + randomDurationFactor*t.options.FaultDuration; t.getTime() < end; {
+		t.runRandomRound()
+	}
+}
+
+func runRandomFailovers(t *trial) {
+	for end := t.getTime() + randomDurationFactor*t.options.FaultDuration; t.getTime() < end; {
+		t.runRandomRound()
+		t.waitUntilHealthy()
+		t.waitForCommit()
+		if t.random.IntN(2) == 0 {
+			t.switchOver()
+		} else {
+			t.runForcedFailover(t.getLagLimit()/5 + t.drawDuration(t.getLagLimit()/2))
+		}
+	}
+}
+
+func (t *trial) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(t.random.Int64N(int64(limit)))
+}
+
+// runRandomRound injects up to three overlapping faults and heals them. The next
+// round may begin before the nodes have caught up.
+func (t *trial) runRandomRound() {
+	nodes := t.cluster.NodeIDs()
+	// Two thirds of the faults are on the primary.
+	nodes = append(nodes, t.listPrimaryNodes()...)
+	var heals []func()
+	isFaulty := make(map[kv.NodeID]bool)
+	for index := range 1 + t.random.IntN(3) {
+		node, fault := nodes[t.random.IntN(len(nodes))], transientFaults[t.random.IntN(len(transientFaults))]
+		switch choice := t.random.IntN(10); {
+		case choice == 0:
+			t.cutLink(t.random.IntN(2) == 0, t.random.IntN(2) == 0)
+			heals = append(heals, func() { t.cutLink(false, false) })
+			continue
+		case isFaulty[node]:
+			continue
+		case choice <= 2 && index == 0:
+			// Damage is survivable only while all other replicas are intact.
+			damage := []diskFault{wipeFault, oldDiskFault}[t.random.IntN(2)]
+			t.waitUntilHealthy()
+			t.prepareDiskFault(damage, node)
+			fault = damage.toNodeFault()
+		}
+		fault.inject(t, node)
+		isFaulty[node], heals = true, append(heals, func() { fault.heal(t, node) })
+		t.sleep(t.drawDuration(t.options.FaultDuration / 4))
+	}
+	t.sleep(t.drawDuration(t.options.FaultDuration / 2))
+	for _, index := range t.random.Perm(len(heals)) {
+		heals[index]()
+		t.sleep(t.drawDuration(t.options.FaultDuration / 8))
+	}
+	if t.random.IntN(2) == 0 {
+		t.measureResolution(t.getTime(), t.listPrimaryNodes()[0])
+	}
+}
