@@ -99,7 +99,7 @@ func TestParseNamesTheInvalidField(t *testing.T) {
 		{firstData, firstData + "\njoins_later = true", "sites[0].replica_count: 1 exceeds the 0 nodes"},
 		{"id = 2", "id = 1", "nodes[1].id: ID 1 is already used by nodes[0].id"},
 		{"id = 2", "id = 65536", "nodes[1].id: 65536 is outside 1 to 65535"},
-		{"id = 2", "id = 2\nadress = 1", `unknown field "nodes.adress"`},
+		{"id = 2", "id = 2\nhost = 1", `unknown field "nodes.host"`},
 		{`site = "west"`, `site = "north"`, `nodes[1].site: site "north" is not in the configuration`},
 		{"127.0.0.1:7401", "127.0.0.1:7400", "nodes[0].http_address: address 127.0.0.1:7400"},
 		{"127.0.0.1:7401", "127.0.0.1", "nodes[0].http_address: \"127.0.0.1\" is not of the form host:port"},
