@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates the Go code of every .proto file with pinned generator versions.
+# Regenerates the Go code of every .proto file, with pinned generator versions, and docs/cli.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export GOBIN="${XDG_CACHE_HOME:-$HOME/.cache}/plimsoll-tools"
@@ -12,3 +12,4 @@ for tool in \
   [ -x "$GOBIN/$(basename "${tool%@*}")" ] || go install "$tool"
 done
 buf generate
+go test ./internal/cli -run TestReferenceMatchesHelp -update-reference
