@@ -18,15 +18,15 @@ const (
 // modelStep is an operation on one group. A set of writes is a bit mask.
 type modelStep struct {
 	write uint64
-	// Of the writes in relevant, exactly those in observed must have happened.
-	relevant, observed uint64
+	// The writes in observed must have happened before the step, and those in missed must not.
+	observed, missed uint64
 }
 
 var setModel = porcupine.Model{
 	Init: func() any { return uint64(0) },
 	Step: func(state, input, _ any) (bool, any) {
 		applied, step := state.(uint64), input.(modelStep)
-		return applied&step.relevant == step.observed, applied | step.write
+		return applied&step.observed == step.observed && applied&step.missed == 0, applied | step.write
 	},
 }
 
@@ -79,10 +79,11 @@ func (a *analysis) projectOntoGroup(ids []OperationID, group int) []porcupine.Op
 	for index, id := range ids {
 		operation, step := &a.Operations[id], modelStep{write: bits[id]}
 		for _, read := range operation.Reads {
-			step.relevant |= writesOfObject[read.Object]
+			var observed uint64
 			for _, writer := range read.Writers {
-				step.observed |= bits[writer]
+				observed |= bits[writer] & writesOfObject[read.Object]
 			}
+			step.observed, step.missed = step.observed|observed, step.missed|writesOfObject[read.Object]&^observed
 		}
 		projected[index] = porcupine.Operation{Input: step, Call: int64(operation.Start), Return: int64(operation.End)}
 		if operation.Outcome != Committed {

@@ -220,7 +220,6 @@ func (t *trial) waitUntilSynchronized(nodes ...kv.NodeID) {
 func (t *trial) waitUntilHealthy() {
 	t.waitUntilSynchronized()
 	t.waitForStandby()
-	t.logf("both sites are healthy")
 }
 
 // waitForCommit returns the result of a commit that began after the call.

@@ -20,7 +20,7 @@ import (
 var diskScenarios = []Scenario{
 	{Name: "wipe-disk", Description: "restart a node with an empty disk, also while it is the only link to the newest commits", script: newDiskScript(wipeFault)},
 	{Name: "old-disk", Description: "the same with an old copy of its disk", script: newDiskScript(oldDiskFault)},
-	{Name: "corrupt-disk", Description: "the same with a flipped bit in the middle of its log", script: newDiskScript(corruptionFault)},
+	{Name: "corrupt-disk", Description: "the same with flipped bits in the synced part of its log", script: newDiskScript(corruptionFault)},
 	{Name: "full-disk", Description: "report low disk space on every primary node", script: runFullDisk},
 }
 
@@ -39,7 +39,8 @@ var (
 		damage:     restoreDisk,
 		logMessage: "is a copy or was restored",
 	}
-	corruptionFault = diskFault{damage: corruptLog, logMessage: "log is damaged"}
+	corruptionFault       = diskFault{damage: corruptLog, logMessage: "log is damaged"}
+	randomCorruptionFault = diskFault{damage: corruptLogAtRandom}
 )
 
 func wipeDisk(t *trial, node kv.NodeID) {
@@ -55,23 +56,29 @@ func restoreDisk(t *trial, node kv.NodeID) {
 	t.require(t.cluster.RestoreDisk(node))
 }
 
-// corruptLog flips a bit near the start of the oldest segment, so that synced records follow it.
+// corruptLog damages the first record of each segment, which a starting node reads.
 func corruptLog(t *trial, node kv.NodeID) {
-	const offset = 5000
+	t.flipLogBits(node, func(int64) int64 { return 100 })
+}
+
+// corruptLogAtRandom may hit entries that are read only for replay, for a peer, or never.
+func corruptLogAtRandom(t *trial, node kv.NodeID) { t.flipLogBits(node, t.random.Int64N) }
+
+// flipLogBits kills node, and flips one bit in each of its log segments.
+func (t *trial) flipLogBits(node kv.NodeID, selectOffset func(size int64) int64) {
 	t.killNodes(node)
-	segments := t.listLogSegments(node)
-	if len(segments) == 0 {
-		t.fail("node %d has no log segment", node)
+	for _, path := range t.listLogSegments(node) {
+		// The file must keep its inode, or the node would take it for a restored copy.
+		data, err := os.ReadFile(path)
+		t.require(err)
+		if len(data) == 0 {
+			continue
+		}
+		offset := selectOffset(int64(len(data)))
+		t.logf("flipping a bit at offset %d of %s", offset, path)
+		data[offset] ^= 1
+		t.require(os.WriteFile(path, data, 0o600))
 	}
-	t.logf("flipping a bit at offset %d of %s", offset, segments[0])
-	file, err := os.OpenFile(segments[0], os.O_RDWR, 0)
-	t.require(err)
-	defer file.Close()
-	var data [1]byte
-	_, err = file.ReadAt(data[:], offset)
-	t.require(err)
-	_, err = file.WriteAt([]byte{data[0] ^ 1}, offset)
-	t.require(err)
 }
 
 // listLogSegments returns the paths of node's log segments, oldest first.

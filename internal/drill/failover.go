@@ -38,6 +38,8 @@ type fork struct {
 	lossWindow checker.Interval
 	// bytesBefore is meteredStore.committedBytes when shipping stopped.
 	bytesBefore int64
+	// shippedBefore is countShippedBytes at the promotion.
+	shippedBefore int64
 }
 
 func (t *trial) runForcedFailover(backlog time.Duration) {
@@ -88,7 +90,7 @@ func (t *trial) promoteStandby(bytesBefore int64) *fork {
 	}
 	f := &fork{
 		point:      workload.CommitPoint{Timeline: oldTimeline, Timestamp: client.Timestamp(procedure.ForkTimestamp)},
-		lossWindow: t.convertLossWindow(procedure.LossWindow), bytesBefore: bytesBefore,
+		lossWindow: t.convertLossWindow(procedure.LossWindow), bytesBefore: bytesBefore, shippedBefore: t.countShippedBytes(),
 	}
 	t.forks = append(t.forks, f)
 	return f
@@ -129,14 +131,14 @@ func (t *trial) convertLossWindow(window *pb.LossWindow) checker.Interval {
 
 // rejoin makes the old primary the standby, and measures what crosses the link until it has caught up.
 func (t *trial) rejoin(f *fork) {
-	start, shippedBefore := t.getTime(), t.countShippedBytes()
+	start := t.getTime()
 	t.startNodes(t.listStandbyNodes()...)
 	t.waitUntilFenced()
 	t.runProcedure(t.standbySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN})
 	t.waitUntilLimitEnforced()
 	t.waitForStandby()
 	t.report.Details["rejoin_ms"] = toMilliseconds(t.getTime() - start)
-	t.recordCatchUp(f.bytesBefore, 1, float64(t.countShippedBytes()-shippedBefore))
+	t.recordCatchUp(f.bytesBefore, 1, float64(t.countShippedBytes()-f.shippedBefore))
 }
 
 // waitUntilFenced waits until the old primary has fenced itself, as it must on contact.

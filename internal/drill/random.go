@@ -41,6 +41,8 @@ var transientFaults = []nodeFault{
 	newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: 100} }),
 }
 
+var diskFaults = []diskFault{wipeFault, oldDiskFault, randomCorruptionFault}
+
 func runRandomFaults(t *trial) {
 	for end := t.getTime() + randomDurationFactor*t.options.FaultDuration; t.getTime() < end; {
 		t.runRandomRound()
@@ -83,7 +85,7 @@ func (t *trial) runRandomRound() {
 			continue
 		case choice <= 2 && index == 0:
 			// Damage is survivable only while all other replicas are intact.
-			damage := []diskFault{wipeFault, oldDiskFault}[t.random.IntN(2)]
+			damage := diskFaults[t.random.IntN(len(diskFaults))]
 			t.waitUntilHealthy()
 			t.prepareDiskFault(damage, node)
 			fault = damage.toNodeFault()
