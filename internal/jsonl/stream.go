@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
+	"sync"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -20,6 +22,10 @@ const (
 	// maxLineBytes fits the largest row with every byte escaped as \u00XX.
 	maxLineBytes = 32 << 20
 	bufferBytes  = 256 << 10
+
+	chunkBytes        = 8 << 20
+	lineOverheadBytes = 100
+	parserCount       = 8
 )
 
 // LineError reports a line that is not a valid row.
@@ -38,24 +44,68 @@ func (e *LineError) Unwrap() error { return e.Err }
 func Read(input io.Reader, consume func(key, value []byte) error) error {
 	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, bufferBytes), maxLineBytes)
+	var pending chunk
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
-		line := bytes.TrimSpace(lines.Bytes())
-		if len(line) == 0 {
-			continue
+		if text := bytes.TrimSpace(lines.Bytes()); len(text) > 0 {
+			pending.add(lineNumber, text)
 		}
-		key, value, err := parseLine(line)
-		if err != nil {
-			return &LineError{LineNumber: lineNumber, Err: err}
+		if pending.byteCount >= chunkBytes {
+			if err := pending.flush(consume); err != nil {
+				return err
+			}
 		}
-		if err := consume(key, value); err != nil {
-			return err
-		}
+	}
+	if err := pending.flush(consume); err != nil {
+		return err
 	}
 	if errors.Is(lines.Err(), bufio.ErrTooLong) {
 		return &LineError{LineNumber: lineNumber, Err: fmt.Errorf("longer than the limit of %d bytes", maxLineBytes)}
 	}
 	return lines.Err()
+}
+
+// chunk is a run of lines that are parsed in parallel, because one goroutine
+// parses more slowly than a deployment commits.
+type chunk struct {
+	lines     []parsedLine
+	byteCount int
+}
+
+type parsedLine struct {
+	number           int
+	text, key, value []byte
+	err              error
+}
+
+func (c *chunk) add(number int, text []byte) {
+	c.lines = append(c.lines, parsedLine{number: number, text: bytes.Clone(text)})
+	c.byteCount += len(text) + lineOverheadBytes
+}
+
+// flush parses the lines, passes them to consume in order, and empties the chunk.
+func (c *chunk) flush(consume func(key, value []byte) error) error {
+	var parsers sync.WaitGroup
+	for part := range slices.Chunk(c.lines, len(c.lines)/parserCount+1) {
+		parsers.Go(func() {
+			for index := range part {
+				line := &part[index]
+				line.key, line.value, line.err = parseLine(line.text)
+			}
+		})
+	}
+	parsers.Wait()
+	for _, line := range c.lines {
+		if line.err != nil {
+			return &LineError{LineNumber: line.number, Err: line.err}
+		}
+		if err := consume(line.key, line.value); err != nil {
+			return err
+		}
+	}
+	clear(c.lines)
+	*c = chunk{lines: c.lines[:0]}
+	return nil
 }
 
 // Write writes one line per row, without versions, and adds the rows to progress.
