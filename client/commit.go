@@ -40,25 +40,39 @@ func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point
 	}
 	c.recordPriority(idPoint.Timestamp)
 	result.Timeline = idPoint.Timeline
-	kv.NewTxnID(kv.Timestamp(idPoint.Timestamp).Epoch(), uint16(rand.Uint32()), rand.Uint64()).Append(result.TransactionID[:0])
+	result.TransactionID = newTransactionID(idPoint.Timestamp)
 	request.TransactionId = slices.Clone(result.TransactionID[:])
 	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline)}
 	request.Priority = c.priority
 
 	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Commit: request})
-	switch {
-	case failure == nil:
+	if failure == nil {
 		result.CommitTimestamp = Timestamp(response.Commit.CommitTimestamp)
 		return result, nil
+	}
+	result.CommitTimestamp, failure = c.settleFailure(ctx, request, selected.conn, failure)
+	return result, failure
+}
+
+// newTransactionID returns a random ID in the epoch of timestamp.
+func newTransactionID(timestamp Timestamp) (id TransactionID) {
+	kv.NewTxnID(kv.Timestamp(timestamp).Epoch(), uint16(rand.Uint32()), rand.Uint64()).Append(id[:0])
+	return id
+}
+
+// settleFailure returns the outcome of request, whose call on conn ended with failure.
+func (c *committer) settleFailure(ctx context.Context, request *pb.CommitRequest, conn *connection, failure *Error) (Timestamp, *Error) {
+	var commitTimestamp Timestamp
+	switch {
 	case failure.permanent:
-		failure.TransactionID = result.TransactionID
+		failure.TransactionID = TransactionID(request.TransactionId)
 	case failure.replyLost || failure.is(ErrOutcomeUnknown):
-		result.CommitTimestamp, failure = c.client.resolve(ctx, request, selected.conn, failure)
+		commitTimestamp, failure = c.client.resolve(ctx, request, conn, failure)
 	}
 	if failure != nil {
-		c.target.exclude(selected.conn, failure)
+		c.target.exclude(conn, failure)
 	}
-	return result, failure
+	return commitTimestamp, failure
 }
 
 func (c *committer) recordPriority(timestamp Timestamp) {
@@ -70,9 +84,8 @@ func (c *committer) recordPriority(timestamp Timestamp) {
 // getRecentPoint returns a recent timestamp of the selected node's timeline. It
 // needs a round trip only if the node's epoch is old or has been refused.
 func (c *committer) getRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {
-	epoch := selected.conn.epoch.Load()
-	if epoch.value != 0 && c.expiredCount == 0 && time.Since(epoch.time) < maxEpochAge {
-		return ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}, nil
+	if point, ok := selected.findRecentPoint(); ok && c.expiredCount == 0 {
+		return point, nil
 	}
 	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: selected.timeline}}
 	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Begin: request})
@@ -80,6 +93,13 @@ func (c *committer) getRecentPoint(ctx context.Context, selected route) (ReadPoi
 		return ReadPoint{}, failure
 	}
 	return ReadPoint{Timestamp: Timestamp(response.Begin.ReadPoint.GetTimestamp()), Timeline: TimelineID(selected.timeline)}, nil
+}
+
+// findRecentPoint returns the start of the newest epoch of the route's node, and false if that is too old.
+func (selected route) findRecentPoint() (ReadPoint, bool) {
+	epoch := selected.conn.epoch.Load()
+	point := ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}
+	return point, epoch.value != 0 && time.Since(epoch.time) < maxEpochAge
 }
 
 // findCoordinatorShard returns a shard of request. Its leader saves one hop.

@@ -22,15 +22,29 @@ const (
 )
 
 // call is one request that waits for its response. Whoever removes it from
-// connection.pending sets response or failure, and signals done.
+// connection.pending sets response or failure, and calls complete.
 type call struct {
-	ctx      context.Context
-	done     chan struct{}
-	response *pb.Response
-	failure  *Error
+	ctx context.Context
+	// Either a goroutine waits on done, or the call belongs to submission.
+	done       chan struct{}
+	submission *submission
+	response   *pb.Response
+	failure    *Error
 	// startTick is the value of connection.tickCount when the call was queued.
 	startTick uint64
 	underLoad bool
+}
+
+// complete does not block. After a failure it may be called with the connection's mutex held.
+func (waiter *call) complete() {
+	switch {
+	case waiter.submission == nil:
+		waiter.done <- struct{}{}
+	case waiter.failure != nil:
+		go waiter.submission.continueBlocking(waiter.failure)
+	default:
+		waiter.submission.handleResponse(waiter.response)
+	}
 }
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
@@ -99,9 +113,13 @@ func (conn *connection) roundTrip(ctx context.Context, request *pb.Request) (*pb
 		return nil, convertServerError(waiter.response.Error)
 	}
 	if !matchesRequest(waiter.response, request) {
-		return nil, &Error{Kind: ErrUnavailable, Message: "node " + conn.address + " sent a response of the wrong type", replyLost: true}
+		return nil, conn.newMismatchError()
 	}
 	return waiter.response, nil
+}
+
+func (conn *connection) newMismatchError() *Error {
+	return &Error{Kind: ErrUnavailable, Message: "node " + conn.address + " sent a response of the wrong type", replyLost: true}
 }
 
 // waitForCall returns when waiter is complete. Under load it leaves the context
@@ -270,8 +288,9 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		}
 		completed = conn.claimCalls(message.Responses, completed[:0])
 		for _, waiter := range completed {
-			waiter.done <- struct{}{}
+			waiter.complete()
 		}
+		clear(completed)
 	}
 }
 
@@ -311,5 +330,5 @@ func (conn *connection) failCall(id uint64, failure *Error) {
 	// A queued request of an open connection will still be sent.
 	failure.replyLost = id <= conn.lastSentID || !conn.closed
 	waiter.failure = failure
-	waiter.done <- struct{}{}
+	waiter.complete()
 }

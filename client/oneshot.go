@@ -28,6 +28,8 @@ func (o *OneShot) Reset() {
 	*o = OneShot{conditions: o.conditions[:0], mutations: o.mutations[:0], arena: o.arena[:0]}
 }
 
+func (o *OneShot) isEmpty() bool { return len(o.conditions) == 0 && len(o.mutations) == 0 }
+
 // RequireAbsent adds the condition that key does not exist.
 func (o *OneShot) RequireAbsent(key []byte) { o.addCondition(pb.Condition_ABSENT, key, nil, 0) }
 
@@ -111,7 +113,7 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	if transaction.failure != nil {
 		return Result{}, transaction.failure
 	}
-	if len(transaction.mutations) == 0 && len(transaction.conditions) == 0 {
+	if transaction.isEmpty() {
 		return Result{}, nil
 	}
 	state := committer{retrier: retrier{client: c}}

@@ -220,7 +220,7 @@ func (t *Txn) trackScan(keyRange Range) *scannedRange {
 
 func (t *Txn) buildCommitRequest() (*pb.CommitRequest, *Error) {
 	t.readKeys = sortUniqueKeys(t.readKeys)
-	request := &pb.CommitRequest{ReadKeys: t.readKeys, Mutations: t.writes.mutations, LockOwner: t.locks.owner}
+	request := &pb.CommitRequest{ReadKeys: t.readKeys, Conditions: t.writes.conditions, Mutations: t.writes.mutations, LockOwner: t.locks.owner}
 	byteCount := t.writes.byteCount
 	for _, key := range t.readKeys {
 		byteCount += len(key)

@@ -17,22 +17,7 @@ func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 
 // UpdateWithResult is Update, and also describes the last attempt.
 func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Result, error) {
-	state := &updateState{committer: committer{retrier: retrier{client: c}}}
-	defer state.locks.release(c)
-	for {
-		txn := &Txn{ctx: ctx, reader: reader{client: c}, locks: &state.locks}
-		result, failure, err := state.runAttempt(txn, fn)
-		result.AttemptCount = state.failureCount + 1
-		if failure == nil {
-			return result, err
-		}
-		if failure.is(ErrConflict) {
-			state.locks.recordConflict(failure.Key, txn.readKeys)
-		}
-		if failure = state.waitForRetry(ctx, failure); failure != nil {
-			return result, failure
-		}
-	}
+	return c.newUpdateState().runAttempts(ctx, fn)
 }
 
 // updateState holds what survives between the attempts of one Update.
@@ -41,13 +26,40 @@ type updateState struct {
 	locks advisoryLocks
 }
 
+func (c *Client) newUpdateState() *updateState {
+	return &updateState{committer: committer{retrier: retrier{client: c}}}
+}
+
+func (state *updateState) runAttempts(ctx context.Context, fn func(*Txn) error) (Result, error) {
+	defer state.locks.release(state.client)
+	for {
+		txn := &Txn{ctx: ctx, reader: reader{client: state.client}, locks: &state.locks}
+		result, failure, err := state.runAttempt(txn, fn)
+		result.AttemptCount = state.failureCount + 1
+		if failure == nil {
+			return result, err
+		}
+		if failure = state.prepareRetry(ctx, failure, txn.readKeys); failure != nil {
+			return result, failure
+		}
+	}
+}
+
+// prepareRetry is waitForRetry for an attempt that read readKeys.
+func (state *updateState) prepareRetry(ctx context.Context, failure *Error, readKeys [][]byte) *Error {
+	if failure.is(ErrConflict) {
+		state.locks.recordConflict(failure.Key, readKeys)
+	}
+	return state.waitForRetry(ctx, failure)
+}
+
 // runAttempt returns a failure that may be retried, or a final error, or neither.
 func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
 	failure, err := txn.run(fn)
 	point := txn.reader.point
 	state.recordPriority(point.Timestamp)
 	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
-	if failure != nil || err != nil || len(txn.writes.mutations) == 0 {
+	if failure != nil || err != nil || txn.writes.isEmpty() {
 		return result, failure, err
 	}
 	request, failure := txn.buildCommitRequest()

@@ -42,7 +42,7 @@ func runTestStage(t *testing.T, options Options, stage Stage, interceptor func(*
 	return session.NewReport(measurement, verdict, err)
 }
 
-// With one worker, a closed loop would see a single slow transaction.
+// With one operation in flight, a closed loop would see a single slow transaction.
 func TestLatencyRunsFromIntendedStart(t *testing.T) {
 	var once sync.Once
 	report := runTestStage(t, Options{MaxInFlight: 1}, Stage{Rate: 1000, Duration: 500 * time.Millisecond}, func(*workloadtest.Commit) {

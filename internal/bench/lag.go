@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -20,13 +19,12 @@ const (
 	lagRetryInterval = 100 * time.Millisecond
 )
 
-// lagProbe samples acknowledged commits, and measures the time until a standby
+// lagProbe takes acknowledged commits and measures the time until a standby
 // read returns their write. A sample that times out counts with its age.
 type lagProbe struct {
 	workload *workload.Workload
 	ctx      context.Context
 	cancel   context.CancelFunc
-	isDue    atomic.Bool
 	pending  sync.WaitGroup
 
 	mutex     sync.Mutex
@@ -34,23 +32,13 @@ type lagProbe struct {
 	latest    time.Duration
 }
 
-// newLagProbe returns a probe that asks for no samples until requestSamples is called.
 func newLagProbe(ctx context.Context, sampled *workload.Workload) *lagProbe {
 	ctx, cancel := context.WithCancel(ctx)
 	return &lagProbe{workload: sampled, ctx: ctx, cancel: cancel}
 }
 
-// requestSamples makes a sample due every lagSampleInterval until ctx ends.
-func (p *lagProbe) requestSamples(ctx context.Context) {
-	repeatEvery(ctx, lagSampleInterval, func() { p.isDue.Store(true) })
-}
-
-// claimSample reports whether the caller should pass its commit to measure.
-func (p *lagProbe) claimSample() bool { return p.isDue.Load() && p.isDue.Swap(false) }
-
-// measure waits in the background for a commit that was just acknowledged and wrote key.
-func (p *lagProbe) measure(key []byte, timestamp client.Timestamp, isInWindow bool) {
-	acknowledged := time.Now()
+// measure waits in the background for a commit that wrote key.
+func (p *lagProbe) measure(key []byte, timestamp client.Timestamp, acknowledged time.Time, isInWindow bool) {
 	p.pending.Go(func() {
 		ctx, cancel := context.WithTimeout(p.ctx, lagSampleTimeout)
 		defer cancel()

@@ -112,35 +112,28 @@ type recentActivity struct {
 	lastError                          error
 }
 
-// stripeCount spreads the workers over enough mutexes that they rarely contend.
-const stripeCount = 16
-
 // recorder collects the samples of a Run.
-type recorder struct{ stripes [stripeCount]stripe }
-
-type stripe struct {
+type recorder struct {
 	mutex       sync.Mutex
 	measurement Measurement
 	recent      recentActivity
 }
 
-func (r *recorder) getStripe(workerIndex int) *stripe { return &r.stripes[workerIndex%stripeCount] }
-
-func (s *stripe) addSample(added sample) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (r *recorder) addSample(added sample) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
 	if added.isRead {
-		s.measurement.addRead(added)
+		r.measurement.addRead(added)
 		return
 	}
-	s.measurement.addTransaction(added)
-	s.recent.latency.Add(added.latency)
-	s.recent.retryCount += added.retryCount
+	r.measurement.addTransaction(added)
+	r.recent.latency.Add(added.latency)
+	r.recent.retryCount += added.retryCount
 	if added.err == nil {
-		s.recent.commitCount++
+		r.recent.commitCount++
 	} else {
-		s.recent.missCount++
-		s.recent.lastError = added.err
+		r.recent.missCount++
+		r.recent.lastError = added.err
 	}
 }
 
@@ -179,40 +172,20 @@ func (m *Measurement) addTransaction(added sample) {
 	}
 }
 
-func (r *recorder) visitStripes(visit func(*stripe)) {
-	for index := range r.stripes {
-		s := &r.stripes[index]
-		s.mutex.Lock()
-		visit(s)
-		s.mutex.Unlock()
-	}
-}
-
-func (r *recorder) sumMeasurement() Measurement {
-	var sum Measurement
-	r.visitStripes(func(s *stripe) { sum.merge(&s.measurement) })
-	return sum
-}
-
-// sumTimeline returns the first length intervals of the timeline.
-func (r *recorder) sumTimeline(length int) []uint64 {
-	sum := make([]uint64, length)
-	r.visitStripes(func(s *stripe) { sum = addCounts(sum, s.measurement.Timeline) })
-	return sum[:length]
+// copyTimeline returns the first length intervals of the timeline.
+func (r *recorder) copyTimeline(length int) []uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	timeline := make([]uint64, length)
+	copy(timeline, r.measurement.Timeline)
+	return timeline
 }
 
 // takeRecent returns and resets the recent activity.
 func (r *recorder) takeRecent() recentActivity {
-	var sum recentActivity
-	r.visitStripes(func(s *stripe) {
-		sum.commitCount += s.recent.commitCount
-		sum.missCount += s.recent.missCount
-		sum.retryCount += s.recent.retryCount
-		sum.latency.Merge(s.recent.latency)
-		if s.recent.lastError != nil {
-			sum.lastError = s.recent.lastError
-		}
-		s.recent = recentActivity{}
-	})
-	return sum
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	recent := r.recent
+	r.recent = recentActivity{}
+	return recent
 }

@@ -3,12 +3,9 @@ package bench
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
@@ -27,13 +24,9 @@ type Stage struct {
 }
 
 const (
-	// minSchedulerSleep bounds the scheduler's wake-ups at high rates. The delay counts as latency.
-	minSchedulerSleep = 200 * time.Microsecond
-	// maxSchedulerSleep bounds the time until the scheduler notices Stop.
-	maxSchedulerSleep = 10 * time.Millisecond
-	// maxStartDelay is how long an operation waits for a worker before it is dropped as a miss.
-	maxStartDelay = 2 * time.Second
 	auditInterval = time.Second
+	// maxStageLength is the end of a Stage that has no Duration.
+	maxStageLength = time.Duration(1 << 62)
 )
 
 // Run is a Stage in progress. All its times are offsets from its start.
@@ -44,9 +37,6 @@ type Run struct {
 	// end is the end of the measured window, and of the schedule.
 	end        atomic.Int64
 	firstPhase workload.Phase
-
-	// dropPlanner finds the shards of the operations that the scheduler drops.
-	dropPlanner *workload.Executor
 
 	recorder recorder
 	stalls   *stallTracker
@@ -63,16 +53,15 @@ type Run struct {
 // aborts the operations in flight; Run.Stop lets them finish.
 func (s *Session) Start(ctx context.Context, stage Stage) *Run {
 	r := &Run{
-		session:     s,
-		stage:       stage,
-		start:       time.Now(),
-		firstPhase:  s.nextPhase,
-		dropPlanner: s.workload.NewExecutor(),
-		stalls:      newStallTracker(s.workload.ShardCount(), stage.WarmUp),
-		lag:         newLagProbe(ctx, s.workload),
-		done:        make(chan struct{}),
+		session:    s,
+		stage:      stage,
+		start:      time.Now(),
+		firstPhase: s.nextPhase,
+		stalls:     newStallTracker(s.workload.ShardCount(), stage.WarmUp),
+		lag:        newLagProbe(ctx, s.workload),
+		done:       make(chan struct{}),
 	}
-	r.end.Store(math.MaxInt64)
+	r.end.Store(int64(maxStageLength))
 	if stage.Duration > 0 {
 		r.end.Store(int64(stage.WarmUp + stage.Duration))
 	}
@@ -102,7 +91,7 @@ const TimelineInterval = 100 * time.Millisecond
 // GetTimeline returns the number of commits that were acknowledged in each
 // completed TimelineInterval since the start of the run, warm-up included.
 func (r *Run) GetTimeline() []uint64 {
-	return r.recorder.sumTimeline(int(min(r.Elapsed(), r.getEnd()) / TimelineInterval))
+	return r.recorder.copyTimeline(int(min(r.Elapsed(), r.getEnd()) / TimelineInterval))
 }
 
 func (r *Run) getEnd() time.Duration { return time.Duration(r.end.Load()) }
@@ -129,20 +118,19 @@ func (r *Run) execute(ctx context.Context) {
 			monitors.Go(func() { r.auditContinuously(monitorContext, workload.Standby) })
 		}
 	}
-	if !options.NoStandby {
-		monitors.Go(func() { r.lag.requestSamples(monitorContext) })
-	}
 	stopProgress := r.session.startProgress(r.newProgressDescriber())
 
-	pool := newWorkerPool(ctx, r)
-	r.schedule(ctx, pool)
+	operationContext, releaseContexts := context.WithCancel(ctx)
+	defer releaseContexts()
+	operations := newScheduler(r)
+	operations.runWindow(operationContext)
 	stopMonitors()
-	pool.close()
+	operations.drain()
 	stopProgress()
 	monitors.Wait()
 
 	r.session.nextPhase = r.getPhase(r.getEnd()) + 1
-	r.measurement = r.recorder.sumMeasurement()
+	r.measurement = r.recorder.measurement
 	r.measurement.Rate = r.stage.Rate
 	r.measurement.Duration = max(r.getEnd()-r.stage.WarmUp, 0)
 	r.measurement.Timeline = r.GetTimeline()
@@ -155,41 +143,6 @@ func (r *Run) execute(ctx context.Context) {
 
 func (r *Run) getPhase(offset time.Duration) workload.Phase {
 	return r.firstPhase + workload.Phase(offset/workload.HotSetPeriod)
-}
-
-// schedule hands each operation to pool at its intended start, until the window ends.
-func (r *Run) schedule(ctx context.Context, pool *workerPool) {
-	session := r.session
-	operationsPerSecond := r.stage.Rate * session.workload.OperationsPerCommit() / float64(session.options.GeneratorCount)
-	intervalNanoseconds := float64(time.Second) / operationsPerSecond
-	var intended, now time.Duration
-	for count := 1; min(intended, now) < r.getEnd(); {
-		if ctx.Err() != nil {
-			r.Stop()
-			return
-		}
-		if intended > now {
-			sleepPrecisely(min(max(intended-r.Elapsed(), minSchedulerSleep), maxSchedulerSleep))
-			now = r.Elapsed()
-			pool.reclaimWorkers()
-			continue
-		}
-		next := task{operation: session.history.AddOperation(r.getPhase(intended)), intended: intended}
-		if now-intended > maxStartDelay {
-			r.recordDropped(next, now)
-		} else if hasWaited := pool.dispatch(next); hasWaited {
-			now = r.Elapsed()
-		}
-		intended = time.Duration(float64(count) * intervalNanoseconds)
-		count++
-	}
-}
-
-// sleepPrecisely blocks the thread, because an idle Go runtime rounds timers up
-// to a millisecond, which is as much as the latency of a commit at light load.
-func sleepPrecisely(duration time.Duration) {
-	timeout := unix.NsecToTimeval(int64(duration))
-	_, _ = unix.Select(0, nil, nil, nil, &timeout) // An interrupted sleep is harmless: the caller reads the clock.
 }
 
 func (r *Run) auditContinuously(ctx context.Context, site workload.Site) {

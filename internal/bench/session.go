@@ -7,7 +7,7 @@
 // Invariants of the measurement:
 //
 //   - The intended start of every operation is fixed by the rate alone. Latency
-//     runs from it, so time spent waiting for a worker or in retries counts.
+//     runs from it, so time spent behind MaxInFlight or in retries counts.
 //   - A transaction that is not acknowledged is a miss. It stays in the
 //     percentiles, with the operation timeout as its latency.
 //   - Everything is observed from outside the nodes: through the client, or from

@@ -1,10 +1,7 @@
 package bench
 
 import (
-	"sync"
 	"time"
-
-	"golang.org/x/sys/cpu"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -19,13 +16,11 @@ type stallTracker struct {
 }
 
 type shardStall struct {
-	mutex        sync.Mutex
 	waitingCount int
 	hasFailure   bool
 	// since is the last acknowledgment, or the start of the waiting if that is later.
 	since   time.Duration
 	longest time.Duration
-	_       cpu.CacheLinePad
 }
 
 func newStallTracker(shardCount int, windowStart time.Duration) *stallTracker {
@@ -35,25 +30,21 @@ func newStallTracker(shardCount int, windowStart time.Duration) *stallTracker {
 func (t *stallTracker) beginRequest(shards []kv.ShardID, intended time.Duration) {
 	for _, shard := range shards {
 		state := &t.shards[shard]
-		state.mutex.Lock()
 		if state.waitingCount == 0 && !state.hasFailure {
 			state.since = max(state.since, intended)
 		}
 		state.waitingCount++
-		state.mutex.Unlock()
 	}
 }
 
 func (t *stallTracker) finishRequest(shards []kv.ShardID, now time.Duration, isAcknowledged bool) {
 	for _, shard := range shards {
 		state := &t.shards[shard]
-		state.mutex.Lock()
 		state.waitingCount--
 		state.longest = max(state.longest, now-max(state.since, t.windowStart))
 		if state.hasFailure = !isAcknowledged; isAcknowledged {
 			state.since = max(state.since, now)
 		}
-		state.mutex.Unlock()
 	}
 }
 

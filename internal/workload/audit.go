@@ -65,9 +65,9 @@ var ErrNotVisible = errors.New("commit is absent from the standby")
 // acknowledged before the call.
 func (w *Workload) SynchronizeStandby(ctx context.Context) error {
 	key := w.formatMetadataKey("barrier")
-	result, err := w.store.Commit(ctx, &Transaction{Puts: []Put{{Key: key}}})
+	timestamp, err := w.store.PutRows(ctx, []client.Row{{Key: key}})
 	if err == nil {
-		err = w.WaitUntilVisible(ctx, key, result.CommitTimestamp)
+		err = w.WaitUntilVisible(ctx, key, timestamp)
 	}
 	if err != nil {
 		return fmt.Errorf("wait for the standby to catch up: %w", err)

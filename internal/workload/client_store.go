@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,87 +51,83 @@ func (s *ClientStore) standbyClient() *client.Client { return s.clients[0] }
 // ShardCount implements Store.
 func (s *ClientStore) ShardCount() int { return s.clients[0].ShardCount() }
 
-// Commit implements Store.
-func (s *ClientStore) Commit(ctx context.Context, transaction *Transaction) (client.Result, error) {
-	if transaction.RewriteKey == nil && (!transaction.ReadModifyWrite || len(transaction.Transfers) == 0) {
-		return s.commitOneShot(ctx, transaction)
-	}
-	return s.pickClient().UpdateWithResult(ctx, transaction.runInteractive)
+// Submit implements Store.
+func (s *ClientStore) Submit(ctx context.Context, readKey []byte, execution *Execution) {
+	s.pickClient().Submit(ctx, readKey, execution)
 }
 
-func (s *ClientStore) commitOneShot(ctx context.Context, transaction *Transaction) (client.Result, error) {
-	oneShot := s.oneShots.Get().(*client.OneShot)
-	defer s.oneShots.Put(oneShot)
-	oneShot.Reset()
-	if transaction.RequireAbsent {
-		oneShot.RequireAbsent(transaction.Puts[0].Key)
-	}
-	for _, put := range transaction.Puts {
-		oneShot.Put(put.Key, put.Value)
-	}
-	for _, transfer := range transaction.Transfers {
-		oneShot.Add(transfer.Key, transfer.Amount)
-	}
-	return s.pickClient().Commit(ctx, oneShot)
-}
-
-// runInteractive is one attempt of t.
-func (t *Transaction) runInteractive(txn *client.Txn) error {
-	if t.RewriteKey != nil {
-		if err := t.rewriteRow(txn); err != nil {
+// SubmitLocking implements Store.
+func (s *ClientStore) SubmitLocking(ctx context.Context, readKey []byte, execution *Execution) {
+	readKey = bytes.Clone(readKey)
+	runAttempt := func(txn *client.Txn) (err error) {
+		var current client.Value
+		if readKey != nil {
+			if current, err = txn.GetForUpdate(readKey); err != nil {
+				return err
+			}
+		}
+		writer := lockingWriter{Txn: txn}
+		if err := execution.BuildWrites(current, &writer); err != nil {
 			return err
 		}
+		return writer.checkCondition()
 	}
-	for _, transfer := range t.Transfers {
-		if !t.ReadModifyWrite {
-			txn.Add(transfer.Key, transfer.Amount)
-		} else if err := rewriteBalance(txn, transfer); err != nil {
-			return err
-		}
-	}
-	if t.RequireAbsent {
-		existing, err := txn.Get(t.Puts[0].Key)
-		if err != nil {
-			return err
-		}
-		if existing.Found {
-			return client.ErrConditionFailed
-		}
-	}
-	for _, put := range t.Puts {
-		txn.Put(put.Key, put.Value)
-	}
-	return nil
+	go func() { execution.Finish(s.pickClient().UpdateWithResult(ctx, runAttempt)) }()
 }
 
-func (t *Transaction) rewriteRow(txn *client.Txn) error {
-	read := txn.Get
-	if t.ReadModifyWrite {
-		read = txn.GetForUpdate
-	}
-	current, err := read(t.RewriteKey)
-	if err != nil {
-		return err
-	}
-	next, err := t.Rewrite(current)
-	if err != nil {
-		return err
-	}
-	txn.Put(t.RewriteKey, next)
-	return nil
+// lockingWriter implements Writer with an interactive transaction.
+type lockingWriter struct {
+	*client.Txn
+	// absentKey is read last, so that the snapshot is taken after the first lock is granted.
+	absentKey []byte
+	// absentValue is the Put to absentKey, which is held back so that the read does not return it.
+	absentValue []byte
+	err         error
 }
 
-func rewriteBalance(txn *client.Txn, transfer Transfer) error {
-	current, err := txn.GetForUpdate(transfer.Key)
-	if err != nil {
-		return err
+func (w *lockingWriter) RequireAbsent(key []byte) { w.absentKey = bytes.Clone(key) }
+
+func (w *lockingWriter) Put(key, value []byte) {
+	if bytes.Equal(key, w.absentKey) {
+		w.absentValue = bytes.Clone(value)
+		return
 	}
+	w.Txn.Put(key, value)
+}
+
+func (w *lockingWriter) Add(key []byte, amount int64) {
+	current, err := w.GetForUpdate(key)
 	balance, ok := kv.ParseInteger(current.Data)
-	if !ok {
-		return fmt.Errorf("account %s holds %q, expected an integer: %w", transfer.Key, current.Data, client.ErrInvalidArgument)
+	if err == nil && !ok {
+		err = fmt.Errorf("account %s holds %.32q, expected an integer: %w", key, current.Data, client.ErrInvalidArgument)
 	}
-	txn.Put(transfer.Key, kv.FormatInteger(balance+transfer.Amount))
-	return nil
+	w.err = cmp.Or(w.err, err)
+	w.Txn.Put(key, kv.FormatInteger(balance+amount))
+}
+
+// checkCondition completes the attempt, and returns its first error.
+func (w *lockingWriter) checkCondition() error {
+	if w.err != nil || w.absentKey == nil {
+		return w.err
+	}
+	existing, err := w.Get(w.absentKey)
+	if existing.Found {
+		return client.ErrConditionFailed
+	}
+	w.Txn.Put(w.absentKey, w.absentValue)
+	return err
+}
+
+// PutRows implements Store.
+func (s *ClientStore) PutRows(ctx context.Context, rows []client.Row) (client.Timestamp, error) {
+	transaction := s.oneShots.Get().(*client.OneShot)
+	defer s.oneShots.Put(transaction)
+	transaction.Reset()
+	for _, row := range rows {
+		transaction.Put(row.Key, row.Value)
+	}
+	result, err := s.pickClient().Commit(ctx, transaction)
+	return result.CommitTimestamp, err
 }
 
 // Get implements Store.

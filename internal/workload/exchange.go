@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -19,13 +20,13 @@ const (
 
 // PublishMessage stores data under name, which must be unique within the run.
 func (w *Workload) PublishMessage(ctx context.Context, name string, data []byte) error {
-	var puts []Put
+	var rows []client.Row
 	for chunk := range slices.Chunk(data, messageChunkBytes) {
-		puts = append(puts, Put{Key: w.formatChunkKey(name, int64(len(puts))), Value: chunk})
+		rows = append(rows, client.Row{Key: w.formatChunkKey(name, int64(len(rows))), Value: chunk})
 	}
-	puts = append(puts, Put{Key: w.formatMetadataKey(name), Value: kv.FormatInteger(int64(len(puts)))})
-	for _, put := range puts {
-		if _, err := w.store.Commit(ctx, &Transaction{Puts: []Put{put}}); err != nil {
+	rows = append(rows, client.Row{Key: w.formatMetadataKey(name), Value: kv.FormatInteger(int64(len(rows)))})
+	for _, row := range rows {
+		if _, err := w.store.PutRows(ctx, []client.Row{row}); err != nil {
 			return fmt.Errorf("publish message %s: %w", name, err)
 		}
 	}

@@ -48,8 +48,7 @@ type Operation struct {
 const recordsPerChunk = 1 << 14
 
 // History holds the outcomes of one generator's operations. The IDs of all
-// generators interleave. One goroutine at a time may call its methods, while
-// others execute the operations that it returned.
+// generators interleave. It is not safe for concurrent use.
 type History struct {
 	generatorIndex, generatorCount uint64
 	length                         uint64
@@ -62,7 +61,7 @@ func NewHistory(generatorIndex, generatorCount int) *History {
 	return &History{generatorIndex: uint64(generatorIndex), generatorCount: uint64(generatorCount)}
 }
 
-// AddOperation returns the next operation. It counts as Rejected until it is executed.
+// AddOperation returns the next operation. It counts as Rejected until its outcome is recorded.
 func (h *History) AddOperation(phase Phase) Operation {
 	if h.length%recordsPerChunk == 0 {
 		h.chunks = append(h.chunks, new([recordsPerChunk]record))

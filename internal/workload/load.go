@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -54,20 +55,20 @@ func (w *Workload) loadShard(ctx context.Context, shard int, ids []uint32, rowCo
 	if len(existing) > 0 {
 		return fmt.Errorf("the namespace already holds key %q; choose another namespace", existing[0].Key)
 	}
-	var transaction Transaction
+	var rows []client.Row
 	var buffer []byte
 	for rowTable := range tableCount {
 		idCount, _ := slices.BinarySearch(ids, uint32(w.countInitialRows(rowTable)))
 		for batch := range slices.Chunk(ids[:idCount], loadBatchRows) {
-			transaction.Puts, buffer = transaction.Puts[:0], buffer[:0]
+			rows, buffer = rows[:0], buffer[:0]
 			for _, id := range batch {
 				row, keyStart := rowID{table: rowTable, id: uint64(id)}, len(buffer)
 				buffer = w.keys.appendKey(buffer, row)
 				valueStart := len(buffer)
 				buffer = w.appendInitialValue(buffer, row)
-				transaction.Puts = append(transaction.Puts, Put{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
+				rows = append(rows, client.Row{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
 			}
-			if _, err := w.store.Commit(ctx, &transaction); err != nil {
+			if _, err := w.store.PutRows(ctx, rows); err != nil {
 				return err
 			}
 			rowCount.Add(uint64(len(batch)))

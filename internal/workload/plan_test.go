@@ -8,6 +8,7 @@ import (
 	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -33,35 +34,49 @@ func expectShare(t *testing.T, name string, count, total int, share float64) {
 	}
 }
 
+// writeSummary implements Writer.
+type writeSummary struct {
+	shards       map[kv.ShardID]bool
+	sizes        []int
+	amountSum    int64
+	hasCondition bool
+}
+
+func (s *writeSummary) RequireAbsent([]byte) { s.hasCondition = true }
+
+func (s *writeSummary) Put(key, value []byte) {
+	s.shards[kv.ShardOfKey(key, 64)] = true
+	s.sizes = append(s.sizes, len(value))
+}
+
+func (s *writeSummary) Add(key []byte, amount int64) {
+	s.shards[kv.ShardOfKey(key, 64)] = true
+	s.amountSum += amount
+}
+
 func TestFreightMatchesSpecification(t *testing.T) {
 	const commitCount = 200_000
 	w := newTestWorkload(t, "freight")
-	executor, history := w.NewExecutor(), NewHistory(1, 5)
+	history := NewHistory(1, 5)
 	kindCounts, participantCounts := map[operationKind]int{}, map[int]int{}
-	expectedSizes := map[operationKind][]int{updateStatus: {128}, fileCustoms: {1024, 128}, book: {256, 256}}
+	expectedSizes := map[operationKind][]int{updateStatus: {256, 128}, fileCustoms: {1024, 128}, book: {256, 256}, settle: {256}}
+	var p plan
 	for range commitCount * 5 / 4 {
-		planned := executor.Prepare(history.AddOperation(0))
-		kind := executor.plan.kind
-		if kindCounts[kind]++; kind == track {
+		execution := &Execution{Operation: history.AddOperation(0), workload: w}
+		w.generatePlan(&p, execution.ID, 0)
+		writes := writeSummary{shards: map[kv.ShardID]bool{}}
+		if err := execution.BuildWrites(client.Value{Found: true, Data: w.appendValue(nil, p.target, revision{})}, &writes); err != nil {
+			t.Fatal(err)
+		}
+		if kindCounts[p.kind]++; p.kind == track {
 			continue
 		}
-		executor.buffer = executor.buffer[:0]
-		executor.buildTransaction()
-		shards := map[kv.ShardID]bool{kv.ShardOfKey(executor.CopyWrittenKey(), 64): true}
-		var sizes []int
-		var sum int64
-		for _, put := range executor.transaction.Puts {
-			shards[kv.ShardOfKey(put.Key, 64)] = true
-			sizes = append(sizes, len(put.Value))
+		isCrossShard, isOneShot := p.kind == book || p.kind == settle, p.kind == book || p.kind == fileCustoms
+		if writes.amountSum != 0 || len(writes.shards) != len(p.shards) || (len(p.shards) > 1) != isCrossShard ||
+			writes.hasCondition != isOneShot || !reflect.DeepEqual(writes.sizes, expectedSizes[p.kind]) {
+			t.Fatalf("plan %+v has the writes %+v", p, writes)
 		}
-		for _, transfer := range executor.transaction.Transfers {
-			shards[kv.ShardOfKey(transfer.Key, 64)] = true
-			sum += transfer.Amount
-		}
-		if sum != 0 || len(shards) != len(planned) || (len(shards) > 1) != (kind == book || kind == settle) || !reflect.DeepEqual(sizes, expectedSizes[kind]) {
-			t.Fatalf("plan %+v has amounts that sum to %d, %d shards and value sizes %v", executor.plan, sum, len(shards), sizes)
-		}
-		participantCounts[len(shards)]++
+		participantCounts[len(writes.shards)]++
 	}
 	for kind, share := range map[operationKind]float64{updateStatus: 0.55, fileCustoms: 0.10, book: 0.25, settle: 0.10, track: 0.25} {
 		expectShare(t, kind.String(), kindCounts[kind], commitCount, share)
@@ -186,12 +201,10 @@ func TestHistoryEncodingRoundTrips(t *testing.T) {
 	}
 }
 
-func BenchmarkGenerateOperation(b *testing.B) {
-	executor, history := newTestWorkload(b, "freight").NewExecutor(), NewHistory(0, 1)
-	b.ReportAllocs()
-	for b.Loop() {
-		executor.Prepare(history.AddOperation(0))
-		executor.buffer = executor.buffer[:0]
-		executor.buildTransaction()
+func BenchmarkGeneratePlan(b *testing.B) {
+	w := newTestWorkload(b, "freight")
+	var p plan
+	for id := OperationID(1); b.Loop(); id++ {
+		w.generatePlan(&p, id, 0)
 	}
 }

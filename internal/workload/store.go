@@ -21,9 +21,15 @@ func (s Site) String() string { return [...]string{"primary", "standby"}[s] }
 // the real implementation; tests substitute one that misbehaves.
 type Store interface {
 	ShardCount() int
-	// Commit runs transaction with retries. Unless the error is
+	// Submit starts a transaction that reads readKey, unless that is nil, and
+	// applies execution.BuildWrites. It copies readKey and does not block. It
+	// retries, and then calls execution.Finish. Unless the error is
 	// client.ErrOutcomeUnknown, a failed transaction has written nothing.
-	Commit(ctx context.Context, transaction *Transaction) (client.Result, error)
+	Submit(ctx context.Context, readKey []byte, execution *Execution)
+	// SubmitLocking is Submit with locking reads, and with every Add turned into a read and a Put.
+	SubmitLocking(ctx context.Context, readKey []byte, execution *Execution)
+	// PutRows writes rows in one transaction, and returns its commit timestamp.
+	PutRows(ctx context.Context, rows []client.Row) (client.Timestamp, error)
 	Get(ctx context.Context, site Site, key []byte) (client.Value, error)
 	// Scan returns rows in key order, all from one snapshot.
 	Scan(ctx context.Context, request ScanRequest) ([]client.Row, error)
@@ -31,27 +37,11 @@ type Store interface {
 	WaitForStandby(ctx context.Context, timestamp client.Timestamp) error
 }
 
-// Transaction is a read-write transaction. Its slices are only valid during Store.Commit.
-type Transaction struct {
-	// RewriteKey, unless nil, is read and replaced by the result of Rewrite in every attempt.
-	RewriteKey []byte
-	Rewrite    func(current client.Value) ([]byte, error)
-	Puts       []Put
-	// RequireAbsent makes the transaction conditional on the absence of Puts[0].Key.
-	RequireAbsent bool
-	// Transfers is sorted by key, which is the order in which they are locked.
-	Transfers []Transfer
-	// ReadModifyWrite makes every read a locking one, and applies Transfers without Add.
-	ReadModifyWrite bool
-}
-
-// Put is a write that depends on no read.
-type Put struct{ Key, Value []byte }
-
-// Transfer adds Amount to the balance at Key.
-type Transfer struct {
-	Key    []byte
-	Amount int64
+// Writer receives the writes of one attempt, and copies its arguments.
+type Writer interface {
+	RequireAbsent(key []byte)
+	Put(key, value []byte)
+	Add(key []byte, amount int64)
 }
 
 // AllShards is the ScanRequest.Shard that selects every shard.

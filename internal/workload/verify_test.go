@@ -35,10 +35,14 @@ func newFixture(t *testing.T, name string) *fixture {
 }
 
 func (f *fixture) executeOperations(count int) {
-	executor := f.workload.NewExecutor()
+	finished := make(chan struct{})
+	recordOutcome := func(execution *workload.Execution, result client.Result, err error) {
+		execution.RecordOutcome(workload.CommitPoint{Timeline: result.Timeline, Timestamp: result.CommitTimestamp}, err)
+		finished <- struct{}{}
+	}
 	for index := range count {
-		executor.Prepare(f.history.AddOperation(workload.Phase(index / 500)))
-		_, _ = executor.Execute(f.Context()) // The history has the outcome.
+		f.workload.StartOperation(f.Context(), f.history.AddOperation(workload.Phase(index/500)), 0, recordOutcome)
+		<-finished
 	}
 	f.store.SetInterceptor(nil)
 }
@@ -194,11 +198,7 @@ func TestVerifyDetectsReadOfAbortedWrite(t *testing.T) {
 		}
 	})
 	f.executeOperations(1500)
-	var rollback workload.Transaction
-	for _, row := range shipments {
-		rollback.Puts = append(rollback.Puts, workload.Put{Key: row.Key, Value: row.Value})
-	}
-	if _, err := f.store.Commit(t.Context(), &rollback); err != nil {
+	if _, err := f.store.PutRows(t.Context(), shipments); err != nil {
 		t.Fatal(err)
 	}
 	f.expectViolation(f.verifyState(workload.VerifyOptions{}), "phantom value")

@@ -65,27 +65,59 @@ func (s *Store) SetInterceptor(interceptor func(*Commit)) {
 // ShardCount implements workload.Store.
 func (s *Store) ShardCount() int { return s.shardCount }
 
-// Commit implements workload.Store.
-func (s *Store) Commit(_ context.Context, transaction *workload.Transaction) (client.Result, error) {
+// writeList implements workload.Writer.
+type writeList struct {
+	writes    []Write
+	absentKey []byte
+}
+
+func (l *writeList) RequireAbsent(key []byte) { l.absentKey = bytes.Clone(key) }
+
+func (l *writeList) Put(key, value []byte) {
+	l.writes = append(l.writes, Write{Key: bytes.Clone(key), Value: bytes.Clone(value)})
+}
+
+func (l *writeList) Add(key []byte, amount int64) {
+	l.writes = append(l.writes, Write{Key: bytes.Clone(key), Amount: amount, IsAdd: true})
+}
+
+// Submit implements workload.Store.
+func (s *Store) Submit(_ context.Context, readKey []byte, execution *workload.Execution) {
+	readKey = bytes.Clone(readKey)
+	go func() { execution.Finish(s.execute(readKey, execution)) }()
+}
+
+// SubmitLocking implements workload.Store. Serial transactions need no locks.
+func (s *Store) SubmitLocking(ctx context.Context, readKey []byte, execution *workload.Execution) {
+	s.Submit(ctx, readKey, execution)
+}
+
+func (s *Store) execute(readKey []byte, execution *workload.Execution) (client.Result, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if transaction.RequireAbsent && s.getValue(workload.Primary, transaction.Puts[0].Key).Found {
+	var list writeList
+	if err := execution.BuildWrites(s.getValue(workload.Primary, readKey), &list); err != nil || len(list.writes) == 0 {
+		return client.Result{}, err
+	}
+	if s.getValue(workload.Primary, list.absentKey).Found {
 		return client.Result{}, client.ErrConditionFailed
 	}
-	var writes []Write
-	if transaction.RewriteKey != nil {
-		value, err := transaction.Rewrite(s.getValue(workload.Primary, transaction.RewriteKey))
-		if err != nil {
-			return client.Result{}, err
-		}
-		writes = append(writes, Write{Key: bytes.Clone(transaction.RewriteKey), Value: bytes.Clone(value)})
+	return s.commitWrites(list.writes)
+}
+
+// PutRows implements workload.Store.
+func (s *Store) PutRows(_ context.Context, rows []client.Row) (client.Timestamp, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var list writeList
+	for _, row := range rows {
+		list.Put(row.Key, row.Value)
 	}
-	for _, put := range transaction.Puts {
-		writes = append(writes, Write{Key: bytes.Clone(put.Key), Value: bytes.Clone(put.Value)})
-	}
-	for _, transfer := range transaction.Transfers {
-		writes = append(writes, Write{Key: bytes.Clone(transfer.Key), Amount: transfer.Amount, IsAdd: true})
-	}
+	result, err := s.commitWrites(list.writes)
+	return result.CommitTimestamp, err
+}
+
+func (s *Store) commitWrites(writes []Write) (client.Result, error) {
 	s.timestamp++
 	commit := Commit{Timestamp: s.timestamp, Writes: [2][]Write{writes, slices.Clone(writes)}}
 	if s.interceptor != nil {
