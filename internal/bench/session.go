@@ -99,6 +99,9 @@ func (s *Session) Load(ctx context.Context) error {
 	return nil
 }
 
+// CommittedBytes returns the size of this generator's acknowledged writes so far. It may be called during a Run.
+func (s *Session) CommittedBytes() int64 { return s.workload.CommittedBytes() }
+
 // catchUpTimeout bounds the wait for the standby between stages.
 const catchUpTimeout = 2 * time.Minute
 

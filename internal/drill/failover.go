@@ -52,7 +52,7 @@ func (t *trial) runForcedFailover(backlog time.Duration) {
 // kills the primary site and promotes the standby.
 func (t *trial) failPrimarySite(backlog time.Duration) *fork {
 	const stepCount = 8
-	bytesBefore, start, shards := t.store.committedBytes.Load(), t.getTime(), t.random.Perm(t.database.ShardCount())
+	bytesBefore, start, shards := t.session.CommittedBytes(), t.getTime(), t.random.Perm(t.database.ShardCount())
 	stopped := faults.Set{StreamBytesPerSecond: make(map[kv.ShardID]int)}
 	t.logf("stopping the change streams within %v", backlog)
 	for step := range stepCount {
@@ -149,7 +149,7 @@ func (t *trial) waitUntilFenced() {
 }
 
 func runSplitBrain(t *trial) {
-	oldPrimaries, bytesBefore := t.listPrimaryNodes(), t.store.committedBytes.Load()
+	oldPrimaries, bytesBefore := t.listPrimaryNodes(), t.session.CommittedBytes()
 	t.cutLink(true, true)
 	t.sleep(t.getLagLimit() / 10)
 	f := t.promoteStandby(bytesBefore)

@@ -1,61 +1,26 @@
 package drill
 
 import (
-	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bench"
 	"github.com/jinhai-freight/plimsoll/internal/checker"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
 const (
-	amountBytes = 8
 	// valueCompressionRatio is that of the freight workload's values.
 	valueCompressionRatio = 2
 	// maxTransferRatio is the target for transferred_bytes over missed_bytes.
 	maxTransferRatio = 2
 )
 
-// meteredStore counts the keys and values that acknowledged freight transactions wrote.
-type meteredStore struct {
-	*workload.ClientStore
-	committedBytes atomic.Int64
-}
-
-func (s *meteredStore) Commit(ctx context.Context, transaction *workload.Transaction) (client.Result, error) {
-	metered, rewrittenBytes := *transaction, 0
-	if transaction.RewriteKey != nil {
-		metered.Rewrite = func(current client.Value) ([]byte, error) {
-			next, err := transaction.Rewrite(current)
-			rewrittenBytes = len(transaction.RewriteKey) + len(next)
-			return next, err
-		}
-	}
-	result, err := s.ClientStore.Commit(ctx, &metered)
-	if err != nil {
-		return result, err
-	}
-	byteCount := rewrittenBytes
-	for _, put := range transaction.Puts {
-		byteCount += len(put.Key) + len(put.Value)
-	}
-	for _, transfer := range transaction.Transfers {
-		byteCount += len(transfer.Key) + amountBytes
-	}
-	s.committedBytes.Add(int64(byteCount))
-	return result, nil
-}
-
 // recordCatchUp records a catch-up that has just ended. It began when
-// meteredStore.committedBytes was bytesBefore, and concerned the given share of all shards.
+// Session.CommittedBytes was bytesBefore, and concerned the given share of all shards.
 func (t *trial) recordCatchUp(bytesBefore int64, share float64, transferredBytes float64) {
-	missedBytes := float64(t.store.committedBytes.Load()-bytesBefore) * share
+	missedBytes := float64(t.session.CommittedBytes()-bytesBefore) * share
 	t.logf("caught up: %.0f bytes missed, %.0f bytes transferred", missedBytes, transferredBytes)
 	if t.report.TransferredBytes == nil || transferredBytes/missedBytes > *t.report.TransferredBytes / *t.report.MissedBytes {
 		t.report.MissedBytes, t.report.TransferredBytes = &missedBytes, &transferredBytes

@@ -119,7 +119,7 @@ func runRestartSite(t *trial) {
 }
 
 func runLaggingReplica(t *trial) {
-	node, bytesBefore := t.selectNode(t.primarySite), t.store.committedBytes.Load()
+	node, bytesBefore := t.selectNode(t.primarySite), t.session.CommittedBytes()
 	t.failPrimaryNode(killFault, node)
 	if diffBytes := t.measureNodeCatchUp(node, bytesBefore); diffBytes > 0 {
 		t.fail("node %d fetched %.0f bytes of row diffs, although the log was retained", node, diffBytes)
@@ -132,7 +132,7 @@ const checkpointDelay = 17 * time.Second
 func runLaggingReplicaDiff(t *trial) {
 	// Until the loaded rows are in the node's base, they are part of its diff.
 	t.sleep(checkpointDelay - t.options.WarmUp)
-	node, bytesBefore := t.selectNode(t.primarySite), t.store.committedBytes.Load()
+	node, bytesBefore := t.selectNode(t.primarySite), t.session.CommittedBytes()
 	t.failPrimaryNode(killFault, node)
 	t.waitForLogTruncation(t.listPeers(node))
 	if t.measureNodeCatchUp(node, bytesBefore) == 0 {

@@ -28,9 +28,9 @@ var standbyScenarios = []Scenario{
 func runSlowStandbyShard(t *trial) {
 	shardCount := t.database.ShardCount()
 	shard, primaries := kv.ShardID(t.random.IntN(shardCount)), t.listPrimaryNodes()
-	bytesBefore := t.store.committedBytes.Load()
+	bytesBefore := t.session.CommittedBytes()
 	t.sleep(time.Second)
-	streamRate := int(t.store.committedBytes.Load()-bytesBefore) / valueCompressionRatio / shardCount
+	streamRate := int(t.session.CommittedBytes()-bytesBefore) / valueCompressionRatio / shardCount
 
 	t.setFaults(faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{shard: max(streamRate/2, 1)}}, t.listStandbyNodes()...)
 	t.waitUntilPinned(func(status *pb.StandbyStatus) bool { return kv.ShardID(status.PinningShard) == shard })
@@ -129,7 +129,7 @@ func (t *trial) waitUntilLimitEnforced() {
 }
 
 func runSuspendStandby(t *trial) {
-	bytesBefore := t.store.committedBytes.Load()
+	bytesBefore := t.session.CommittedBytes()
 	t.killNodes(t.listStandbyNodes()...)
 	t.waitForRefusal("lag")
 	t.liftLimit()

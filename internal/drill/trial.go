@@ -46,7 +46,7 @@ type trial struct {
 	primarySite, standbySite string
 	removedNodes             []kv.NodeID
 
-	store    *meteredStore
+	store    *workload.ClientStore
 	session  *bench.Session
 	load     *bench.Run
 	recorder *recorder.Recorder
@@ -111,7 +111,7 @@ func (t *trial) loadData() (err error) {
 	if err != nil {
 		return err
 	}
-	t.store = &meteredStore{ClientStore: store}
+	t.store = store
 	t.session, err = bench.NewSession(t.store, bench.Options{
 		Workload: workload.Config{Name: "freight", Scale: t.options.Scale, Seed: t.options.Seed, Namespace: "freight"},
 		Timeout:  operationTimeout, Progress: progressWriter{t}, ReadClusterUsage: bench.NewLocalUsageReader(t.cluster, t.primarySite),

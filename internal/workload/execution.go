@@ -23,10 +23,12 @@ type Execution struct {
 	workload *Workload
 	onFinish func(*Execution, client.Result, error)
 	// observed is the revision that the last attempt read.
-	observed   revision
-	phase      Phase
-	shardCount uint8
-	shards     [maxParticipants]kv.ShardID
+	observed revision
+	// writtenBytes is the size of the keys, values and amounts of the last attempt.
+	writtenBytes uint32
+	phase        Phase
+	shardCount   uint8
+	shards       [maxParticipants]kv.ShardID
 }
 
 // scratch holds the buffers of one step of an operation.
@@ -100,14 +102,20 @@ func (e *Execution) BuildWrites(current client.Value, writer Writer) error {
 	} else if err := e.observeTarget(s, current); err != nil {
 		return err
 	}
+	e.writtenBytes = 0
+	putRow := func(row rowID, header revision) {
+		writer.Put(s.formatKey(row), s.formatValue(row, header))
+		e.writtenBytes += uint32(len(s.key) + len(s.value))
+	}
 	if p.rewritesTarget() {
-		writer.Put(s.formatKey(p.target), s.formatValue(p.target, revision{writer: e.ID, rewriteCount: e.observed.rewriteCount + 1}))
+		putRow(p.target, revision{writer: e.ID, rewriteCount: e.observed.rewriteCount + 1})
 	}
 	for _, row := range p.inserts {
-		writer.Put(s.formatKey(row), s.formatValue(row, revision{writer: e.ID}))
+		putRow(row, revision{writer: e.ID})
 	}
 	for _, entry := range p.postings {
 		writer.Add(s.formatKey(rowID{table: accountTable, id: entry.account}), entry.amount)
+		e.writtenBytes += uint32(len(s.key) + amountBytes)
 	}
 	return nil
 }
@@ -134,6 +142,7 @@ func (e *Execution) RecordOutcome(commit CommitPoint, err error) {
 	switch {
 	case err == nil:
 		e.record.outcome, e.record.commit = Acknowledged, commit
+		e.workload.committedBytes.Add(int64(e.writtenBytes))
 	case errors.Is(err, client.ErrOutcomeUnknown):
 		e.record.outcome = Unknown
 	case errors.Is(err, client.ErrConditionFailed):

@@ -71,6 +71,7 @@ func (w *Workload) loadShard(ctx context.Context, shard int, ids []uint32, rowCo
 			if _, err := w.store.PutRows(ctx, rows); err != nil {
 				return err
 			}
+			w.committedBytes.Add(int64(len(buffer)))
 			rowCount.Add(uint64(len(batch)))
 		}
 	}

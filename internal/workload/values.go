@@ -15,6 +15,7 @@ const (
 	minHeavyRecordBytes = 200
 	maxHeavyRecordBytes = 1000
 	documentBytes       = 100_000
+	amountBytes         = 8
 )
 
 // revision is the header of a value: who wrote it, and how many rewrites the row has had.

@@ -20,6 +20,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 )
 
 // Row counts at scale 1.
@@ -118,7 +120,10 @@ type Workload struct {
 	rewrittenInvoices           distribution
 	accounts                    *accountSampler
 
-	violations violationLog
+	// The padding keeps the counters below off the cache lines that every operation reads.
+	_              cpu.CacheLinePad
+	committedBytes atomic.Int64
+	violations     violationLog
 	// invisibleCommitCount counts the occurrences of ErrNotVisible.
 	invisibleCommitCount atomic.Uint64
 }
@@ -161,6 +166,9 @@ func (w *Workload) OperationsPerCommit() float64 { return 1 + 1/float64(w.commit
 func (w *Workload) InitialRowCount() uint64 {
 	return w.shipmentCount + w.invoiceCount + w.accounts.count()
 }
+
+// CommittedBytes returns the size of the keys, values and amounts of all acknowledged writes, the loaded rows included.
+func (w *Workload) CommittedBytes() int64 { return w.committedBytes.Load() }
 
 // Violations returns the wrong answers found so far. The list is bounded; count includes omitted ones.
 func (w *Workload) Violations() (descriptions []string, count int) {
