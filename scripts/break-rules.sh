@@ -68,8 +68,8 @@ break_rule "S2 a checkpoint omits outcomes" shardstate/checkpoint.go \
 	'if len(journal) == 0 {' 'if true {'
 break_rule "S2 replay repeats checkpointed mutations" storage/store.go \
 	'if commit.Timestamp <= s.checkpointTimestamp {' 'if commit.Timestamp = max(commit.Timestamp, s.checkpointTimestamp+1); false {'
-break_rule "P5 the cut follows the fastest shard" control/leader.go \
-	'uint64(l.shards.Complete), l.env.Now()' 'l.table[0].GetCompleteTimestamp(), l.env.Now()'
+break_rule "P5 the resolved timestamp passes undecided prepares" shardstate/state.go \
+	'resolved = min(resolved, s.prepareQueue[0].Timestamp-1)' ''
 break_rule "P6 no lag check before an acknowledgment" gateway/admission.go \
 	'return g.lag.isWithin(g.config.LagLimit, g.env.Now())' 'return true'
 break_rule "P10 a restored disk is trusted" multiraft/startcheck.go \

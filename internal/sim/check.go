@@ -10,48 +10,61 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// checkHistory derives every transaction's outcome from the final state, and
-// then replays each timeline in the order that the commit timestamps claim.
+// checkHistory derives every transaction's outcome from the final state and the
+// reconciliation log, and then replays each timeline in the order that the commit
+// timestamps claim.
 func (s *simulation) checkHistory(final finalState) {
-	markers := map[string]kv.Timestamp{}
+	live := map[string]kv.Timestamp{}
 	for _, row := range final.rows {
-		markers[string(row.Key)] = kv.Timestamp(row.Version)
+		live[string(row.Key)] = kv.Timestamp(row.Version)
 	}
+	exported := s.indexExportedMarkers(final.reconciliationRows)
 	for _, t := range s.history.transactionOrder {
-		s.checkOutcome(t, final, markers)
+		s.checkOutcome(t, final.timeline, live, exported)
 	}
 	for _, t := range s.monitor.timelineOrder {
-		s.replayTimeline(t, final.timeline)
+		s.replayTimeline(t)
 	}
 }
 
-// checkOutcome checks that t is in the final state wholly or not at all, and only if it should be.
-func (s *simulation) checkOutcome(t *transaction, final finalState, markers map[string]kv.Timestamp) {
-	presentCount, absentCount := 0, 0
+// checkOutcome requires a committed transaction to be wholly in the final state if
+// no fork precedes it, and otherwise wholly in the reconciliation log.
+func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[string]kv.Timestamp, exported map[string]exportedMarker) {
+	markerCount, liveCount, exportedCount := 0, 0, 0
 	for _, mutation := range t.request.Mutations {
-		if !bytes.HasPrefix(mutation.Key, []byte(markerPrefix)) {
+		if !isMarker(mutation.Key) {
 			continue
 		}
-		if commitTimestamp, isPresent := markers[string(mutation.Key)]; isPresent {
-			presentCount++
+		markerCount++
+		if commitTimestamp, isLive := live[string(mutation.Key)]; isLive {
+			liveCount++
 			s.recordCommit(t, commitTimestamp, "the final state")
-		} else {
-			absentCount++
+		}
+		if marker, isExported := exported[string(mutation.Key)]; isExported {
+			exportedCount++
+			s.recordCommit(t, kv.Timestamp(marker.entry.CommitTimestamp), "the reconciliation log")
+			s.checkExportedMutations(t, marker.entry)
 		}
 	}
-	limit, fork := final.timeline.getSharedLimit(t.timeline)
-	switch isKept := t.commitTimestamp <= limit; {
-	case presentCount > 0 && absentCount > 0:
-		s.fail("P2 atomicity", "the final state has %d of the %d markers of transaction %v", presentCount, presentCount+absentCount, t.id)
+	limit, fork := final.getSharedLimit(t.timeline)
+	require := func(check string, holds bool) {
+		if !holds {
+			s.fail(check, "transaction %v committed at %v on timeline %x, which is kept up to %v; of its %d markers, %d are live and %d exported",
+				t.id, t.commitTimestamp, t.timeline.getID(), limit, markerCount, liveCount, exportedCount)
+		}
+	}
+	require("P2 atomicity", liveCount == 0 || liveCount == markerCount)
+	switch {
 	case t.commitTimestamp == 0:
-	case isKept && absentCount > 0:
-		s.fail("P1 durability", "transaction %v committed at %v and is not in the final state", t.id, t.commitTimestamp)
-	case !isKept && presentCount > 0:
-		s.fail("P9 rollback", "transaction %v at %v is in the final state, above the fork at %v", t.id, t.commitTimestamp, limit)
-	case !isKept && t.isAcknowledged:
+	case t.commitTimestamp <= limit:
+		require("P1 durability", liveCount == markerCount)
+		require("P8 export", exportedCount == 0)
+	default:
 		s.counts["lost commit"]++
+		require("P9 rollback", liveCount == 0)
+		require("P8 export", exportedCount == markerCount)
 		// A timeline that an operator abandoned for its sibling has no loss window.
-		if fork != nil {
+		if t.isAcknowledged && fork != nil {
 			s.checkLossWindow(t, s.monitor.timelines[fork.Id])
 		}
 	}
@@ -66,7 +79,7 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	if !isOutside && !s.faults.hasClockJumped {
 		isOutside = getUnixMilli(t.acknowledgeClock) < window.StartUnixMs ||
 			window.Bound == pb.LossWindow_FENCE && getUnixMilli(t.submitClock) > window.EndUnixMs ||
-			window.Bound == pb.LossWindow_LAG_LIMIT && !s.faults.hasSuspended && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs
+			window.Bound == pb.LossWindow_LAG_LIMIT && !s.faults.mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs
 	}
 	if isOutside {
 		s.fail("P7 loss window", "timeline %x reported the window {%v} and lost transaction %v at %v, submitted at %d and acknowledged at %d",
@@ -75,39 +88,31 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 }
 
 // replayTimeline checks the commits, reads and failed conditions of line against a model.
-func (s *simulation) replayTimeline(line, final *timeline) {
+func (s *simulation) replayTimeline(line *timeline) {
 	m := &model{versions: map[string][]version{}}
 	var commits []*transaction
-	// Above knownLimit, the model may lack a commit that no client heard of and that a fork removed.
-	knownLimit := kv.MaxTimestamp
 	for _, t := range s.history.transactionOrder {
-		limit, _ := line.getSharedLimit(t.timeline)
-		if t.commitTimestamp != 0 && t.commitTimestamp <= limit {
+		if limit, _ := line.getSharedLimit(t.timeline); t.commitTimestamp != 0 && t.commitTimestamp <= limit {
 			commits = append(commits, t)
 			m.addKeys(t.request)
-		} else if t.commitTimestamp == 0 && t.first != nil && (t.abortReason == nil || t.submitCount > 1) {
-			kept, _ := final.getSharedLimit(t.timeline)
-			if earliest := max(kept, t.id.Epoch().Timestamp()); earliest < limit {
-				knownLimit = min(knownLimit, earliest)
-			}
 		}
 	}
 	slices.SortFunc(commits, func(a, b *transaction) int {
 		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.id.Compare(b.id))
 	})
 	for _, t := range commits {
-		if t.timeline == line && t.commitTimestamp <= knownLimit {
+		if t.timeline == line {
 			s.checkCommit(m, t)
 		}
 		m.applyMutations(t.request, t.commitTimestamp)
 	}
 	for _, c := range s.history.reads {
-		if _, point := c.getReadPoints(); point.Timeline == line.getID() && kv.Timestamp(point.Timestamp) <= knownLimit {
+		if _, point := c.getReadPoints(); point.Timeline == line.getID() {
 			s.checkRead(m, c, point)
 		}
 	}
 	for _, t := range s.history.transactionOrder {
-		if t.timeline == line && t.abortReason.GetError().GetCode() == pb.Error_CONDITION_FAILED && t.abortLimit <= knownLimit {
+		if t.timeline == line && t.abortReason.GetError().GetCode() == pb.Error_CONDITION_FAILED {
 			s.checkFailedCondition(m, t)
 		}
 	}
@@ -166,6 +171,9 @@ func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 	covered := kv.Range{Start: c.request.Scan.Range.Start, End: c.request.Scan.Range.End}
 	if nextKey := c.response.Scan.NextKey; len(nextKey) > 0 {
 		covered.End = nextKey
+	}
+	if kv.IsSystemKey(covered.Start) {
+		return
 	}
 	actual, expected := c.response.Scan.Rows, m.scanRows(covered, at)
 	for index := range max(len(actual), len(expected)) {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -149,6 +150,8 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 func (c *client) resolve(request *pb.CommitRequest) *pb.ResolveResponse {
 	return c.callPrimary(&pb.Request{Resolve: &pb.ResolveRequest{Request: request}}).GetResolve()
 }
+
+func isMarker(key []byte) bool { return bytes.HasPrefix(key, []byte(markerPrefix)) }
 
 // addMarkers makes a transaction put a key that nothing else writes beside each
 // key that it changes. The final state then shows on which shards it committed, and when.

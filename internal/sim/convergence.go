@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -21,8 +22,8 @@ const (
 
 // finalState is the data on which all replicas of both sites have agreed.
 type finalState struct {
-	timeline *timeline
-	rows     []*pb.Row
+	timeline                 *timeline
+	rows, reconciliationRows []*pb.Row
 }
 
 // waitUntil polls findObstacle until it returns nil.
@@ -120,6 +121,7 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 	}
 	// A request that is still on its way would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
+	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })
 	s.waitUntil(p, "progress of snapshots", func() (err error) {
 		s.waitForRoles(p)
 		c.primarySite, _ = s.findSite(wire.Role_ROLE_PRIMARY)
@@ -127,6 +129,23 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 		return err
 	})
 	return final
+}
+
+// checkExportFinished returns an error unless the shards report no lost batches for longer than a report takes.
+func (s *simulation) checkExportFinished(p *process) error {
+	const pollCount = 8
+	if len(s.monitor.timelineOrder) == 1 {
+		return nil
+	}
+	for range pollCount {
+		for _, site := range s.scenario.deployment.Sites {
+			if status := s.listMembers(site.Name)[0].instance.node.Agent.GetStatus(); status.LostBatchCount > 0 {
+				return fmt.Errorf("site %s has the status {%v}", site.Name, status)
+			}
+		}
+		p.sleep(pollInterval)
+	}
+	return nil
 }
 
 // resolveUnknownOutcomes makes the outcome of every transaction final.
@@ -187,8 +206,12 @@ func (s *simulation) compareReplicas(c *client) (finalState, error) {
 		}
 	}
 	rows, point := c.scanRange(point, kv.Range{}, 0)
+	var reconciliationRows []*pb.Row
+	if point != nil {
+		reconciliationRows, point = c.scanRange(point, reconcile.KeyRange(), 0)
+	}
 	if point == nil {
 		return finalState{}, fmt.Errorf("site %s serves no scan of a pinned snapshot", c.primarySite)
 	}
-	return finalState{timeline: s.monitor.timelines[point.Timeline], rows: rows}, nil
+	return finalState{timeline: s.monitor.timelines[point.Timeline], rows: rows, reconciliationRows: reconciliationRows}, nil
 }

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -19,16 +21,20 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"crash", (*simulation).crashNode},
 	{"site crash", (*simulation).crashSite},
+	{"graceful restart", (*simulation).restartNode},
 	{"pause", (*simulation).pauseNode},
 	{"partition", (*simulation).partitionNodes},
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"unreliable message kind", (*simulation).degradeMessageKind},
+	{"election without epochs", (*simulation).electWithoutEpochs},
+	{"long doubt", (*simulation).prolongDoubt},
 	{"connection reset", (*simulation).resetConnections},
 	{"unreliable clients", (*simulation).degradeClients},
 	{"link cut", (*simulation).cutLink},
 	{"slow disk", (*simulation).slowDisk},
 	{"low disk space", (*simulation).fillDisk},
 	{"disk loss", (*simulation).loseDisk},
+	{"standby data loss", (*simulation).loseStandbyData},
 	{"wall clock jump", (*simulation).jumpWallClock},
 	{"time skip", (*simulation).skipTime},
 	{"membership change", (*simulation).changeMembership},
@@ -49,7 +55,9 @@ type faultState struct {
 	// sitesWithDiskLoss keeps disk losses to a minority of each group, as P1 requires.
 	sitesWithDiskLoss []string
 	// Both of these void the times of a loss window.
-	hasClockJumped, hasSuspended bool
+	hasClockJumped, mayExceedLagLimit bool
+	// hasChangedRoles means that west may hold the only copy of a commit.
+	hasChangedRoles bool
 }
 
 // injectFaults uses a random subset of the kinds, because some bugs need a kind
@@ -101,6 +109,20 @@ func (s *simulation) crashSite() bool {
 		m.crash(false)
 		s.scheduleUndo(m.start)
 	}
+	return true
+}
+
+func (s *simulation) restartNode() bool {
+	m := s.drawVictim()
+	i := m.instance
+	if i == nil {
+		return false
+	}
+	i.loops[actor.Agent].Post(i.node.Agent.StartDraining)
+	s.scheduleUndo(func() {
+		m.crash(true)
+		m.start()
+	})
 	return true
 }
 
@@ -174,6 +196,40 @@ func (s *simulation) degradeMessageKind() bool {
 	return s.addNetworkFault(rule)
 }
 
+// electWithoutEpochs changes leaders while only one gateway gets epochs, so
+// that its reads are far above the closed timestamps (T2).
+func (s *simulation) electWithoutEpochs() bool {
+	reader := s.drawVictim()
+	s.addNetworkFault(&networkRule{lossChance: 1, matches: func(_, to *machine, message wire.Message) bool {
+		_, isEpoch := message.(*wire.EpochResponse)
+		return isEpoch && to != reader
+	}})
+	s.scheduleFault(drawElement(s, (*simulation).crashNode, (*simulation).restartNode, (*simulation).partitionNodes))
+	return true
+}
+
+// prolongDoubt keeps one shard's prepares undecided while the outcome retention passes (C4).
+func (s *simulation) prolongDoubt() bool {
+	shard := kv.ShardID(s.random.IntN(s.scenario.deployment.ShardCount))
+	s.addNetworkFault(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
+		_, isDecision := message.(*wire.Decide)
+		return isDecision && wire.GetShard(message) == shard || message.Kind() == (*wire.Query)(nil).Kind()
+	}})
+	for range 3 {
+		s.scheduleFault((*simulation).skipTime)
+	}
+	return true
+}
+
+// scheduleFault injects a further fault soon, unless all faults have been healed by then.
+func (s *simulation) scheduleFault(inject func(*simulation) bool) {
+	s.schedule(s.drawDuration(0, 800*time.Millisecond), func() {
+		if s.faults.healTime == 0 {
+			inject(s)
+		}
+	})
+}
+
 func (s *simulation) resetConnections() bool {
 	s.closeConnections(s.drawVictim())
 	return true
@@ -238,6 +294,23 @@ func (s *simulation) loseDisk() bool {
 		})
 	} else {
 		replaceDisk()
+		s.scheduleUndo(m.start)
+	}
+	return true
+}
+
+// loseStandbyData empties any number of the standby's disks, while the primary has all of their data.
+func (s *simulation) loseStandbyData() bool {
+	if !s.hasStandby() || s.faults.hasChangedRoles || len(s.monitor.timelineOrder) == 0 {
+		return false
+	}
+	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, west)
+	s.faults.mayExceedLagLimit, s.monitor.timelineOrder[0].wasUnprotected = true, true
+	for range 1 + s.random.IntN(3) {
+		m := s.drawMachine(west)
+		m.logger.Info("replacing the disk", "kind", "wiped")
+		m.crash(s.drawChance(0.5))
+		m.disk = newDisk(s)
 		s.scheduleUndo(m.start)
 	}
 	return true

@@ -11,8 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const workerMemoryBytes = 64 << 20
-
 // wallClockStart is the wall time at which every run begins.
 var wallClockStart = time.Unix(1_800_000_000, 0)
 
@@ -66,7 +64,7 @@ func (m *machine) start() {
 	var err error
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
-		LagLimit: s.scenario.deployment.LagLimit.Duration, WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: workerMemoryBytes,
+		LagLimit: s.scenario.deployment.LagLimit.Duration, WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)

@@ -39,6 +39,8 @@ type timeline struct {
 	completed kv.Timestamp
 	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
 	isSuperseded bool
+	// wasUnprotected means that the lag limit was lifted, or that the standby lost confirmed data.
+	wasUnprotected bool
 }
 
 type issuedEpoch struct {
@@ -106,9 +108,16 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	}
 	m.logger.Info("new site state", "state", state)
 	monitor.siteStates[state.Site] = state
-	if monitor.timelines[state.Mode.Timeline] != nil {
-		return
+	if monitor.timelines[state.Mode.Timeline] == nil {
+		s.addTimeline(state)
 	}
+	if state.LimitLiftedReason != "" {
+		monitor.timelines[state.Mode.Timeline].wasUnprotected = true
+	}
+}
+
+func (s *simulation) addTimeline(state *wire.SiteState) {
+	monitor := &s.monitor
 	t := &timeline{lineage: state.Timelines, lossWindow: state.SiteProcedure.GetLossWindow()}
 	monitor.timelines[t.getID()], monitor.timelineOrder = t, append(monitor.timelineOrder, t)
 	if t.lineage[len(t.lineage)-1].Lossless {

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
@@ -38,11 +37,12 @@ func (s *simulation) findSite(roles ...wire.Role) (site string, isFound bool) {
 
 func (s *simulation) startSiteProcedure(kind pb.ProcedureKind, roles ...wire.Role) bool {
 	site, isFound := s.findSite(roles...)
+	s.faults.hasChangedRoles = s.faults.hasChangedRoles || kind == pb.ProcedureKind_PROMOTE || kind == pb.ProcedureKind_SWITCHOVER
 	return s.hasStandby() && isFound && s.startProcedure(site, &pb.ProcedureRequest{Kind: kind, Force: true})
 }
 
 func (s *simulation) toggleSuspension() bool {
-	s.faults.hasSuspended = true
+	s.faults.mayExceedLagLimit = true
 	kind := drawElement(s, pb.ProcedureKind_SUSPEND_STANDBY, pb.ProcedureKind_SUSPEND_STANDBY, pb.ProcedureKind_RESUME_STANDBY)
 	return s.startSiteProcedure(kind, wire.Role_ROLE_PRIMARY)
 }
@@ -56,10 +56,8 @@ func (s *simulation) forceFailover() bool {
 	if s.drawChance(0.7) {
 		s.cutLink()
 	}
-	s.schedule(s.drawDuration(0, 500*time.Millisecond), func() {
-		if s.faults.healTime == 0 {
-			s.startSiteProcedure(pb.ProcedureKind_PROMOTE, wire.Role_ROLE_STANDBY, drawElement(s, wire.Role_ROLE_STANDBY, wire.Role_ROLE_FENCED_PRIMARY))
-		}
+	s.scheduleFault(func(s *simulation) bool {
+		return s.startSiteProcedure(pb.ProcedureKind_PROMOTE, wire.Role_ROLE_STANDBY, drawElement(s, wire.Role_ROLE_STANDBY, wire.Role_ROLE_FENCED_PRIMARY))
 	})
 	return s.hasStandby()
 }

@@ -28,6 +28,9 @@ type scenario struct {
 	// faultTime is the length of the first phase, and maxFaultGap separates its faults.
 	faultTime, maxFaultGap time.Duration
 	keyListLimit           int
+	// Large values and a small memory budget make checkpoints frequent.
+	paddingBytes      int
+	workerMemoryBytes int64
 }
 
 type siteShape struct{ nodeCount, replicaCount int }
@@ -43,16 +46,18 @@ func (s *simulation) createDeployment() {
 		addSite(deployment, west, config.Standby, shape)
 	}
 	s.scenario = scenario{
-		deployment:   deployment,
-		workerCount:  drawElement(s, 1, 1, 2),
-		clientCount:  drawElement(s, 3, 5, 8),
-		siteLatency:  drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 6*time.Millisecond),
-		linkLatency:  drawElement(s, 10*time.Millisecond, 60*time.Millisecond),
-		syncLatency:  drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
-		maxThinkTime: drawElement(s, 30*time.Millisecond, 100*time.Millisecond),
-		faultTime:    drawElement(s, 3*time.Second, 5*time.Second, 10*time.Second),
-		maxFaultGap:  drawElement(s, 300*time.Millisecond, time.Second, 2*time.Second),
-		keyListLimit: drawElement(s, 1, 64),
+		deployment:        deployment,
+		workerCount:       drawElement(s, 1, 1, 2),
+		clientCount:       drawElement(s, 3, 5, 8),
+		siteLatency:       drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 6*time.Millisecond),
+		linkLatency:       drawElement(s, 10*time.Millisecond, 60*time.Millisecond),
+		syncLatency:       drawElement(s, 200*time.Microsecond, 2*time.Millisecond, 10*time.Millisecond),
+		maxThinkTime:      drawElement(s, 30*time.Millisecond, 100*time.Millisecond),
+		faultTime:         drawElement(s, 3*time.Second, 5*time.Second, 10*time.Second),
+		maxFaultGap:       drawElement(s, 300*time.Millisecond, time.Second, 2*time.Second),
+		keyListLimit:      drawElement(s, 1, 64),
+		paddingBytes:      drawElement(s, 0, 0, 4<<10),
+		workerMemoryBytes: drawElement[int64](s, 64<<20, 64<<20, 4<<20),
 	}
 	s.logger.Info("scenario", "shard_count", deployment.ShardCount, "lag_limit", deployment.LagLimit,
 		"sites", deployment.Sites, "node_count", len(deployment.Nodes), "settings", s.scenario)

@@ -14,6 +14,7 @@ const (
 	accountPrefix = "account"
 	flagPrefix    = "flag"
 	listPrefix    = "list"
+	paddingPrefix = "padding"
 	rangePrefix   = "range"
 	// markerPrefix sorts after all other prefixes.
 	markerPrefix = "written"
@@ -30,7 +31,7 @@ var clientOperations = []func(*client){
 	(*client).updateRange,
 	(*client).readPrimary, (*client).readPrimary, (*client).readPrimary,
 	(*client).readStandby, (*client).readStandby,
-	(*client).revisitCommit,
+	(*client).revisitCommit, (*client).revisitCommit,
 }
 
 func formatKey(prefix string, tag int) []byte { return fmt.Appendf(nil, "%s{%d}", prefix, tag) }
@@ -67,6 +68,9 @@ func (c *client) appendToLists() {
 	for index, key := range get.Keys[:1+s.random.IntN(len(get.Keys))] {
 		list := append(bytes.Clone(read.Values[index].Value), c.drawValue()...)
 		request.Mutations = append(request.Mutations, newPut(key, list[max(0, len(list)-maxListBytes):]))
+	}
+	if s.scenario.paddingBytes > 0 {
+		request.Mutations = append(request.Mutations, newPut(c.drawKeys(paddingPrefix, 1)[0], make([]byte, s.scenario.paddingBytes)))
 	}
 	c.commit(request)
 }
@@ -161,17 +165,21 @@ func (c *client) readStandby() {
 	}
 }
 
-// revisitCommit repeats or resolves an earlier request, or reads at its read
-// point. The shards may have forgotten or checkpointed past it by now.
+// revisitCommit repeats or resolves an earlier request, or reads or commits at
+// its read point. The shards may have forgotten or checkpointed past it by now.
 func (c *client) revisitCommit() {
 	if len(c.commits) == 0 {
 		return
 	}
-	switch request := drawElement(c.sim, c.commits...); c.sim.random.IntN(3) {
+	switch request := drawElement(c.sim, c.commits...); c.sim.random.IntN(4) {
 	case 0:
 		c.callPrimary(&pb.Request{Commit: request})
 	case 1:
 		c.resolve(request)
+	case 2:
+		if len(request.ReadKeys) > 0 {
+			c.commit(&pb.CommitRequest{ReadPoint: request.ReadPoint, ReadKeys: request.ReadKeys[:1], Mutations: []*pb.Mutation{newPut(request.ReadKeys[0], nil)}})
+		}
 	default:
 		c.readSnapshot(request.ReadPoint)
 	}
