@@ -7,7 +7,7 @@ cd "$(dirname "$0")/.."
 staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 
-CGO_ENABLED=0 go build -trimpath -o "$staging/plimsoll" ./cmd/plimsoll
+CGO_ENABLED=0 go build -buildvcs=auto -trimpath -o "$staging/plimsoll" ./cmd/plimsoll
 # The toolchain derives the module version from the git tag or commit; `plimsoll version` prints the same.
 version=$(go version -m "$staging/plimsoll" | awk '$1 == "mod" { gsub(/[()]/, "", $3); print $3 }')
 name="plimsoll-$version-$(go env GOOS)-$(go env GOARCH)"

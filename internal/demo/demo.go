@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bench"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
@@ -52,6 +53,8 @@ type Report struct {
 	PromotionMs int64 `json:"promotion_ms"`
 	// LostCommitCount counts the acknowledged commits that the failover lost.
 	LostCommitCount int `json:"lost_commit_count"`
+	// ReconciliationEntryCount also includes lost commits that were never acknowledged.
+	ReconciliationEntryCount int `json:"reconciliation_entry_count"`
 
 	Violations []string `json:"violations"`
 }
@@ -71,6 +74,7 @@ type demo struct {
 	// failoverLoad runs from the loss of the primary site until it has rejoined.
 	failoverLoad *bench.Run
 	fork         workload.CommitPoint
+	logEntries   []*pb.LostTransaction
 }
 
 // Run runs the demo and leaves no process or file behind. A wrong answer is
@@ -92,6 +96,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		{"Lose the primary site under load", d.loseSite},
 		{"Promote the standby", d.promoteStandby},
 		{"Bring the old primary back as the standby", d.rejoinSite},
+		{"Read the reconciliation log", d.readReconciliationLog},
 		{"Verify", d.verify},
 	}
 	for index, step := range steps {

@@ -23,7 +23,7 @@ func TestDemoVerifiesAndCleansUp(t *testing.T) {
 	}
 	var report demo.Report
 	requireNoError(t, json.Unmarshal(output, &report))
-	if !report.Verified || report.CommitCount == 0 || report.LostCommitCount == 0 {
+	if !report.Verified || report.CommitCount == 0 || report.LostCommitCount == 0 || report.ReconciliationEntryCount < report.LostCommitCount {
 		t.Errorf("unexpected report: %+v\n%s", report, &narration)
 	}
 	if entries, err := os.ReadDir(temporaryDirectory); err != nil || len(entries) > 0 {
