@@ -29,6 +29,8 @@ type Source interface {
 	Complete() kv.Timestamp
 	// GetWallTime returns the advisory wall time at timestamp.
 	GetWallTime(timestamp kv.Timestamp) int64
+	// GetEarliestWallTime returns a wall time before which no commit above timestamp was made.
+	GetEarliestWallTime(timestamp kv.Timestamp) int64
 	// ListCommits returns the commits in (after, upTo] in commit order, or false
 	// if they are no longer retained.
 	ListCommits(after, upTo kv.Timestamp) (iter.Seq[kv.Commit], bool)
@@ -124,7 +126,10 @@ func (s *Sender) buildBatch() (*wire.ChangeBatch, bool) {
 		}
 		s.buffer, previous = wire.AppendCommit(s.buffer, commit), commit.Timestamp
 	}
-	batch := &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo), WallTime: s.source.GetWallTime(upTo)}
+	batch := &wire.ChangeBatch{
+		Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo),
+		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo),
+	}
 	if len(s.buffer) > 0 {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)
 	}

@@ -83,7 +83,7 @@ func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duratio
 			shards.Complete, shards.SlowestShard = complete, shard
 		}
 		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {
-			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
+			shards.Applied, shards.AppliedWallTime, shards.EarliestWallTime = applied, entry.AppliedWallTime, entry.EarliestWallTime
 		}
 	}
 	if shards.PendingCount > 0 {

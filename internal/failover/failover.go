@@ -51,7 +51,9 @@ type Shards struct {
 	Applied kv.Timestamp
 	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
 	AppliedWallTime int64
-	LastCommit      kv.Timestamp
+	// EarliestWallTime precedes every commit above Applied.
+	EarliestWallTime int64
+	LastCommit       kv.Timestamp
 }
 
 // HasCut reports whether a standby with the given cut can be promoted.

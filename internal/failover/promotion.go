@@ -14,8 +14,8 @@ const (
 	// fenceTimeout is how long a promotion waits for the old primary to fence and
 	// ship its last commits, and the silence after which it does not wait at all.
 	fenceTimeout = 400 * time.Millisecond
-	// wallTimeMargin widens the start of a loss window, because shards sample the
-	// wall time only when they close a timestamp.
+	// wallTimeMargin widens the start of a loss window, because the clocks of
+	// the primary's nodes differ.
 	wallTimeMargin = 250 * time.Millisecond
 )
 
@@ -125,7 +125,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	}
 	// The primary measures lag from the visible cut, which is at or below Applied.
 	appliedTime := time.Unix(0, t.Shards.AppliedWallTime)
-	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: appliedTime.Add(-wallTimeMargin).UnixMilli()}
+	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
 	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.Complete:

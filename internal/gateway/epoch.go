@@ -33,6 +33,7 @@ type epochFetcher struct {
 	isInFlight          bool
 	sequence            uint64
 	startTime, sendTime time.Duration
+	startWallTime       int64
 	unansweredTickCount int
 	responses           []*wire.EpochResponse
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
@@ -119,6 +120,7 @@ func (g *Gateway) startEpochFetch() {
 		return
 	}
 	f.isInFlight, f.startTime, f.responses = true, g.env.Now(), f.responses[:0]
+	f.startWallTime = g.env.WallTime().UnixNano()
 	f.sequence++
 	f.waiting.drain(func(call *Call) { f.served.pushBack(&call.waitLink, call) })
 	f.servedWorkers, f.waitingWorkers = f.waitingWorkers, f.servedWorkers[:0]
@@ -159,7 +161,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	f.isInFlight, f.unansweredTickCount, g.isCutOff = false, 0, false
 	for _, request := range f.servedWorkers {
 		g.env.Send(g.config.NodeID, &wire.FreshEpoch{
-			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline,
+			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: f.startWallTime,
 		})
 	}
 	f.servedWorkers = f.servedWorkers[:0]

@@ -56,7 +56,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	}
 	for _, r := range w.replicas {
 		if l := r.leader; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
-			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp())
+			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime)
 		}
 	}
 }
@@ -68,12 +68,12 @@ type closingState struct {
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
-func (l *leader) raiseToEpoch(timestamp kv.Timestamp) {
+func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.replica.state.Closed(); l.closing.closed <= closed && timestamp > closed {
 		l.closing.closed = timestamp
-		l.appendRecords().AddClose(timestamp, l.env.WallTime().UnixNano())
+		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
 	}
 	waiting := l.awaitingEpoch
 	l.awaitingEpoch = nil

@@ -108,7 +108,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.closed, s.complete = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.CompleteTimestamp)
 	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
 	s.applied = s.complete
-	s.wallTimes = []wallTimeSample{{s.complete, state.WallTime}}
+	s.wallTimes = []wallTimeSample{{s.complete, state.EarliestWallTime, state.WallTime}}
 	for _, body := range state.Prepares {
 		prepare, err := decodePrepare(body)
 		if err != nil {
@@ -143,7 +143,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 	state := &wire.ShardCheckpoint{
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
-		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete),
+		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), EarliestWallTime: s.GetEarliestWallTime(s.complete),
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)
@@ -209,7 +209,7 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
 	metadata = s.persisted.updateOutcomes(metadata, newest, slices.Concat(journals...))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
-	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp), 0))
+	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
 	// A mark from the replay after a restart can be below the checkpoint that it started from.
 	return s.store.BeginCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata), newest.state.Position.Index
 }

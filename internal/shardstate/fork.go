@@ -83,9 +83,9 @@ func (s *State) fork(forkTimestamp kv.Timestamp) error {
 	if s.staleness == nil {
 		s.applied = s.complete
 	}
-	wallTime := s.GetWallTime(s.complete)
+	atFork := wallTimeSample{s.complete, s.GetEarliestWallTime(s.complete), s.GetWallTime(s.complete)}
 	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.complete })
-	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, wallTime})
+	s.wallTimes = append(s.wallTimes, atFork)
 	return nil
 }
 

@@ -23,7 +23,7 @@ const (
 	recordCommit      byte = 1  // commit
 	recordPrepare     byte = 2  // length, then: commit (with the vote as its timestamp), read keys, read ranges
 	recordDecision    byte = 3  // ID, commit timestamp or zero
-	recordClose       byte = 4  // timestamp, wall time
+	recordClose       byte = 4  // timestamp, wall times before and after its epoch was issued
 	recordHorizon     byte = 5  // timestamp
 	recordMode        byte = 6  // length, wire.Mode
 	recordChangeBatch byte = 7  // length, wire.ChangeBatch
@@ -73,8 +73,9 @@ func (b *EntryBuilder) AddDecision(id kv.TxnID, commitTimestamp kv.Timestamp) {
 }
 
 // AddClose adds the promise that no later vote is at or below timestamp.
-func (b *EntryBuilder) AddClose(timestamp kv.Timestamp, wallTime int64) {
+func (b *EntryBuilder) AddClose(timestamp kv.Timestamp, earliestWallTime, wallTime int64) {
 	b.addInteger(recordClose, uint64(timestamp))
+	b.records = binary.BigEndian.AppendUint64(b.records, uint64(earliestWallTime))
 	b.records = binary.BigEndian.AppendUint64(b.records, uint64(wallTime))
 }
 

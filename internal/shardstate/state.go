@@ -153,7 +153,7 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		id := reader.readTxnID()
 		observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
-		s.applyClose(reader.readTimestamp(), int64(reader.readUint64()))
+		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
 	case recordHorizon:
 		s.horizon = max(s.horizon, reader.readTimestamp())
 		s.outcomes.forget(s.horizon)
@@ -246,10 +246,10 @@ func (s *State) storeCommit(commit kv.Commit) {
 	s.lastCommit = max(s.lastCommit, commit.Timestamp)
 }
 
-func (s *State) applyClose(timestamp kv.Timestamp, wallTime int64) {
-	if s.mode.Role.IsPrimary() && timestamp > s.closed {
-		s.closed = timestamp
-		s.wallTimes = append(s.wallTimes, wallTimeSample{timestamp, wallTime})
+func (s *State) applyClose(closed wallTimeSample) {
+	if s.mode.Role.IsPrimary() && closed.timestamp > s.closed {
+		s.closed = closed.timestamp
+		s.wallTimes = append(s.wallTimes, closed)
 	}
 }
 

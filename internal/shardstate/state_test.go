@@ -119,7 +119,7 @@ func FuzzApply(f *testing.F) {
 		mutations := kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte("key"), Payload: []byte("value")})
 		b.AddCommit(kv.NewTxnID(1, 0, 1), 1<<17, mutations)
 		b.AddPrepare(kv.NewTxnID(1, 0, 2), 1<<18, kv.ShardList(nil).Append(1), &locks.Claim{ReadKeys: [][]byte{{1}}, ReadRanges: []kv.Range{{}}})
-		b.AddClose(1<<19, 0)
+		b.AddClose(1<<19, 0, 0)
 		b.AddChangeBatch(&wire.ChangeBatch{UpTo: 1})
 	}))
 	f.Fuzz(func(t *testing.T, entry []byte) {

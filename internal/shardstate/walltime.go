@@ -7,10 +7,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// wallTimeSample is the primary's advisory wall time, in Unix nanoseconds, when it closed timestamp.
+// wallTimeSample holds the primary's advisory wall times, in Unix nanoseconds,
+// from before and after timestamp was issued. A pause can put them far apart.
 type wallTimeSample struct {
-	timestamp kv.Timestamp
-	wallTime  int64
+	timestamp                  kv.Timestamp
+	earliestWallTime, wallTime int64
 }
 
 // findWallTimeIndex returns the index of the first sample at or above
@@ -20,6 +21,16 @@ func (s *State) findWallTimeIndex(timestamp kv.Timestamp) int {
 		return cmp.Compare(sample.timestamp, target)
 	})
 	return min(index, len(s.wallTimes)-1)
+}
+
+// GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
+func (s *State) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
+	for index := s.findWallTimeIndex(timestamp); index >= 0; index-- {
+		if s.wallTimes[index].timestamp <= timestamp {
+			return s.wallTimes[index].earliestWallTime
+		}
+	}
+	return 0
 }
 
 // GetWallTime returns the primary's approximate wall time at timestamp, in Unix nanoseconds.

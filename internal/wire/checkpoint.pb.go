@@ -36,9 +36,11 @@ type ShardCheckpoint struct {
 	Prepares         [][]byte `protobuf:"bytes,8,rep,name=prepares,proto3" json:"prepares,omitempty"`
 	LastLostSequence uint64   `protobuf:"varint,9,opt,name=last_lost_sequence,json=lastLostSequence,proto3" json:"last_lost_sequence,omitempty"`
 	// The primary's wall time at about complete_timestamp, in Unix nanoseconds.
-	WallTime      int64 `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime int64 `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// No commit above complete_timestamp was made before this wall time.
+	EarliestWallTime int64 `protobuf:"varint,12,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShardCheckpoint) Reset() {
@@ -141,11 +143,18 @@ func (x *ShardCheckpoint) GetWallTime() int64 {
 	return 0
 }
 
+func (x *ShardCheckpoint) GetEarliestWallTime() int64 {
+	if x != nil {
+		return x.EarliestWallTime
+	}
+	return 0
+}
+
 var File_internal_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xa8\x03\n" +
+	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xd6\x03\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -157,7 +166,8 @@ const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\bprepares\x18\b \x03(\fR\bprepares\x12,\n" +
 	"\x12last_lost_sequence\x18\t \x01(\x04R\x10lastLostSequence\x12\x1b\n" +
 	"\twall_time\x18\n" +
-	" \x01(\x03R\bwallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	" \x01(\x03R\bwallTime\x12,\n" +
+	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_checkpoint_proto_rawDescOnce sync.Once

@@ -33,6 +33,7 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.Horizon = m.Horizon
 	r.LastLostSequence = m.LastLostSequence
 	r.WallTime = m.WallTime
+	r.EarliestWallTime = m.EarliestWallTime
 	if rhs := m.Prepares; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -82,6 +83,11 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarliestWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.WallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
@@ -190,6 +196,9 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 	}
 	if m.WallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTime))
+	}
+	if m.EarliestWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -457,6 +466,25 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -744,6 +772,25 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

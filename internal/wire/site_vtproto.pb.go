@@ -396,6 +396,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.CompleteTimestamp = m.CompleteTimestamp
 	r.AppliedTimestamp = m.AppliedTimestamp
 	r.AppliedWallTime = m.AppliedWallTime
+	r.EarliestWallTime = m.EarliestWallTime
 	r.LastCommitTimestamp = m.LastCommitTimestamp
 	r.InDoubtCount = m.InDoubtCount
 	r.BacklogBytes = m.BacklogBytes
@@ -1548,6 +1549,11 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.EarliestWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.LostBatchCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostBatchCount))
 		i--
@@ -2183,6 +2189,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.LostBatchCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostBatchCount))
+	}
+	if m.EarliestWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
 	if m.Refill != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refill))
@@ -5275,6 +5284,25 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostBatchCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8530,6 +8558,25 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostBatchCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

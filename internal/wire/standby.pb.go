@@ -30,6 +30,8 @@ type ChangeBatch struct {
 	UpTo     uint64                 `protobuf:"varint,4,opt,name=up_to,json=upTo,proto3" json:"up_to,omitempty"`
 	// The primary's wall time at about up_to, in Unix nanoseconds. Advisory.
 	WallTime int64 `protobuf:"varint,5,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// No commit above up_to was made before this wall time.
+	EarliestWallTime int64 `protobuf:"varint,8,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
 	// Empty, or the compressed concatenation of AppendCommit encodings in commit order.
 	Commits []byte `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	// In place of a batch: the primary no longer retains the commits above after.
@@ -99,6 +101,13 @@ func (x *ChangeBatch) GetUpTo() uint64 {
 func (x *ChangeBatch) GetWallTime() int64 {
 	if x != nil {
 		return x.WallTime
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetEarliestWallTime() int64 {
+	if x != nil {
+		return x.EarliestWallTime
 	}
 	return 0
 }
@@ -396,13 +405,14 @@ var File_internal_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\"\xbf\x01\n" +
+	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\"\xed\x01\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
 	"\x05after\x18\x03 \x01(\x04R\x05after\x12\x13\n" +
 	"\x05up_to\x18\x04 \x01(\x04R\x04upTo\x12\x1b\n" +
-	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12\x18\n" +
+	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12,\n" +
+	"\x12earliest_wall_time\x18\b \x01(\x03R\x10earliestWallTime\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
 	"\ttruncated\x18\a \x01(\bR\ttruncated\"\x99\x01\n" +
 	"\tStreamAck\x12\x14\n" +

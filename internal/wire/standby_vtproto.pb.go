@@ -30,6 +30,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.After = m.After
 	r.UpTo = m.UpTo
 	r.WallTime = m.WallTime
+	r.EarliestWallTime = m.EarliestWallTime
 	r.Truncated = m.Truncated
 	if rhs := m.Commits; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -155,6 +156,11 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarliestWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Truncated {
 		i--
@@ -449,6 +455,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if m.Truncated {
 		n += 2
 	}
+	if m.EarliestWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -709,6 +718,25 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Truncated = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1402,6 +1430,25 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Truncated = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestWallTime", wireType)
+			}
+			m.EarliestWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

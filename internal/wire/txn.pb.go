@@ -1232,7 +1232,9 @@ type FreshEpoch struct {
 	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Epoch    uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The timeline whose sequencer issued the epoch.
-	Timeline      uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// When the fetch was sent, in Unix nanoseconds.
+	FetchWallTime int64 `protobuf:"varint,5,opt,name=fetch_wall_time,json=fetchWallTime,proto3" json:"fetch_wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,6 +1293,13 @@ func (x *FreshEpoch) GetEpoch() uint64 {
 func (x *FreshEpoch) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
+	}
+	return 0
+}
+
+func (x *FreshEpoch) GetFetchWallTime() int64 {
+	if x != nil {
+		return x.FetchWallTime
 	}
 	return 0
 }
@@ -1397,13 +1406,14 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\"G\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"r\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x01\n" +
 	"\n" +
 	"FreshEpoch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline*\x8b\x02\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
+	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime*\x8b\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +
