@@ -38,6 +38,8 @@ type beaconSchedule struct {
 	hasNews                 bool
 	lastSend                time.Duration
 	nextBeacon, nextDetails time.Duration
+	// lostBatchCount is the total in the last details.
+	lostBatchCount int
 }
 
 func (k *link) getSilence(now time.Duration) time.Duration {
@@ -122,8 +124,9 @@ func (l *leader) maybeSendBeacon() {
 		}
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
-	if now >= schedule.nextDetails {
-		schedule.nextDetails = now + detailsInterval
+	// The primary must know of lost batches before it sees this site catch up.
+	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
+		schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
 		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
 		if l.link.getSilence(now) >= failover.LinkTimeout {
 			recipients = nil

@@ -71,6 +71,7 @@ func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duratio
 		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
+		shards.LostBatchCount += int(entry.LostBatchCount)
 		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
 		if entry.Refill == wire.Refill_REFILL_FETCHING {
 			shards.FetchingCount++

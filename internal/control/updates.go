@@ -31,7 +31,7 @@ type leaderView struct {
 
 type updateSchedule struct {
 	hasNews              bool
-	lastSend, lastStatus time.Duration
+	lastSend, nextStatus time.Duration
 }
 
 // getControlLeader returns zero unless a live leader has been heard from recently.
@@ -92,7 +92,7 @@ func (l *leader) announceState() {
 	update := l.newUpdate()
 	update.State = l.state
 	l.broadcast(update)
-	l.beacons = beaconSchedule{}
+	l.beacons, l.updates.nextStatus = beaconSchedule{}, 0
 }
 
 func (l *leader) maybeSendUpdates() {
@@ -110,12 +110,12 @@ func (l *leader) maybeSendUpdates() {
 
 // sendStatus gives every node the material to answer GetStatus on its own.
 func (l *leader) sendStatus() {
-	interval := max(idleInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
-	if l.env.Now()-l.updates.lastStatus < interval {
+	if l.env.Now() < l.updates.nextStatus {
 		return
 	}
+	interval := max(idleInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
 	update := l.newUpdate()
 	update.Status = wire.Marshal(l.buildStatus())
-	l.view.status, l.updates.lastStatus = update, l.env.Now()
+	l.view.status, l.updates.nextStatus = update, l.env.Now()+interval
 	l.broadcast(update)
 }

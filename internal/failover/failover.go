@@ -39,6 +39,7 @@ type Shards struct {
 	LeaderlessCount int
 	FirstLeaderless kv.ShardID
 	InDoubtCount    int
+	LostBatchCount  int
 	// FetchingCount standby shards are fetching a row diff.
 	FetchingCount int
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.

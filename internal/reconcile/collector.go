@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxActiveSources bounds the lost batches that are being fetched or merged.
+	// maxActiveSources bounds the shards whose batches are being fetched or merged.
 	maxActiveSources = 64
 	// maxCommitsInFlight leaves most of the site's capacity to its clients.
 	maxCommitsInFlight = 4
@@ -57,9 +57,11 @@ type source struct {
 	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
 	requestID      uint64
 	requestedCount uint32
-	// sequence is the batch that is being merged, or zero. rows are its uncommitted writes.
-	sequence uint64
-	rows     []*pb.Mutation
+	// sequence is the last of batchCount batches that are being merged, or zero.
+	// rows are their uncommitted writes.
+	sequence   uint64
+	batchCount uint32
+	rows       []*pb.Mutation
 	// isBusy is set while a job or a gateway call is in flight.
 	isBusy   bool
 	nextStep time.Duration
@@ -77,7 +79,7 @@ func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
 		c.assignSources(message)
 		return
 	case *wire.FetchLostResult:
-		c.receiveBatch(message)
+		c.receiveBatches(message)
 		return
 	case *wire.SiteState:
 		if message.Mode.Version != c.state.GetMode().GetVersion() {
@@ -156,14 +158,14 @@ func (c *Collector) fetchBatch(s *source) {
 	c.env.Send(kv.NodeID(s.Leader), request)
 }
 
-func (c *Collector) receiveBatch(result *wire.FetchLostResult) {
+func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 	for _, s := range c.sources {
 		if s.requestID == 0 || s.requestID != result.RequestId {
 			continue
 		}
 		s.requestID, s.nextStep = 0, 0
-		if result.Lost.GetBatch() != nil {
-			c.decodeBatch(s, result.Lost)
+		if len(result.Lost) > 0 {
+			c.decodeBatches(s, result.Lost)
 			return
 		}
 		s.mergedCount, s.nextStep = s.requestedCount, c.env.Now()+pollInterval
@@ -173,12 +175,12 @@ func (c *Collector) receiveBatch(result *wire.FetchLostResult) {
 	}
 }
 
-func (c *Collector) decodeBatch(s *source, lost *wire.LostBatch) {
+func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var rows []*pb.Mutation
 	var err error
 	shard, timelines := s.Shard, c.state.Timelines
-	s.sequence, s.isBusy = lost.Sequence, true
-	c.env.Go(func() { rows, err = convertBatch(shard, lost, timelines) }, func() {
+	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
+	c.env.Go(func() { rows, err = convertBatches(shard, batches, timelines) }, func() {
 		if err != nil {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
 			s.sequence, s.nextStep = 0, c.env.Now()+fetchTimeout
@@ -188,17 +190,22 @@ func (c *Collector) decodeBatch(s *source, lost *wire.LostBatch) {
 	})
 }
 
-// convertBatch returns the rows for the commits of lost that timelines does not contain.
-func convertBatch(shard uint32, lost *wire.LostBatch, timelines []*wire.Timeline) ([]*pb.Mutation, error) {
-	commits, err := lost.Batch.DecodeCommits()
-	if err != nil {
-		return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
-	}
+// convertBatches returns the rows for the commits in batches that timelines does not contain.
+func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.Timeline) ([]*pb.Mutation, error) {
 	var rows []*pb.Mutation
-	for _, commit := range commits {
-		isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
-		if !isLive && !IsOwnTransaction(commit.ID) {
-			rows = appendRows(rows, shard, lost, commit)
+	for _, lost := range batches {
+		if lost.Batch == nil {
+			return nil, fmt.Errorf("lost batch %d has no change batch", lost.Sequence)
+		}
+		commits, err := lost.Batch.DecodeCommits()
+		if err != nil {
+			return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
+		}
+		for _, commit := range commits {
+			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
+			if !isLive && !IsOwnTransaction(commit.ID) {
+				rows = appendRows(rows, shard, lost, commit)
+			}
 		}
 	}
 	return rows, nil
@@ -208,7 +215,7 @@ func convertBatch(shard uint32, lost *wire.LostBatch, timelines []*wire.Timeline
 func (c *Collector) commitRows(s *source) {
 	if len(s.rows) == 0 {
 		s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
-		s.mergedCount++
+		s.mergedCount += s.batchCount
 		c.fetchBatch(s)
 		return
 	}

@@ -120,8 +120,12 @@ func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 		l.appendRecords().AddDiscardLost(request.DiscardUpTo)
 	}
 	result := &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId}
-	if i := slices.IndexFunc(lost, func(batch *wire.LostBatch) bool { return batch.Sequence > request.AfterSequence }); i >= 0 {
-		result.Lost = lost[i]
+	const maxResultBytes = 256 << 10
+	byteCount := 0
+	for _, batch := range lost {
+		if batch.Sequence > request.AfterSequence && byteCount < maxResultBytes {
+			result.Lost, byteCount = append(result.Lost, batch), byteCount+batch.SizeVT()
+		}
 	}
 	l.env.Send(from, result)
 }

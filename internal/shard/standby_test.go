@@ -42,10 +42,11 @@ func (c *testCluster) listLostKeys(site *testSite) (keys []string) {
 	c.t.Helper()
 	for sequence := uint64(0); ; {
 		c.send(c.waitForLeader(site), &wire.FetchLost{AfterSequence: sequence})
-		lost := take[*wire.FetchLostResult](c).Lost
-		if lost == nil {
+		batches := take[*wire.FetchLostResult](c).Lost
+		if len(batches) == 0 {
 			return keys
 		}
+		lost := batches[0]
 		commits, err := lost.Batch.DecodeCommits()
 		if err != nil {
 			c.t.Fatal(err)

@@ -270,7 +270,7 @@ func (x *LostBatch) GetBatch() *ChangeBatch {
 	return nil
 }
 
-// FetchLost asks a shard leader for its first lost batch above a sequence
+// FetchLost asks a shard leader for its first lost batches above a sequence
 // number. The leader also deletes its lost batches up to discard_up_to.
 type FetchLost struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -344,8 +344,8 @@ type FetchLostResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Absent if there is none.
-	Lost          *LostBatch `protobuf:"bytes,3,opt,name=lost,proto3" json:"lost,omitempty"`
+	// Ascending by sequence. Empty if there are none.
+	Lost          []*LostBatch `protobuf:"bytes,3,rep,name=lost,proto3" json:"lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,7 +394,7 @@ func (x *FetchLostResult) GetRequestId() uint64 {
 	return 0
 }
 
-func (x *FetchLostResult) GetLost() *LostBatch {
+func (x *FetchLostResult) GetLost() []*LostBatch {
 	if x != nil {
 		return x.Lost
 	}
@@ -435,7 +435,7 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12,\n" +
-	"\x04lost\x18\x03 \x01(\v2\x18.plimsoll.wire.LostBatchR\x04lostB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x04lost\x18\x03 \x03(\v2\x18.plimsoll.wire.LostBatchR\x04lostB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_standby_proto_rawDescOnce sync.Once
