@@ -3,6 +3,7 @@ package failover
 import (
 	"slices"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -79,6 +80,10 @@ func (t *transition) followRemote() {
 	if t.getRole().IsPrimary() {
 		// A site that was restored from old disks may end below the divergence.
 		divergence = min(divergence, t.Shards.Complete)
+	}
+	if t.isRunning(pb.ProcedureKind_REJOIN) && t.getRole().IsPrimary() && t.Shards.LastCommit == 0 {
+		// A site that was initialized again has closed timestamps of the first timeline, but none of its commits.
+		divergence = 0
 	}
 	t.enterTimeline(wire.Role_ROLE_STANDBY, t.state.Remote.Timelines, divergence)
 	t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
