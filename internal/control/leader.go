@@ -3,8 +3,6 @@ package control
 import (
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -152,9 +150,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 	if next == nil {
 		return
 	}
-	if !proto.Equal(failover.Summarize(next), failover.Summarize(l.state)) {
-		next.SummaryVersion = next.Version
-	}
+	failover.StampSummary(l.state, next)
 	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next})
 }
 

@@ -21,6 +21,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -65,7 +67,7 @@ type Observation struct {
 	Shards Shards
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
-	// Remote and RemoteMembers are the latest from the other site, or nil.
+	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
@@ -156,6 +158,14 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		summary.PromotionId = state.SiteProcedure.Id
 	}
 	return summary
+}
+
+// StampSummary gives next, the successor of current, a new summary version if
+// its summary differs. The other site acts on a summary only if its version is new.
+func StampSummary(current, next *wire.SiteState) {
+	if !proto.Equal(Summarize(next), Summarize(current)) {
+		next.SummaryVersion = next.Version
+	}
 }
 
 func (t *transition) edit() *wire.SiteState {

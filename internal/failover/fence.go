@@ -76,6 +76,8 @@ func (t *transition) fenceForTimeline(relation relation) {
 	case relation == descendant && t.isHandoverAccepted():
 	case relation == descendant:
 		t.supersede(wire.Fence_SUPERSEDED)
+	case t.Remote == nil:
+		// An operator has promoted this site although it knew of the sibling, which is silent.
 	case remote.Role.IsPrimary() && remote.Timelines[len(remote.Timelines)-1].Id != t.state.RejectedTimeline:
 		t.supersede(wire.Fence_SIBLING)
 	}

@@ -36,8 +36,12 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.Complete), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
 		t.state.Site, t.Shards.Complete, describeLoss(procedure.LossWindow))
-	if t.getRole() == wire.Role_ROLE_STANDBY && t.LinkSilence >= fenceTimeout {
+	switch {
+	case t.getRole() != wire.Role_ROLE_STANDBY:
+	case t.LinkSilence >= fenceTimeout:
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+	default:
+		procedure.Message = "the old primary is asked to fence itself, which narrows the loss; " + procedure.Message
 	}
 	return procedure, nil
 }

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -62,31 +63,34 @@ func (b *balancer) resizeShard(shard, replicaCount int) {
 	}
 }
 
-// moveReplica moves one replica from the busiest node to the idlest, unless they
-// are balanced. It prefers a replica that is not in current, which costs no extra
-// copy, and then a shard that has not changed yet.
+// moveReplica moves one replica to the idlest node from a node with the most
+// replicas, unless they are balanced. It prefers a replica that is not in current,
+// which costs no extra copy, and then a shard that has not changed yet.
 func (b *balancer) moveReplica(current []*wire.Placement) bool {
-	busiest, idlest := slices.MaxFunc(b.nodes, b.compareLoad), slices.MinFunc(b.nodes, b.compareLoad)
-	if b.replicaCounts[busiest]-b.replicaCounts[idlest] <= 1 {
+	highestCount, idlest := b.replicaCounts[slices.MaxFunc(b.nodes, b.compareLoad)], slices.MinFunc(b.nodes, b.compareLoad)
+	if highestCount-b.replicaCounts[idlest] <= 1 {
 		return false
 	}
-	bestShard, bestCost := -1, 0
+	var best *uint32
+	bestCost := math.MaxInt
 	for shard, replicas := range b.shards {
-		if !slices.Contains(replicas, busiest) || slices.Contains(replicas, idlest) {
-			continue
-		}
-		cost := 0
-		if slices.Contains(current[shard].Nodes, busiest) {
-			cost = 1 + len(Subtract(replicas, current[shard].Nodes))
-		}
-		if bestShard < 0 || cost < bestCost {
-			bestShard, bestCost = shard, cost
+		for index, node := range replicas {
+			if b.replicaCounts[node] < highestCount || slices.Contains(replicas, idlest) {
+				continue
+			}
+			cost := 0
+			if slices.Contains(current[shard].Nodes, node) {
+				cost = 1 + len(Subtract(replicas, current[shard].Nodes))
+			}
+			if cost < bestCost {
+				best, bestCost = &replicas[index], cost
+			}
 		}
 	}
-	// busiest has more shards than idlest, so one of them is not on idlest.
-	b.shards[bestShard][slices.Index(b.shards[bestShard], busiest)] = idlest
-	b.replicaCounts[busiest]--
+	// The busiest node has more shards than idlest, so one of them is not on idlest.
+	b.replicaCounts[*best]--
 	b.replicaCounts[idlest]++
+	*best = idlest
 	return true
 }
 

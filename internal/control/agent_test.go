@@ -1,0 +1,196 @@
+package control
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func TestEpochsIncreaseAcrossFailures(t *testing.T) {
+	s := newSite(t, config.Primary, 4)
+	var last kv.Epoch
+	for _, step := range []struct {
+		name string
+		run  func()
+	}{
+		{"nothing", func() {}},
+		{"the end of a range", func() { l := s.getLeader().agent.leader; l.sequencer.next = l.sequencer.limit }},
+		{"a paused leader", func() { s.getLeader().isPaused = true }},
+		{"a restart of all nodes", func() {
+			for _, n := range s.nodes {
+				s.restart(n)
+			}
+		}},
+		{"a wiped leader", func() { s.wipe(s.getLeader()) }},
+		{"another wiped node", func() { s.wipe(s.nodes[1]) }},
+		{"the loss of all control replicas", func() {
+			for _, n := range s.nodes[:3] {
+				s.wipe(n)
+			}
+			s.advance(time.Second)
+			s.route(4, 4, &wire.ShardReports{Reports: []*wire.ShardReport{{CompleteTimestamp: uint64(last.Timestamp())}}})
+			s.settle()
+			for _, n := range s.nodes {
+				if _, err := n.agent.ReformGroups(&pb.ReformGroupsRequest{}); err != nil {
+					t.Fatal(err)
+				}
+			}
+		}},
+	} {
+		step.run()
+		s.advance(6 * time.Second)
+		for range 2 {
+			epoch := s.fetchEpoch()
+			if epoch <= last {
+				t.Fatalf("after %s, epoch %d follows %d", step.name, epoch, last)
+			}
+			last = epoch
+		}
+	}
+}
+
+func TestStandbyIssuesNoEpoch(t *testing.T) {
+	if epoch := newSite(t, config.Standby, 3).fetchEpoch(); epoch != 0 {
+		t.Fatalf("a standby issued epoch %d", epoch)
+	}
+}
+
+func TestCutIsReplicatedBeforeUse(t *testing.T) {
+	s := newSite(t, config.Standby, 4)
+	s.report(50, 0, func(shards []*wire.ShardReport) { shards[2].CompleteTimestamp = 30 })
+	s.requireCut(30, 0)
+	s.nodes[1].isLogStalled, s.nodes[2].isLogStalled = true, true
+	s.report(60, 30, nil)
+	s.requireCut(30, 30)
+	s.nodes[1].isLogStalled, s.nodes[2].isLogStalled = false, false
+	s.advance(100 * time.Millisecond)
+	s.requireCut(60, 30)
+	for _, n := range s.nodes {
+		s.restart(n)
+	}
+	s.advance(time.Second)
+	s.requireCut(60, 0)
+}
+
+func TestCutIgnoresUnusableReports(t *testing.T) {
+	for name, edit := range map[string]func(*wire.ShardReport){
+		"another mode": func(report *wire.ShardReport) { report.ModeVersion = 2 },
+		"stale base":   func(report *wire.ShardReport) { report.BaseStale = true },
+		"lost disk": func(report *wire.ShardReport) {
+			report.Term, report.CompleteTimestamp, report.AppliedTimestamp = 9, 0, 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, config.Standby, 3)
+			s.report(10, 10, nil)
+			s.report(20, 20, func(shards []*wire.ShardReport) { edit(shards[1]) })
+			s.requireCut(10, 10)
+		})
+	}
+}
+
+func TestRefillsKeepOldCutUntilAllAreStaged(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	s.report(10, 10, func(shards []*wire.ShardReport) {
+		shards[0].Refill, shards[1].Refill = wire.Refill_REFILL_STAGED, wire.Refill_REFILL_FETCHING
+	})
+	if getLast[*wire.SiteProgress](s.nodes[2]).RefillsStaged {
+		t.Fatal("refills may be installed while shard 1 is fetching")
+	}
+	s.report(20, 20, func(shards []*wire.ShardReport) { shards[0].CompleteTimestamp, shards[0].FloorTimestamp = 50, 50 })
+	s.requireCut(20, 10)
+	s.report(50, 50, func(shards []*wire.ShardReport) { shards[0].FloorTimestamp = 50 })
+	s.requireCut(50, 50)
+}
+
+func TestStatusNamesWhatPinsTheCut(t *testing.T) {
+	for _, test := range []struct {
+		role          config.Role
+		edit          func(*wire.ShardReport)
+		expectedCause string
+	}{
+		{config.Primary, func(report *wire.ShardReport) { report.CompleteTimestamp, report.InDoubtCount = 1, 7 }, "has 7 transactions in doubt"},
+		{config.Standby, func(report *wire.ShardReport) { report.CompleteTimestamp, report.AppliedTimestamp = 1, 1 }, "is slow to receive"},
+		{config.Standby, func(report *wire.ShardReport) { report.AppliedTimestamp = 1 }, "is slow to apply"},
+		{config.Standby, func(report *wire.ShardReport) { report.Shard = 0 }, "has no leader"},
+	} {
+		s := newSite(t, test.role, 4)
+		for timestamp := range uint64(10) {
+			s.route(100, 1, &wire.Beacon{Site: "remote", Summary: failover.Summarize(s.initial)})
+			s.report(timestamp+2, timestamp+2, func(shards []*wire.ShardReport) { test.edit(shards[3]) })
+		}
+		standby := s.nodes[1].agent.GetStatus().Standby
+		if standby.PinningShard != 3 || standby.PinningNode != 4 || !strings.Contains(standby.PinningCause, test.expectedCause) {
+			t.Errorf("got %v, expected shard 3, node 4 and %q", standby, test.expectedCause)
+		}
+		s.advance(2 * failover.LinkTimeout)
+		if cause := s.nodes[1].agent.GetStatus().Standby.PinningCause; !strings.Contains(cause, "silent") {
+			t.Errorf("the cause is %q, expected a silent link", cause)
+		}
+	}
+}
+
+func TestStatusAnswersWithoutQuorum(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	s.report(10, 0, nil)
+	if status := s.nodes[2].agent.GetStatus(); !status.Available || status.Watermark != 10 {
+		t.Fatalf("a working site has status %v", status)
+	}
+	s.nodes[0].isPaused, s.nodes[1].isPaused = true, true
+	s.advance(2 * time.Second)
+	if status := s.nodes[2].agent.GetStatus(); status.Available || status.ControlLeader != 0 || status.Nodes[0].Alive || len(status.Shards) != testShardCount {
+		t.Fatalf("a site without a quorum has status %v", status)
+	}
+}
+
+func TestFenceSurvivesRestartAndReachesWipedNode(t *testing.T) {
+	s := newSite(t, config.Primary, 4)
+	// A node outside the control group passes the beacon on.
+	s.route(100, 4, &wire.Beacon{Site: "remote", Summary: &wire.SiteSummary{
+		Version: 5, Role: wire.Role_ROLE_PRIMARY, Timelines: []*wire.Timeline{s.initial.Timelines[0], {Id: 2, ForkTimestamp: 10}},
+	}})
+	s.advance(100 * time.Millisecond)
+	s.drops = func(kv.NodeID, kv.NodeID) bool { return true }
+	s.restart(s.nodes[3])
+	s.wipe(s.nodes[1])
+	s.advance(time.Second)
+	if state := getLast[*wire.SiteState](s.nodes[1]); state != nil {
+		t.Fatalf("a wiped node that has heard nothing published %v", state)
+	}
+	if role := getLast[*wire.SiteState](s.nodes[3]).Mode.Role; role != wire.Role_ROLE_FENCED_PRIMARY {
+		t.Fatalf("a restarted node has role %v", role)
+	}
+	s.drops = nil
+	s.advance(time.Second)
+	if role := getLast[*wire.SiteState](s.nodes[1]).GetMode().GetRole(); role != wire.Role_ROLE_FENCED_PRIMARY {
+		t.Fatalf("the wiped node has role %v", role)
+	}
+}
+
+func TestDryRunChangesNothing(t *testing.T) {
+	s := newSite(t, config.Primary, 4)
+	var result *pb.Procedure
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 2}}, DryRun: true}
+	s.nodes[3].agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { result = procedure })
+	s.advance(time.Second)
+	if version := s.getLeader().agent.GetState().Version; result.GetState() != pb.Procedure_PLANNED || version != 1 {
+		t.Fatalf("got %v and state version %d, expected a plan and version 1", result, version)
+	}
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	n := s.nodes[0]
+	n.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: snapshotKey, Value: wire.Marshal(&wire.ControlSnapshot{FormatVersion: formatVersion + 1})}}}, nil)
+	n.log.Sync()
+	if _, err := NewAgent(n.env, n.log, n.agent.config); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Fatalf("got error %v, expected one that names the format version", err)
+	}
+}

@@ -1,0 +1,191 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const testShardCount = 4
+
+// testSite runs the agents of one site. Tests play the workers, gateways and the other site.
+type testSite struct {
+	t       *testing.T
+	initial *wire.SiteState
+	nodes   []*testNode // node i+1 at index i
+	// drops, which may be nil, selects the messages that the network loses.
+	drops func(from, to kv.NodeID) bool
+	seed  uint64
+}
+
+type testNode struct {
+	id                     kv.NodeID
+	env                    *actortest.Env
+	log                    *memlog.Log
+	agent                  *Agent
+	isPaused, isLogStalled bool
+	inbox                  []delivery
+	// received holds what the node's other actors were sent.
+	received []wire.Message
+}
+
+type delivery struct {
+	from    kv.NodeID
+	message wire.Message
+}
+
+// newSite starts nodeCount nodes with role. The other site is the single node 100.
+func newSite(t *testing.T, role config.Role, nodeCount int) *testSite {
+	deployment := &config.Config{
+		DeploymentID: "test", ShardCount: testShardCount, Nodes: []config.Node{{ID: 100, Site: "remote"}},
+		Sites: []config.Site{{Name: "local", Role: role, ReplicaCount: 3}, {Name: "remote", ReplicaCount: 1}},
+	}
+	s := &testSite{t: t}
+	for id := range kv.NodeID(nodeCount) {
+		deployment.Nodes = append(deployment.Nodes, config.Node{ID: id + 1, Site: "local", PeerAddress: fmt.Sprint("node:", id+1)})
+		s.nodes = append(s.nodes, &testNode{id: id + 1, log: memlog.New()})
+	}
+	s.initial = NewInitialState(deployment, "local")
+	for _, n := range s.nodes {
+		n.log.Append(Bootstrap(n.id, s.initial), nil)
+		n.log.Sync()
+		s.restart(n)
+	}
+	s.advance(time.Second)
+	return s
+}
+
+func (s *testSite) restart(n *testNode) {
+	s.seed++
+	n.log.Crash()
+	n.env, n.inbox, n.received, n.isPaused = actortest.NewEnv(s.seed), nil, nil, false
+	var err error
+	if n.agent, err = NewAgent(n.env, n.log, Config{Self: n.id, InitialState: s.initial, LagLimit: 10 * time.Second}); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *testSite) wipe(n *testNode) {
+	n.log = memlog.New()
+	s.restart(n)
+}
+
+func (s *testSite) advance(duration time.Duration) {
+	for range duration / actor.TickInterval {
+		for _, n := range s.nodes {
+			if n.env.Clock += actor.TickInterval; !n.isPaused {
+				n.agent.Tick()
+			}
+		}
+		s.settle()
+	}
+}
+
+// settle delivers messages and syncs logs until nothing more happens.
+func (s *testSite) settle() {
+	for isBusy := true; isBusy; {
+		isBusy = false
+		for _, n := range s.nodes {
+			if n.isPaused {
+				continue
+			}
+			for _, d := range n.inbox {
+				n.agent.Receive(d.from, d.message)
+			}
+			n.inbox = nil
+			n.env.Flush(n.agent)
+			if !n.isLogStalled && n.log.PendingCount() > 0 {
+				n.log.Sync()
+				isBusy = true
+			}
+			for _, sent := range n.env.Sent {
+				s.route(n.id, sent.To, sent.Message)
+				isBusy = true
+			}
+			n.env.Sent = nil
+		}
+	}
+}
+
+func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
+	if int(to) > len(s.nodes) || from != to && s.drops != nil && s.drops(from, to) {
+		return
+	}
+	n := s.nodes[to-1]
+	if first, _ := actor.Route(message, 1); first == actor.Agent {
+		n.inbox = append(n.inbox, delivery{from, message})
+	} else {
+		n.received = append(n.received, message)
+	}
+}
+
+// getLast returns the last message of its type that n's other actors got, or nil.
+func getLast[Message wire.Message](n *testNode) (last Message) {
+	for _, message := range slices.Backward(n.received) {
+		if last, matches := message.(Message); matches {
+			return last
+		}
+	}
+	return last
+}
+
+func (s *testSite) getLeader() *testNode {
+	s.t.Helper()
+	for _, n := range s.nodes {
+		if n.agent.leader != nil && !n.isPaused {
+			return n
+		}
+	}
+	s.t.Fatal("the control group has no leader")
+	return nil
+}
+
+// fetchEpoch returns the leader's answer, which is zero if it issues no epoch.
+func (s *testSite) fetchEpoch() kv.Epoch {
+	s.t.Helper()
+	leader := s.getLeader()
+	leader.received = nil
+	s.route(leader.id, leader.id, &wire.EpochRequest{Sequence: 1})
+	s.settle()
+	return kv.Epoch(getLast[*wire.EpochResponse](leader).GetEpoch())
+}
+
+// report has the last node report all shards with the given timestamps, after edit has changed them.
+func (s *testSite) report(complete, applied uint64, edit func(shards []*wire.ShardReport)) {
+	var reports []*wire.ShardReport
+	for shard := range uint32(testShardCount) {
+		reports = append(reports, &wire.ShardReport{
+			Shard: shard, Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, CompleteTimestamp: complete, AppliedTimestamp: applied,
+		})
+	}
+	if edit != nil {
+		edit(reports)
+	}
+	last := s.nodes[len(s.nodes)-1].id
+	s.route(last, last, &wire.ShardReports{Reports: reports})
+	s.advance(100 * time.Millisecond)
+}
+
+func (s *testSite) requireDead(n *testNode, expected ...uint32) {
+	s.t.Helper()
+	if dead := getLast[*wire.Liveness](n).GetDead(); !slices.Equal(dead, expected) {
+		s.t.Fatalf("node %d takes nodes %v for dead, expected %v", n.id, dead, expected)
+	}
+}
+
+func (s *testSite) requireCut(cut, visibleCut uint64) {
+	s.t.Helper()
+	for _, n := range s.nodes {
+		if progress := getLast[*wire.SiteProgress](n); !n.isPaused && (progress.GetCut() != cut || progress.GetVisibleCut() != visibleCut) {
+			s.t.Fatalf("node %d has progress %v, expected cut %d and visible cut %d", n.id, progress, cut, visibleCut)
+		}
+	}
+}
