@@ -6,6 +6,7 @@
 package demo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -101,7 +102,10 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	}
 	for index, step := range steps {
 		fmt.Fprintf(d.Narration, "[%d/%d] %s\n", index+1, len(steps), step.title)
-		if err := step.run(ctx); err != nil {
+		if err := cmp.Or(step.run(ctx), ctx.Err()); err != nil {
+			if errors.Is(ctx.Err(), context.Canceled) {
+				err = context.Cause(ctx)
+			}
 			return d.report, fmt.Errorf("step %d (%s): %w", index+1, step.title, err)
 		}
 	}

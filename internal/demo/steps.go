@@ -59,7 +59,7 @@ func (d *demo) runHealthyLoad(ctx context.Context) error {
 	if lag := result.StandbyLagP99Ms; lag != nil {
 		d.narrate("Commits are visible on the standby after %.0f ms (p99).", *lag)
 	}
-	return ctx.Err()
+	return nil
 }
 
 // finishLoad waits for load to end, and counts its commits.

@@ -188,6 +188,9 @@ func (c *Cluster) AddNode(ctx context.Context, site string) (kv.NodeID, error) {
 func (c *Cluster) appendNodeToConfig(site string) (config.Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if _, err := c.config.FindSite(site); err != nil {
+		return config.Node{}, err
+	}
 	id := slices.Max(config.NodeIDs(c.config.Nodes)) + 1
 	if id > c.state.Ports.getMaxNodeID() {
 		return config.Node{}, fmt.Errorf("this local cluster has ports for at most %d nodes", c.state.Ports.getMaxNodeID())

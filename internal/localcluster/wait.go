@@ -101,8 +101,8 @@ func (c *Cluster) WaitUntil(ctx context.Context, ids []kv.NodeID, check func(*pl
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	err := forEachNode(ids, func(id kv.NodeID) error { return c.waitForNode(ctx, abort, id, check) })
-	if cause := context.Cause(ctx); errors.Is(cause, errNotRunning) {
-		return cause
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		return context.Cause(ctx) // Each node's last status matters only after a timeout.
 	}
 	return err
 }
