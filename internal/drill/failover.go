@@ -36,7 +36,7 @@ type fork struct {
 	// point holds the abandoned timeline and the fork timestamp.
 	point      workload.CommitPoint
 	lossWindow checker.Interval
-	// bytesBefore is meteredStore.committedBytes when shipping stopped.
+	// bytesBefore is Session.CommittedBytes when shipping stopped.
 	bytesBefore int64
 	// shippedBefore is countShippedBytes at the promotion.
 	shippedBefore int64
