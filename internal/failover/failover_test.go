@@ -121,7 +121,7 @@ func TestPromotionNeedsCompleteCut(t *testing.T) {
 	west.state.Remote = Summarize(east.state)
 	west.requireRefusal(promote, "first copy")
 
-	east, west = newSites(t)
+	_, west = newSites(t)
 	west.complete = 0
 	west.requireRefusal(promote, "no complete cut")
 
