@@ -220,6 +220,8 @@ type Stats struct {
 	WrittenBytes uint64
 	// CompactionDebtBytes estimates the compaction work that is due.
 	CompactionDebtBytes uint64
+	// PendingCompactionCount is the compactions that run or wait for a slot.
+	PendingCompactionCount int
 	// MaxReadAmplification is the highest number of sorted runs in one shard.
 	MaxReadAmplification   int
 	CacheBytes             int64
@@ -230,6 +232,7 @@ type Stats struct {
 func (engine *Engine) GetStats() Stats {
 	cache := engine.cache.Metrics()
 	stats := Stats{WrittenBytes: engine.writtenBytes.Load(), CacheBytes: cache.Size, CacheHits: cache.Hits, CacheMisses: cache.Misses}
+	stats.PendingCompactionCount = engine.scheduler.countPending()
 	for _, b := range engine.listOpenBases() {
 		b.addStats(&stats)
 	}

@@ -11,6 +11,8 @@ import (
 // grants them first come, first served. Shards fill at the same rate, so without
 // it they would all compact at once and take every core from transactions.
 type compactionScheduler struct {
+	concurrency int
+
 	mutex sync.Mutex
 	// changed is signaled on every change of the fields below.
 	changed   *sync.Cond
@@ -23,7 +25,7 @@ type compactionScheduler struct {
 }
 
 func newCompactionScheduler(concurrency int) *compactionScheduler {
-	scheduler := &compactionScheduler{freeCount: concurrency}
+	scheduler := &compactionScheduler{concurrency: concurrency, freeCount: concurrency}
 	scheduler.changed = sync.NewCond(&scheduler.mutex)
 	go scheduler.grantCompactions()
 	return scheduler
@@ -38,6 +40,12 @@ func (scheduler *compactionScheduler) update(change func()) {
 }
 
 func (scheduler *compactionScheduler) stop() { scheduler.update(func() { scheduler.stopped = true }) }
+
+func (scheduler *compactionScheduler) countPending() int {
+	scheduler.mutex.Lock()
+	defer scheduler.mutex.Unlock()
+	return scheduler.concurrency - scheduler.freeCount + len(scheduler.waiting)
+}
 
 func (scheduler *compactionScheduler) grantCompactions() {
 	for client := scheduler.takeNextClient(); client != nil; client = scheduler.takeNextClient() {

@@ -1,0 +1,248 @@
+package storage_test
+
+import (
+	"encoding/binary"
+	"flag"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+)
+
+var (
+	freightSeconds    = flag.Int("freight.seconds", 120, "simulated duration")
+	freightScale      = flag.Int("freight.scale", 1, "initial data, in multiples of 5 million shipments")
+	freightInterval   = flag.Int("freight.interval", 10, "simulated seconds between checkpoints")
+	freightRowCache   = flag.Int("freight.rowcache", 32, "row cache of a replica, in MiB")
+	freightBlockCache = flag.Int("freight.blockcache", 8, "block cache per replica, in MiB")
+)
+
+// One of 64 shards at 150,000 freight transactions per second.
+const (
+	freightShardCount       = 2
+	freightCopyCount        = 4
+	freightCommitsPerSecond = 4400
+	freightShipmentCount    = 5_000_000 / 64
+	freightAccountCount     = 100_000 / 64
+	freightLabels           = `","consignee_reference":","port_of_loading_id":"","container_seal_code":","harmonized_tariff":["`
+)
+
+// freightShard drives the copies of one shard, the first as leader.
+type freightShard struct {
+	b             *testing.B
+	random        *rand.Rand
+	stores        []*storage.Store
+	shipmentCount int
+	second        int
+	timestamp     kv.Timestamp
+	mutations     kv.Mutations
+	key, value    []byte
+
+	readCount, loadCount int
+	// longestPause is the longest BeginCheckpoint or FinishCheckpoint.
+	longestPause time.Duration
+}
+
+// drawZipf returns an index below count. Ranks are scrambled and move every 10 s.
+func (shard *freightShard) drawZipf(count int, exponent float64) int {
+	power := 1 - exponent
+	rank := int(math.Pow(1+shard.random.Float64()*(math.Pow(float64(count), power)-1), 1/power))
+	return (rank*2654435761 + shard.second/10*7919) % count
+}
+
+func (shard *freightShard) formatKey(table string, id int, hasSerial bool) []byte {
+	appendNumber := func(key []byte, number int) []byte {
+		for shift := 36; shift >= 0; shift -= 4 {
+			key = append(key, "0123456789abcdef"[number>>shift&15])
+		}
+		return key
+	}
+	key := append(append(append(shard.key[:0], "freight/"...), table...), "/{"...)
+	if shard.key = append(appendNumber(key, id*64), '}'); hasSerial {
+		shard.key = appendNumber(append(shard.key, '/'), int(shard.timestamp)*256)
+	}
+	return shard.key
+}
+
+// put adds a value that compresses about 2:1.
+func (shard *freightShard) put(key []byte, size int) {
+	value := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(shard.value[:0], uint64(shard.timestamp)), 1)
+	for offset := 0; len(value) < size; offset = (offset + 24) % len(freightLabels) {
+		value = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(value, shard.random.Uint64()), shard.random.Uint64())
+		value = append(value, freightLabels[offset:offset+24]...)
+	}
+	shard.value = value
+	shard.mutations = shard.mutations.Append(kv.Mutation{Kind: kv.Put, Key: key, Payload: value[:size]})
+}
+
+// read loads each miss alone, which is the worst case for the base.
+func (shard *freightShard) read(key []byte, expected storage.Result) []byte {
+	leader := shard.stores[0]
+	shard.readCount++
+	_, _, result := leader.Get(key, shard.timestamp, nil)
+	if result == storage.NeedsLoad {
+		shard.loadCount++
+		_, _, result = leader.Get(key, shard.timestamp, runLoad(shard.b, leader, key))
+	}
+	if result != expected {
+		shard.b.Errorf("Get(%q) returned %v, expected %v", key, result, expected)
+	}
+	return key
+}
+
+func (shard *freightShard) addToAccount() {
+	leader, key := shard.stores[0], shard.formatKey("account", shard.drawZipf(freightAccountCount, 0.99), false)
+	if _, result := leader.GetInteger(key, nil); result == storage.NeedsLoad {
+		leader.GetInteger(key, runLoad(shard.b, leader, key))
+	}
+	var payload [binary.MaxVarintLen64]byte
+	operand := kv.UnboundedOperand(shard.random.Int64N(2_000_000) - 1_000_000)
+	shard.mutations = shard.mutations.Append(kv.Mutation{Kind: kv.Add, Key: key, Payload: operand.Append(payload[:0])})
+}
+
+func (shard *freightShard) commit() {
+	shard.timestamp++
+	for _, store := range shard.stores {
+		store.Apply(kv.Commit{Timestamp: shard.timestamp, Mutations: shard.mutations})
+	}
+	shard.mutations = shard.mutations[:0]
+}
+
+// runTransaction draws from 100 transactions with their home on this shard and 88
+// postings of transactions on other shards.
+func (shard *freightShard) runTransaction() {
+	switch draw := shard.random.IntN(188); {
+	case draw < 55:
+		id := shard.drawZipf(shard.shipmentCount, 0.6)
+		key := shard.read(shard.formatKey("shipment", id, false), storage.Found)
+		shard.stores[0].HasChangedSince(key, shard.timestamp)
+		shard.put(key, 256)
+		shard.put(shard.formatKey("event", id, true), 128)
+	case draw < 65:
+		id := shard.random.IntN(shard.shipmentCount)
+		shard.put(shard.read(shard.formatKey("declaration", id, true), storage.Absent), 1024)
+		shard.put(shard.formatKey("event", id, true), 128)
+	case draw < 90:
+		id := shard.shipmentCount + int(shard.timestamp)
+		shard.put(shard.read(shard.formatKey("shipment", id, false), storage.Absent), 256)
+		shard.put(shard.formatKey("invoice", id, false), 256)
+		shard.addToAccount()
+	case draw < 100:
+		shard.put(shard.read(shard.formatKey("invoice", shard.drawZipf(shard.shipmentCount/5, 0.6), false), storage.Found), 256)
+		shard.addToAccount()
+	default:
+		shard.addToAccount()
+	}
+	shard.commit()
+	if shard.random.IntN(188) < 25 {
+		shard.read(shard.formatKey("shipment", shard.drawZipf(shard.shipmentCount, 0.99), false), storage.Found)
+	}
+}
+
+func (shard *freightShard) checkpoint(at kv.Timestamp) {
+	for _, store := range shard.stores {
+		start := time.Now()
+		checkpoint := store.BeginCheckpoint(at, []storage.Meta{{Key: "state", Value: make([]byte, 200)}})
+		shard.longestPause = max(shard.longestPause, time.Since(start))
+		requireNoError(shard.b, checkpoint.Run())
+		start = time.Now()
+		store.FinishCheckpoint(checkpoint)
+		shard.longestPause = max(shard.longestPause, time.Since(start))
+	}
+}
+
+func (shard *freightShard) loadInitialRows() {
+	for id := range shard.shipmentCount {
+		shard.put(shard.formatKey("shipment", id, false), 256)
+		if id < shard.shipmentCount/5 {
+			shard.put(shard.formatKey("invoice", id, false), 256)
+		}
+		if shard.commit(); (id+1)%freightShipmentCount == 0 {
+			shard.checkpoint(shard.timestamp)
+		}
+	}
+	shard.longestPause = 0
+}
+
+func (shard *freightShard) run() {
+	const checkpointAge = 5
+	for shard.second = 1; shard.second <= *freightSeconds; shard.second++ {
+		for range freightCommitsPerSecond {
+			shard.runTransaction()
+		}
+		if shard.second > checkpointAge && (shard.second-checkpointAge)%*freightInterval == 0 {
+			shard.checkpoint(shard.timestamp - checkpointAge*freightCommitsPerSecond)
+		}
+	}
+	shard.checkpoint(shard.timestamp)
+}
+
+func getCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// runShards returns once the compactions that step caused have ended too.
+func runShards(engine *pebblebase.Engine, shards []*freightShard, step func(*freightShard)) {
+	var group sync.WaitGroup
+	for _, shard := range shards {
+		group.Go(func() { step(shard) })
+	}
+	group.Wait()
+	for engine.GetStats().PendingCompactionCount > 0 {
+		time.Sleep(20 * time.Millisecond)
+	}
+}
+
+// BenchmarkFreight reports the storage cost of one commit on one replica, averaged
+// over a leader and three followers. It runs simulated time as fast as it can, and
+// includes the load generator, garbage collection and compactions. Use -benchtime 1x.
+func BenchmarkFreight(b *testing.B) {
+	const replicaCount = freightShardCount * freightCopyCount
+	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache) * replicaCount << 20})
+	requireNoError(b, err)
+	defer func() { requireNoError(b, engine.Close()) }()
+	shards := make([]*freightShard, freightShardCount)
+	for index := range shards {
+		shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, uint64(index))), shipmentCount: *freightScale * freightShipmentCount}
+		for copyIndex := range freightCopyCount {
+			base, err := engine.OpenBase(kv.ShardID(index*freightCopyCount + copyIndex))
+			requireNoError(b, err)
+			store, _, err := storage.Open(base, storage.Options{RowCacheBytes: *freightRowCache << 20})
+			requireNoError(b, err)
+			shard.stores = append(shard.stores, store)
+		}
+		shards[index] = shard
+	}
+	runShards(engine, shards, (*freightShard).loadInitialRows)
+
+	startTime, startBytes := getCPUTime(b), engine.GetStats().WrittenBytes
+	for b.Loop() {
+		runShards(engine, shards, (*freightShard).run)
+	}
+	stats, commitCount := engine.GetStats(), float64(b.N*replicaCount*freightCommitsPerSecond**freightSeconds)
+	b.ReportMetric(float64((getCPUTime(b)-startTime).Microseconds())/commitCount, "cpu-us/commit")
+	b.ReportMetric(float64(stats.WrittenBytes-startBytes)/commitCount, "disk-B/commit")
+	b.ReportMetric(float64(shards[0].loadCount)/float64(shards[0].readCount), "loads/read")
+	b.ReportMetric(float64(stats.MaxReadAmplification), "runs")
+	b.ReportMetric(float64(stats.TableBytes)/replicaCount/1e6, "table-MB")
+	b.ReportMetric(float64(max(shards[0].longestPause, shards[1].longestPause).Microseconds()), "pause-us")
+	b.ReportMetric(float64(measureTakeover(shards[0].stores[1], shards[0]).Microseconds()), "takeover-us")
+}
+
+// measureTakeover times the first read of a follower with 15 s of commits in its delta.
+func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration {
+	for range 15 * freightCommitsPerSecond {
+		shard.runTransaction()
+	}
+	start := time.Now()
+	follower.HasChangedSince(shard.key, shard.timestamp)
+	return time.Since(start)
+}
