@@ -27,69 +27,117 @@ func (s *Store) freezeDelta(upTo kv.Timestamp) frozenDelta {
 }
 
 // changeCursor merges the sorted runs of a frozenDelta into one Change per key.
+// It is a tournament tree, which needs half the comparisons of a binary heap.
 type changeCursor struct {
 	after, upTo kv.Timestamp
-	// runs is in arrival order. Each starts at its next unread entry.
-	runs []sortedRun
-	// heap holds the indexes of the runs that have entries left.
-	heap []int
+	// runs is in arrival order.
+	runs []runCursor
+	// losers[0] is the index of the run with the lowest key. Node n > 0 holds the run
+	// that lost the comparison between its children 2n and 2n+1. Run i is leaf
+	// len(runs)+i.
+	losers []int
+}
+
+// runCursor is the unread part of a run. key is that of its first entry, if any.
+type runCursor struct {
+	sortedRun
+	key []byte
+	// prefetchSum keeps the compiler from removing the reads of prefetch.
+	prefetchSum byte
+}
+
+const (
+	prefetchCount  = 16
+	prefetchBytes  = 320
+	cacheLineBytes = 64
+)
+
+// prefetch reads the start of the next mutations. Key order is random access to
+// memory that is no longer cached, and these cache misses overlap each other.
+func (run *runCursor) prefetch() {
+	sum := run.prefetchSum
+	for _, entry := range run.entries[:prefetchCount] {
+		mutation := run.data[entry.keyOffset:]
+		for offset := 0; offset < min(len(mutation), prefetchBytes); offset += cacheLineBytes {
+			sum += mutation[offset]
+		}
+	}
+	run.prefetchSum = sum
 }
 
 func (frozen frozenDelta) newCursor(r kv.Range) *changeCursor {
 	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo}
 	for _, segment := range frozen.segments {
 		if run := segment.keyOrder.getRun(segment.data).restrict(r); len(run.entries) > 0 {
-			cursor.heap = append(cursor.heap, len(cursor.runs))
-			cursor.runs = append(cursor.runs, run)
+			cursor.runs = append(cursor.runs, runCursor{sortedRun: run, key: run.entries[0].getKey(run.data)})
 		}
 	}
-	for position := len(cursor.heap)/2 - 1; position >= 0; position-- {
-		cursor.siftDown(position)
+	if len(cursor.runs) == 0 {
+		cursor.runs = []runCursor{{}}
 	}
+	cursor.losers = make([]int, len(cursor.runs))
+	cursor.losers[0] = cursor.buildTree(1)
 	return cursor
 }
 
-// precedes orders runs by their next key and then by arrival.
+// buildTree fills in the subtree of node and returns its winner.
+func (cursor *changeCursor) buildTree(node int) int {
+	if node >= len(cursor.runs) {
+		return node - len(cursor.runs)
+	}
+	winner, loser := cursor.buildTree(2*node), cursor.buildTree(2*node+1)
+	if cursor.precedes(loser, winner) {
+		winner, loser = loser, winner
+	}
+	cursor.losers[node] = loser
+	return winner
+}
+
+// precedes orders runs by their next key and then by arrival, exhausted runs last.
 func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
 	left, right := &cursor.runs[leftIndex], &cursor.runs[rightIndex]
-	order := compareKeys(&left.entries[0], left.data, &right.entries[0], right.data)
+	if len(left.entries) == 0 || len(right.entries) == 0 {
+		return len(left.entries) > 0
+	}
+	order := bytes.Compare(left.key, right.key)
 	return order < 0 || order == 0 && leftIndex < rightIndex
 }
 
-// siftDown is written out because container/heap's indirect calls would dominate
-// the cost of a checkpoint's merge.
-func (cursor *changeCursor) siftDown(position int) {
-	heap := cursor.heap
-	for child := 2*position + 1; child < len(heap); position, child = child, 2*child+1 {
-		if child+1 < len(heap) && cursor.precedes(heap[child+1], heap[child]) {
-			child++
+// foldWinner passes the winning run's mutations of its next key to folder, and
+// finds the next winner.
+func (cursor *changeCursor) foldWinner(folder *changeFolder) {
+	winner := cursor.losers[0]
+	run := &cursor.runs[winner]
+	for key := run.key; len(run.entries) > 0; run.entries = run.entries[1:] {
+		if len(run.entries)%prefetchCount == 0 {
+			run.prefetch()
 		}
-		if !cursor.precedes(heap[child], heap[position]) {
-			return
+		entry := run.entries[0]
+		if run.key = entry.getKey(run.data); !bytes.Equal(run.key, key) {
+			break
 		}
-		heap[position], heap[child] = heap[child], heap[position]
+		if entry.timestamp > cursor.after && entry.timestamp <= cursor.upTo {
+			folder.add(entry.getMutation(run.data), entry.timestamp)
+		}
 	}
+	for node := (len(cursor.runs) + winner) / 2; node > 0; node /= 2 {
+		if cursor.precedes(cursor.losers[node], winner) {
+			winner, cursor.losers[node] = cursor.losers[node], winner
+		}
+	}
+	cursor.losers[0] = winner
 }
 
 // next returns the net change of the next key, and false at the end.
 func (cursor *changeCursor) next() (Change, bool) {
 	var folder changeFolder
-	for len(cursor.heap) > 0 {
-		run := &cursor.runs[cursor.heap[0]]
-		if entry := &run.entries[0]; entry.timestamp > cursor.after && entry.timestamp <= cursor.upTo {
-			mutation, _, _ := kv.Mutations(run.data[entry.offset:]).Cut()
-			if !folder.isEmpty() && !bytes.Equal(mutation.Key, folder.change.Key) {
-				break
-			}
-			folder.add(mutation, entry.timestamp)
+	for {
+		run := &cursor.runs[cursor.losers[0]]
+		if len(run.entries) == 0 || !folder.isEmpty() && !bytes.Equal(run.key, folder.change.Key) {
+			return folder.finish(), !folder.isEmpty()
 		}
-		if run.entries = run.entries[1:]; len(run.entries) == 0 {
-			last := len(cursor.heap) - 1
-			cursor.heap[0], cursor.heap = cursor.heap[last], cursor.heap[:last]
-		}
-		cursor.siftDown(0)
+		cursor.foldWinner(&folder)
 	}
-	return folder.finish(), !folder.isEmpty()
 }
 
 // changeFolder reduces the mutations of one key, in arrival order, to a Change.

@@ -44,15 +44,21 @@ func (c *Checkpoint) write() error {
 	defer batch.Abort()
 	// Rows that enter the cache from now on include this checkpoint (FinishLoad).
 	updatesCache := !c.cache.isEmpty()
+	var updates []Change
 	cursor := c.delta.newCursor(kv.Range{})
 	for change, ok := cursor.next(); ok; change, ok = cursor.next() {
 		if err := batch.Append(change); err != nil {
 			return err
 		}
 		if updatesCache {
-			c.cache.update(change)
+			updates = append(updates, change)
+		}
+		if len(updates) == cacheUpdateCount {
+			c.cache.update(updates)
+			updates = updates[:0]
 		}
 	}
+	c.cache.update(updates)
 	if err := batch.Commit(c.delta.upTo, c.meta); err != nil {
 		return err
 	}

@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
 	"iter"
+	"runtime"
 	"slices"
 	"sort"
 
@@ -144,6 +146,21 @@ func dropPrefix[Element any](elements []Element, count int) []Element {
 		return append([]Element(nil), elements[count:]...)
 	}
 	return elements[:copy(elements, elements[count:])]
+}
+
+// readCommits iterates over the commits in data[start:] and the offsets of their ends.
+func readCommits(data []byte, start int) iter.Seq2[kv.Commit, int] {
+	return func(yield func(kv.Commit, int) bool) {
+		// Decoding is a chain of dependent reads, each of which would wait for memory.
+		// A sequential search brings the data into the CPU cache much faster.
+		runtime.KeepAlive(bytes.Count(data[start:], []byte{0}))
+		for rest := data[start:]; len(rest) > 0; {
+			var commit kv.Commit
+			if commit, rest = cutCommit(rest); !yield(commit, len(data)-len(rest)) {
+				return
+			}
+		}
+	}
 }
 
 // cutCommit decodes the commit at the start of data, which delta.append wrote.

@@ -5,7 +5,6 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
-	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,7 +15,7 @@ import (
 )
 
 var (
-	freightSeconds    = flag.Int("freight.seconds", 120, "simulated duration")
+	freightSeconds    = flag.Int("freight.seconds", 600, "simulated duration")
 	freightScale      = flag.Int("freight.scale", 1, "initial data, in multiples of 5 million shipments")
 	freightInterval   = flag.Int("freight.interval", 10, "simulated seconds between checkpoints")
 	freightRowCache   = flag.Int("freight.rowcache", 32, "row cache of a replica, in MiB")
@@ -25,7 +24,6 @@ var (
 
 // One of 64 shards at 150,000 freight transactions per second.
 const (
-	freightShardCount       = 2
 	freightCopyCount        = 4
 	freightCommitsPerSecond = 4400
 	freightShipmentCount    = 5_000_000 / 64
@@ -189,13 +187,7 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// runShards returns once the compactions that step caused have ended too.
-func runShards(engine *pebblebase.Engine, shards []*freightShard, step func(*freightShard)) {
-	var group sync.WaitGroup
-	for _, shard := range shards {
-		group.Go(func() { step(shard) })
-	}
-	group.Wait()
+func waitForCompactions(engine *pebblebase.Engine) {
 	for engine.GetStats().PendingCompactionCount > 0 {
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -205,36 +197,34 @@ func runShards(engine *pebblebase.Engine, shards []*freightShard, step func(*fre
 // over a leader and three followers. It runs simulated time as fast as it can, and
 // includes the load generator, garbage collection and compactions. Use -benchtime 1x.
 func BenchmarkFreight(b *testing.B) {
-	const replicaCount = freightShardCount * freightCopyCount
-	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache) * replicaCount << 20})
+	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache) * freightCopyCount << 20})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
-	shards := make([]*freightShard, freightShardCount)
-	for index := range shards {
-		shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, uint64(index))), shipmentCount: *freightScale * freightShipmentCount}
-		for copyIndex := range freightCopyCount {
-			base, err := engine.OpenBase(kv.ShardID(index*freightCopyCount + copyIndex))
-			requireNoError(b, err)
-			store, _, err := storage.Open(base, storage.Options{RowCacheBytes: *freightRowCache << 20})
-			requireNoError(b, err)
-			shard.stores = append(shard.stores, store)
-		}
-		shards[index] = shard
+	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), shipmentCount: *freightScale * freightShipmentCount}
+	for copyIndex := range freightCopyCount {
+		// These shard numbers span the range of compaction thresholds.
+		base, err := engine.OpenBase(kv.ShardID(2 * copyIndex))
+		requireNoError(b, err)
+		store, _, err := storage.Open(base, storage.Options{RowCacheBytes: *freightRowCache << 20})
+		requireNoError(b, err)
+		shard.stores = append(shard.stores, store)
 	}
-	runShards(engine, shards, (*freightShard).loadInitialRows)
+	shard.loadInitialRows()
+	waitForCompactions(engine)
 
 	startTime, startBytes := getCPUTime(b), engine.GetStats().WrittenBytes
 	for b.Loop() {
-		runShards(engine, shards, (*freightShard).run)
+		shard.run()
+		waitForCompactions(engine)
 	}
-	stats, commitCount := engine.GetStats(), float64(b.N*replicaCount*freightCommitsPerSecond**freightSeconds)
+	stats, commitCount := engine.GetStats(), float64(b.N*freightCopyCount*freightCommitsPerSecond**freightSeconds)
 	b.ReportMetric(float64((getCPUTime(b)-startTime).Microseconds())/commitCount, "cpu-us/commit")
 	b.ReportMetric(float64(stats.WrittenBytes-startBytes)/commitCount, "disk-B/commit")
-	b.ReportMetric(float64(shards[0].loadCount)/float64(shards[0].readCount), "loads/read")
+	b.ReportMetric(float64(shard.loadCount)/float64(shard.readCount), "loads/read")
 	b.ReportMetric(float64(stats.MaxReadAmplification), "runs")
-	b.ReportMetric(float64(stats.TableBytes)/replicaCount/1e6, "table-MB")
-	b.ReportMetric(float64(max(shards[0].longestPause, shards[1].longestPause).Microseconds()), "pause-us")
-	b.ReportMetric(float64(measureTakeover(shards[0].stores[1], shards[0]).Microseconds()), "takeover-us")
+	b.ReportMetric(float64(stats.TableBytes)/freightCopyCount/1e6, "table-MB")
+	b.ReportMetric(float64(shard.longestPause.Microseconds()), "pause-us")
+	b.ReportMetric(float64(measureTakeover(shard.stores[1], shard).Microseconds()), "takeover-us")
 }
 
 // measureTakeover times the first read of a follower with 15 s of commits in its delta.

@@ -9,6 +9,8 @@ import (
 // depends on it.
 var hashSeed = maphash.MakeSeed()
 
+func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
+
 const (
 	emptyReference   = 0
 	removedReference = 1
@@ -28,6 +30,8 @@ type hashIndex struct {
 	shift     int
 	usedCount int
 	floor     uint64
+	// prefetchSum keeps the compiler from removing the reads of prefetch.
+	prefetchSum uint64
 	// hasKey reports whether a reference at or above floor holds key.
 	hasKey func(reference uint64, key []byte) bool
 }
@@ -63,9 +67,19 @@ func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {
 	}
 }
 
+// prefetch reads the slots of hashes, so that their cache misses overlap instead
+// of each stalling one later lookup.
+func (index *hashIndex) prefetch(hashes []uint64) {
+	sum := index.prefetchSum
+	for _, hash := range hashes {
+		sum += index.slots[hash>>index.shift].hash
+	}
+	index.prefetchSum = sum
+}
+
 // get returns the reference of key.
 func (index *hashIndex) get(key []byte) (reference uint64, ok bool) {
-	slot, ok := index.probe(maphash.Bytes(hashSeed, key), key)
+	slot, ok := index.probe(hashKey(key), key)
 	return slot.reference, ok
 }
 
@@ -74,7 +88,7 @@ func (index *hashIndex) swap(key []byte, reference uint64) (previous uint64) {
 	if index.usedCount*4 >= len(index.slots)*3 {
 		index.rebuild()
 	}
-	hash := maphash.Bytes(hashSeed, key)
+	hash := hashKey(key)
 	slot, ok := index.probe(hash, key)
 	if ok {
 		previous = slot.reference

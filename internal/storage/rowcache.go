@@ -11,6 +11,8 @@ import (
 const (
 	// minCacheSegmentCount bounds the share of the cache that one eviction drops.
 	minCacheSegmentCount = 16
+	// cacheUpdateCount bounds how long a checkpoint holds the mutex.
+	cacheUpdateCount = 32
 	// cacheIndexBytesPerRow is the charge for a row's share of the hash index.
 	cacheIndexBytesPerRow = 40
 	// cacheRowOverheadBytes bounds the version and the two length prefixes.
@@ -79,11 +81,23 @@ func (cache *rowCache) put(key []byte, state rowState) {
 	cache.append(key, state)
 }
 
-// update applies a checkpoint's change to the entry of its key, if there is one
-// and it does not include the change yet.
-func (cache *rowCache) update(change Change) {
+// update applies at most cacheUpdateCount changes of a checkpoint.
+func (cache *rowCache) update(changes []Change) {
+	hashes := make([]uint64, 0, cacheUpdateCount)
+	for _, change := range changes {
+		hashes = append(hashes, hashKey(change.Key))
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	cache.index.prefetch(hashes)
+	for _, change := range changes {
+		cache.updateRow(change)
+	}
+}
+
+// updateRow applies change to the entry of its key, if there is one and it does
+// not include the change yet.
+func (cache *rowCache) updateRow(change Change) {
 	reference, ok := cache.index.get(change.Key)
 	if !ok {
 		return

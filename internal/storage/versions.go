@@ -39,11 +39,18 @@ func newVersionIndex(d *delta, after kv.Timestamp) *versionIndex {
 	index.newest = newHashIndex(len(d.commits), func(reference uint64, key []byte) bool {
 		return bytes.Equal(index.getMutation(index.getVersion(reference)).Key, key)
 	})
+	var hashes []uint64
 	for position, segment := range d.segments {
-		for rest := segment.data; len(rest) > 0; {
-			var commit kv.Commit
-			if commit, rest = cutCommit(rest); commit.Timestamp > after {
-				index.addCommit(commit, newLocation(d.firstSegmentNumber+position, len(segment.data)-len(rest)))
+		hashes = hashes[:0]
+		for commit := range readCommits(segment.data, 0) {
+			for mutation := range commit.Mutations.All() {
+				hashes = append(hashes, hashKey(mutation.Key))
+			}
+		}
+		index.newest.prefetch(hashes)
+		for commit, end := range readCommits(segment.data, 0) {
+			if commit.Timestamp > after {
+				index.addCommit(commit, newLocation(d.firstSegmentNumber+position, end))
 			}
 		}
 	}

@@ -24,6 +24,8 @@ type base struct {
 	db            *pebble.DB
 	writerOptions sstable.WriterOptions
 
+	usesLastLevelFilters atomic.Bool
+
 	// closing tells long reads to give up useMutex.
 	closing atomic.Bool
 	// useMutex is held for reading during every use of db, and for writing by Close.
@@ -102,6 +104,14 @@ func (b *base) Close() error {
 	b.db = nil
 	b.engine.setBase(b.shard, nil)
 	return err
+}
+
+// chooseFilterUse enables the Bloom filters of the last level if they fit in the
+// block cache. They save a block read for each absent key, but a filter that is not
+// cached is a read of hundreds of KiB.
+func (b *base) chooseFilterUse(metrics *pebble.Metrics) {
+	filterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / tableBytesPerFilterByte
+	b.usesLastLevelFilters.Store(filterBytes <= b.engine.getShare(b.engine.options.CacheBytes)/2)
 }
 
 func (b *base) addStats(stats *Stats) {

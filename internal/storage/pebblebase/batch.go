@@ -100,14 +100,7 @@ func (b *batch) finishTable() error {
 		return nil
 	}
 	b.table = nil
-	if err := table.Close(); err != nil {
-		return err
-	}
-	metadata, err := table.Metadata()
-	if err == nil {
-		b.base.engine.writtenBytes.Add(metadata.Size)
-	}
-	return err
+	return table.Close()
 }
 
 // finishFiles completes the tables and the key list of a batch with rows, and
@@ -125,7 +118,6 @@ func (b *batch) finishFiles(next *state) error {
 	if err := errors.Join(writer.finish(), writer.file.Close()); err != nil {
 		return err
 	}
-	b.base.engine.writtenBytes.Add(uint64(writer.byteCount))
 	list := keyListFile{number: next.allocateNumber(), timestamp: next.Timestamp, byteCount: writer.byteCount}
 	next.keyLists = append(next.keyLists, list)
 	return b.base.fs.Rename(b.keyListPath, b.base.getPath(list.getName()))

@@ -17,13 +17,16 @@ const stallPollInterval = 50 * time.Millisecond
 // waitForCompactions bounds read amplification. While checkpoints wait, the delta
 // grows and admission slows the writes to this shard.
 func (b *base) waitForCompactions() error {
-	for b.db.Metrics().Levels[0].Sublevels >= stallRunCount {
+	for {
+		if metrics := b.db.Metrics(); metrics.Levels[0].Sublevels < stallRunCount {
+			b.chooseFilterUse(metrics)
+			return nil
+		}
 		if b.closing.Load() {
 			return storage.ErrClosed
 		}
 		time.Sleep(stallPollInterval)
 	}
-	return nil
 }
 
 // commit makes written durable. Any error disables the base until it is reopened,
@@ -65,7 +68,7 @@ func (b *base) writeState(written *batch, next *state, meta []storage.Meta) erro
 			return err
 		}
 	}
-	next.trimKeyLists(b.engine.getKeyListBudget())
+	next.trimKeyLists(b.engine.getShare(b.engine.options.DiffBudgetBytes))
 	data, err := next.encode()
 	if err != nil {
 		return err

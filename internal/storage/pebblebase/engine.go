@@ -88,14 +88,16 @@ func Open(directory string, options Options) (*Engine, error) {
 	if err := prepareEngineDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("open storage directory %s: %w", directory, err)
 	}
-	return &Engine{
+	engine := &Engine{
 		directory: directory,
 		options:   options,
 		cache:     pebble.NewCache(options.CacheBytes),
 		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), maxOpenTableCount),
 		scheduler: newCompactionScheduler(options.CompactionConcurrency),
 		bases:     map[kv.ShardID]*base{},
-	}, nil
+	}
+	engine.options.FS = bufferedFS{options.FS, &engine.writtenBytes}
+	return engine, nil
 }
 
 // prepareEngineDirectory creates directory and finishes interrupted deletions.
@@ -142,10 +144,11 @@ func (engine *Engine) listOpenBases() []*base {
 	return slices.DeleteFunc(slices.Collect(maps.Values(engine.bases)), func(b *base) bool { return b == nil })
 }
 
-func (engine *Engine) getKeyListBudget() int64 {
+// getShare divides a budget of the node among its open shards.
+func (engine *Engine) getShare(budgetBytes int64) int64 {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
-	return engine.options.DiffBudgetBytes / int64(max(len(engine.bases), 1))
+	return budgetBytes / int64(max(len(engine.bases), 1))
 }
 
 // OpenBase implements storage.Engine. Different shards may be opened in parallel.

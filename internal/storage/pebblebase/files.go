@@ -1,6 +1,7 @@
 package pebblebase
 
 import (
+	"bytes"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -49,7 +50,8 @@ func writeFile(fileSystem vfs.FS, name string, data []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(data); err == nil {
+	// A vfs.File may overwrite the slice that it is given.
+	if _, err = file.Write(bytes.Clone(data)); err == nil {
 		err = file.Sync()
 	}
 	return errors.Join(err, file.Close())

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -20,8 +21,6 @@ const (
 	keyBlockHeaderBytes = 8
 	keyBlockBytes       = 4 << 10
 	maxKeyBlockBytes    = keyBlockBytes + kv.MaxKeyBytes + 2*binary.MaxVarintLen32
-	// keyListBufferBytes is how much a writer collects for one write call.
-	keyListBufferBytes = 256 << 10
 	// maxKeyListCount bounds the memory of a diff, which merges all lists at once,
 	// and the files that are listed at startup.
 	maxKeyListCount   = 8192
@@ -73,53 +72,45 @@ func (s *state) adoptKeyLists(lists []keyListFile) {
 }
 
 type keyListWriter struct {
-	file        vfs.File
-	buffer      []byte
-	blockStart  int
+	file vfs.File
+	// block is a header, still to be filled in, and the keys after it.
+	block       []byte
 	previousKey []byte
 	byteCount   int64
 }
 
 func newKeyListWriter(file vfs.File) *keyListWriter {
-	return &keyListWriter{file: file, buffer: make([]byte, keyBlockHeaderBytes, keyBlockBytes)}
+	return &keyListWriter{file: file, block: make([]byte, keyBlockHeaderBytes, maxKeyBlockBytes)}
 }
 
 func (writer *keyListWriter) add(key []byte) error {
-	shared := 0
-	for limit := min(len(key), len(writer.previousKey)); shared < limit && key[shared] == writer.previousKey[shared]; {
-		shared++
-	}
-	writer.buffer = kv.AppendField(binary.AppendUvarint(writer.buffer, uint64(shared)), key[shared:])
-	writer.previousKey = append(writer.previousKey[:shared], key[shared:]...)
-	if len(writer.buffer)-writer.blockStart < keyBlockBytes {
+	shared := crbytes.CommonPrefix(key, writer.previousKey)
+	writer.block = kv.AppendField(binary.AppendUvarint(writer.block, uint64(shared)), key[shared:])
+	writer.previousKey = append(writer.previousKey[:0], key...)
+	if len(writer.block) < keyBlockBytes {
 		return nil
 	}
-	return writer.endBlock(keyListBufferBytes)
+	return writer.writeBlock()
 }
 
-// endBlock starts a new block, and writes the buffer if it has flushBytes bytes.
-func (writer *keyListWriter) endBlock(flushBytes int) (err error) {
-	block := writer.buffer[writer.blockStart:]
+func (writer *keyListWriter) writeBlock() error {
+	block := writer.block
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-keyBlockHeaderBytes))
 	binary.LittleEndian.PutUint32(block[4:], computeKeyBlockChecksum(block[keyBlockHeaderBytes:]))
-	if len(writer.buffer) >= flushBytes {
-		_, err = writer.file.Write(writer.buffer)
-		writer.byteCount += int64(len(writer.buffer))
-		writer.buffer = writer.buffer[:0]
-	}
-	writer.blockStart = len(writer.buffer)
-	writer.buffer = append(writer.buffer, make([]byte, keyBlockHeaderBytes)...)
+	writer.block = block[:keyBlockHeaderBytes]
+	writer.byteCount += int64(len(block))
+	_, err := writer.file.Write(block)
 	return err
 }
 
 // finish writes the final blocks and syncs the file.
 func (writer *keyListWriter) finish() error {
-	if len(writer.buffer)-writer.blockStart > keyBlockHeaderBytes {
-		if err := writer.endBlock(keyListBufferBytes); err != nil {
+	if len(writer.block) > keyBlockHeaderBytes {
+		if err := writer.writeBlock(); err != nil {
 			return err
 		}
 	}
-	if err := writer.endBlock(0); err != nil {
+	if err := writer.writeBlock(); err != nil {
 		return err
 	}
 	return writer.file.Sync()

@@ -7,53 +7,57 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // The measurements behind these values are in journal/storage-layout.md.
 const (
 	// compactionRunCount is the number of checkpoint tables that accumulate in L0
-	// before they are merged. Each costs reads a Bloom filter probe.
-	compactionRunCount = 12
+	// before they are merged. Each costs reads a Bloom filter probe. A shard adds up
+	// to compactionRunSpread, so that shards with equal load compact at different times.
+	compactionRunCount  = 14
+	compactionRunSpread = 7
 	// stallRunCount is the depth of L0 at which batches wait for compactions.
 	// Pebble itself never stalls an ingestion.
-	stallRunCount = 4 * compactionRunCount
+	stallRunCount = 48
 
-	blockBytes      = 4 << 10
-	bloomBitsPerKey = 10
-	tableBytes      = 64 << 20
+	blockBytes = 8 << 10
+	// Index blocks of the large levels are small because they often miss the cache.
+	indexBlockBytes           = 16 << 10
+	checkpointIndexBlockBytes = 128 << 10
+	bloomBitsPerKey           = 10
+	// tableBytesPerFilterByte estimates filter size for rows of about 256 bytes.
+	tableBytesPerFilterByte = 100
+	tableBytes              = 64 << 20
 	// syncIntervalBytes spreads the writeback of a table, so that its final fsync
 	// does not delay the log's.
 	syncIntervalBytes = 512 << 10
 )
 
-func (engine *Engine) newPebbleOptions(logger *slog.Logger) *pebble.Options {
+func (engine *Engine) newPebbleOptions(shard kv.ShardID) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 engine.options.FS,
-		Cache:              engine.cache,
-		FileCache:          engine.fileCache,
-		Logger:             pebbleLogger{logger, engine},
-		Merger:             sumMerger,
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:        engine.options.FS,
+		Cache:     engine.cache,
+		FileCache: engine.fileCache,
+		Logger:    pebbleLogger{engine.options.Logger.With("shard", shard), engine},
+		Merger:    sumMerger,
+		// This format has row tables. The columnar writer passes every block to another
+		// goroutine, and each later format adds fsyncs to the creation of a database.
+		FormatMajorVersion: pebble.FormatFlushableIngest,
 		DisableWAL:         true,
 		// The memtable stays empty, but its size is reserved in the block cache.
 		MemTableSize: 16 << 10,
 		BytesPerSync: syncIntervalBytes,
 		// Pebble compacts at half of this depth.
-		L0CompactionThreshold: 2 * compactionRunCount,
+		L0CompactionThreshold: 2 * (compactionRunCount + int(shard)%compactionRunSpread),
 		L0StopWritesThreshold: 4 * stallRunCount,
-		LBaseMaxBytes:         128 << 20,
+		LBaseMaxBytes:         256 << 20,
 		// The manifest is replayed at startup.
 		MaxManifestFileSize: 1 << 20,
 		EventListener: &pebble.EventListener{
 			BackgroundError: engine.reportFailure,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { engine.reportFailure(info.Details) },
-			CompactionEnd: func(info pebble.CompactionInfo) {
-				if info.Reason != "move" {
-					for _, table := range info.Output.Tables {
-						engine.writtenBytes.Add(table.Size)
-					}
-				}
-			},
 		},
 	}
 	options.Experimental.CompactionScheduler = engine.scheduler.newClient()
@@ -63,11 +67,12 @@ func (engine *Engine) newPebbleOptions(logger *slog.Logger) *pebble.Options {
 		options.TargetFileSizes[level] = tableBytes
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      blockBytes,
-			IndexBlockSize: 256 << 10,
+			IndexBlockSize: indexBlockBytes,
 			FilterPolicy:   bloom.FilterPolicy(bloomBitsPerKey),
-			Compression:    func() *sstable.CompressionProfile { return sstable.MinLZCompression },
+			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
+	options.Levels[0].IndexBlockSize = checkpointIndexBlockBytes
 	options.EnsureDefaults()
 	return options
 }

@@ -29,7 +29,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := engine.newPebbleOptions(engine.options.Logger.With("shard", shard))
+	options := engine.newPebbleOptions(shard)
 	if b.db, err = pebble.Open(b.getPath(rowsName), options); err != nil {
 		return nil, err
 	}
@@ -41,6 +41,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 		return nil, errors.Join(err, b.db.Close())
 	}
 	b.state.Store(current)
+	b.chooseFilterUse(b.db.Metrics())
 	return b, nil
 }
 

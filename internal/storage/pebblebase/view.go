@@ -63,8 +63,7 @@ func (v *view) takePointIterator() (*pebble.Iterator, error) {
 		v.idleIterator = nil
 		return iterator, nil
 	}
-	// Most lookups of absent keys would otherwise read a block of the last level.
-	return v.newIterator(&pebble.IterOptions{UseL6Filters: true})
+	return v.newIterator(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
 }
 
 func (v *view) returnPointIterator(iterator *pebble.Iterator) error {

@@ -1,0 +1,87 @@
+package storage_test
+
+import (
+	"fmt"
+	"math"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+)
+
+// The keys are prefixes of each other, and end in zero bytes, at every sort digit.
+func TestScanOrdersSimilarKeys(t *testing.T) {
+	part := rapid.SampledFrom([]string{"\x00", "\x00\x00\x00\x00\x00", "a", "aaaa", "shared/prefix/", "\xff"})
+	rapid.Check(t, func(t *rapid.T) {
+		store, _ := openStore(t, membase.NewEngine(), 0)
+		var commits history
+		for index, parts := range rapid.SliceOfN(rapid.SliceOfN(part, 0, 5), 100, 400).Draw(t, "keys") {
+			at := kv.Timestamp(index + 1)
+			commits = append(commits, newCommit(at, newPut(strings.Join(parts, ""), fmt.Sprint(index))))
+			if store.Apply(commits[index]); index%90 == 89 {
+				requireEqual(t, "rows", scanAll(t, store, at), commits.scan(kv.Range{}, at))
+			}
+		}
+	})
+}
+
+func TestRowCacheKeepsHotRowsWithinBudget(t *testing.T) {
+	const rowCount, cacheBytes = 2000, 64 << 10
+	store, _ := openStore(t, membase.NewEngine(), cacheBytes)
+	fillReplicas(t, rowCount, store)
+	isCached := func(index int) bool {
+		_, _, result := store.Get(fmt.Appendf(nil, "row/%07d", index), kv.MaxTimestamp, nil)
+		return result == storage.Found
+	}
+	for index := range rowCount {
+		runLoad(t, store, fmt.Appendf(nil, "row/%07d", index))
+		requireEqual(t, "the hot row is cached", isCached(0), true)
+	}
+	store.Apply(newCommit(2, newPut("row/0000000", "rewritten")))
+	runCheckpoint(t, store, 2)
+	value, _, _ := store.Get([]byte("row/0000000"), 2, nil)
+	requireEqual(t, "cached value after a checkpoint", string(value), "rewritten")
+	cachedCount := 0
+	for index := range rowCount {
+		if isCached(index) {
+			cachedCount++
+		}
+	}
+	if limit := cacheBytes / 256; cachedCount > limit {
+		t.Errorf("%d rows are cached, expected at most %d", cachedCount, limit)
+	}
+}
+
+func TestPartialSumsMayOverflow(t *testing.T) {
+	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
+		store, _ := openStore(t, newEngine(t, false), 0)
+		store.Apply(newCommit(1, newAdd("counter", math.MinInt64)))
+		runCheckpoint(t, store, 1)
+		store.Apply(newCommit(2, newAdd("counter", math.MaxInt64)))
+		store.Apply(newCommit(3, newAdd("counter", math.MaxInt64)))
+		runCheckpoint(t, store, 3)
+		integer, _ := store.GetInteger([]byte("counter"), runLoad(t, store, []byte("counter")))
+		requireEqual(t, "counter", integer, math.MaxInt64-1)
+	})
+}
+
+func TestLargestKeyAndValue(t *testing.T) {
+	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
+		source, _ := openStore(t, newEngine(t, false), 1<<20)
+		target, _ := openStore(t, newEngine(t, false), 0)
+		fillReplicas(t, 10, source, target)
+		key, value := strings.Repeat("k", kv.MaxKeyBytes), strings.Repeat("v", kv.MaxValueBytes)
+		source.Apply(newCommit(2, newPut(key, value), newPut(key[1:]+"z", value)))
+		runCheckpoint(t, source, 2)
+		importer := target.NewImport(1)
+		stageDiff(t, source.Freeze(), importer)
+		installDiff(t, target, importer)
+		requireEqual(t, "UsesDigests", importer.GetProgress().UsesDigests, false)
+		actual, _, _ := target.Get([]byte(key), 2, runLoad(t, target, []byte(key)))
+		requireEqual(t, "the value is intact", string(actual) == value, true)
+	})
+}
