@@ -12,8 +12,8 @@
 //		return nil
 //	})
 //
-// Calls block. A Client is safe for concurrent use and batches concurrent calls,
-// so open one per process and run one goroutine per concurrent transaction.
+// A Client is safe for concurrent use and batches concurrent calls, so open one
+// per process. Calls block, except Submit, which is for the highest rates.
 //
 // The package maintains these invariants:
 //

@@ -15,27 +15,35 @@ import (
 
 // ClientStore implements Store with the public client.
 type ClientStore struct {
-	clients  []*client.Client
+	clients []*client.Client
+	// observer serves the scans and the standby reads, so that a page of an audit
+	// does not delay the transactions on its connection. There is only one,
+	// because standby reads are monotonic per client.
+	observer *client.Client
 	oneShots sync.Pool
 }
 
-// OpenClientStore opens clientCount independent clients, over which
-// transactions and primary reads are spread at random.
+// OpenClientStore opens clientCount independent clients, over which the
+// operations are spread at random, and one more for audits and verification.
 func OpenClientStore(ctx context.Context, config client.Config, clientCount int) (*ClientStore, error) {
 	store := &ClientStore{oneShots: sync.Pool{New: func() any { return new(client.OneShot) }}}
-	for range clientCount {
+	for range clientCount + 1 {
 		opened, err := client.Open(ctx, config)
 		if err != nil {
 			return nil, errors.Join(err, store.Close())
 		}
 		store.clients = append(store.clients, opened)
 	}
+	store.observer, store.clients = store.clients[0], store.clients[1:]
 	return store, nil
 }
 
 // Close closes all clients.
 func (s *ClientStore) Close() error {
 	var err error
+	if s.observer != nil {
+		err = s.observer.Close()
+	}
 	for _, opened := range s.clients {
 		err = errors.Join(err, opened.Close())
 	}
@@ -43,10 +51,6 @@ func (s *ClientStore) Close() error {
 }
 
 func (s *ClientStore) pickClient() *client.Client { return s.clients[rand.IntN(len(s.clients))] }
-
-// standbyClient returns the same client every time, because standby reads are
-// monotonic only per client.
-func (s *ClientStore) standbyClient() *client.Client { return s.clients[0] }
 
 // ShardCount implements Store.
 func (s *ClientStore) ShardCount() int { return s.clients[0].ShardCount() }
@@ -136,7 +140,7 @@ func (s *ClientStore) Get(ctx context.Context, site Site, key []byte) (client.Va
 		return s.pickClient().Get(ctx, key)
 	}
 	var value client.Value
-	err := s.standbyClient().ViewStandby(ctx, func(txn *client.Txn) (err error) {
+	err := s.observer.ViewStandby(ctx, func(txn *client.Txn) (err error) {
 		value, err = txn.Get(key)
 		return err
 	})
@@ -149,9 +153,9 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 	if request.Shard != AllShards {
 		keyRange = keyRange.InShard(request.Shard)
 	}
-	view := s.pickClient().View
+	view := s.observer.View
 	if request.Site == Standby {
-		view = s.standbyClient().ViewStandby
+		view = s.observer.ViewStandby
 	}
 	rows := make([]client.Row, 0, request.Limit)
 	err := view(ctx, func(txn *client.Txn) error {
@@ -169,6 +173,6 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 
 // WaitForStandby implements Store.
 func (s *ClientStore) WaitForStandby(ctx context.Context, timestamp client.Timestamp) error {
-	_, err := s.standbyClient().WaitForStandby(ctx, timestamp)
+	_, err := s.observer.WaitForStandby(ctx, timestamp)
 	return err
 }
