@@ -18,6 +18,8 @@ const (
 	// transferTimeoutTicks is the number of heartbeats after which the library
 	// abandons a leadership transfer and accepts proposals again.
 	transferTimeoutTicks = 4
+	// maxUnansweredHeartbeats detects a follower that has lost its replica while its node is alive.
+	maxUnansweredHeartbeats = 10
 	// rebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
 	rebalanceDelay = 2 * time.Second
 	// rebalanceInterval separates a host's voluntary transfers.
@@ -27,6 +29,9 @@ const (
 // leaderState is reset whenever the replica wins an election.
 type leaderState struct {
 	nextHeartbeat time.Duration
+	// heartbeatCount numbers the heartbeats, and answeredHeartbeats has its value at each follower's last answer.
+	heartbeatCount     int
+	answeredHeartbeats map[uint64]int
 	// previousApplied is the applied index at the previous heartbeat.
 	previousApplied uint64
 	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
@@ -47,6 +52,7 @@ func (r *Replica) tickLeader() {
 	if now >= r.leader.nextHeartbeat {
 		r.leader.nextHeartbeat = now + heartbeatInterval
 		r.election.lastLeaderTerm, r.election.isScheduled = r.Term(), false
+		r.leader.heartbeatCount++
 		r.raft.Tick()
 		r.refreshStatus()
 		r.updateSynchronized()
@@ -66,7 +72,8 @@ func (r *Replica) updateSynchronized() {
 			return
 		}
 		followerCount++
-		if progress.State != tracker.StateReplicate || progress.Match < r.leader.previousApplied || r.host.IsDead(NodeOfReplica(id)) {
+		isSilent := r.host.IsDead(NodeOfReplica(id)) || r.leader.heartbeatCount-r.leader.answeredHeartbeats[id] > maxUnansweredHeartbeats
+		if progress.State != tracker.StateReplicate || progress.Match < r.leader.previousApplied || isSilent {
 			return
 		}
 		follower := synchronizedFollower{id: id, since: r.host.env.Now()}

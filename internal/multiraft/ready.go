@@ -141,6 +141,9 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 			r.recordLeaderContact()
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp && r.isRaftLeader() {
+			r.leader.answeredHeartbeats[message.From] = r.leader.heartbeatCount
+		}
 		r.mustSendProbes = r.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
 		r.step(message)
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:

@@ -209,7 +209,7 @@ func (r *Replica) refreshStatus() {
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
-		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval}
+		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval, answeredHeartbeats: map[uint64]int{}}
 		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
 	r.markDirty()

@@ -30,9 +30,18 @@ type finalState struct {
 func (s *simulation) waitUntil(p *process, check string, findObstacle func() error) {
 	for err := findObstacle(); err != nil; err = findObstacle() {
 		if s.now-s.faults.healTime > recoveryTimeout {
+			s.logStatuses()
 			s.fail(check, "%v after all faults were healed: %v", recoveryTimeout, err)
 		}
 		p.sleep(pollInterval)
+	}
+}
+
+func (s *simulation) logStatuses() {
+	for _, m := range s.machines {
+		if m.instance != nil {
+			m.logger.Debug("final status", "status", m.instance.node.Agent.GetStatus())
+		}
 	}
 }
 
