@@ -73,15 +73,15 @@ func (f *epochFetcher) reset() {
 // reported no higher term, and nil until then. Every response was created after
 // the fetch began, so no later leader had issued an epoch by then.
 func (f *epochFetcher) addResponse(response *wire.EpochResponse) *wire.EpochResponse {
-	// A replica's term only rises, so its newest leader response and its lowest term suffice.
-	isRedundant := func(known *wire.EpochResponse) bool {
-		return known.ReplicaId == response.ReplicaId && known.Term <= response.Term &&
-			(response.Epoch == 0 || known.Epoch != 0 && known.Term == response.Term)
+	// Within a term, a leader's later response may name other voters, so it replaces the earlier one.
+	index := slices.IndexFunc(f.responses, func(known *wire.EpochResponse) bool {
+		return known.ReplicaId == response.ReplicaId && known.Term == response.Term
+	})
+	if index < 0 {
+		f.responses = append(f.responses, response)
+	} else if response.Epoch > f.responses[index].Epoch {
+		f.responses[index] = response
 	}
-	if slices.ContainsFunc(f.responses, isRedundant) {
-		return nil
-	}
-	f.responses = append(f.responses, response)
 	for _, leader := range f.responses {
 		if leader.Epoch != 0 && f.countConfirmations(leader) > len(leader.Voters)/2 {
 			return leader

@@ -49,6 +49,16 @@ func TestFetchNeedsMajorityWithoutHigherTerm(t *testing.T) {
 	requireEqual(t, "epoch", result.Begin.ReadPoint.Timestamp>>16, 900)
 }
 
+func TestFetchFollowsChangeOfVoters(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitWithoutEpoch(newBegin(nil))
+	sequence := takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence
+	h.deliver(1, &wire.EpochResponse{Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: 200, Voters: []uint64{1, 2}, Timeline: testTimeline})
+	h.requirePending(result)
+	h.deliver(1, &wire.EpochResponse{Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: 201, Voters: []uint64{1}, Timeline: testTimeline})
+	requireEqual(t, "epoch", result.GetBegin().GetReadPoint().GetTimestamp()>>16, 201)
+}
+
 func TestClientTimestampIsCheckedAgainstSequencer(t *testing.T) {
 	h := newHarness(t)
 	known := h.submitWithoutEpoch(newBegin(&pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp())}))

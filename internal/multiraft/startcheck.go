@@ -101,7 +101,9 @@ func (r *Replica) mayVoteFor(term uint64, end logEnd) bool {
 // isCurrent reports whether a log that ends at end has every committed entry that the reports vouch for.
 func (r *Replica) isCurrent(end logEnd) bool {
 	return !slices.ContainsFunc(r.check.reports, func(report logReport) bool {
-		return end.isBefore(report.end) && (r.check.isSuspect || !r.host.IsDead(NodeOfReplica(report.from)))
+		// A learner can be ahead of every voter, and never campaigns.
+		mayCampaign := slices.Contains(r.check.membership.Voters, report.from) && !r.host.IsDead(NodeOfReplica(report.from))
+		return end.isBefore(report.end) && (r.check.isSuspect || mayCampaign)
 	})
 }
 

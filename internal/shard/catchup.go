@@ -224,6 +224,7 @@ func (r *replica) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 			return r.offerRefill(request.Timeline)
 		}
 		if r.checkpoints.replayIndex < request.MinIndex {
+			r.checkpoints.isRequested = true
 			return rowdiff.Offer{}, false
 		}
 		initialPosition, err := r.raft.GetInitialPosition()

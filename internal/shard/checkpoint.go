@@ -27,6 +27,8 @@ type checkpointSchedule struct {
 	last      time.Duration
 	isStarted bool
 	isRunning bool
+	// isRequested means that a stale replica waits for the next checkpoint.
+	isRequested bool
 }
 
 // maybeCheckpoint takes a mark, and folds the delta into the base when that is due.
@@ -47,7 +49,7 @@ func (r *replica) maybeCheckpoint() {
 		return
 	}
 	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
-	schedule.isRunning, schedule.last = true, now
+	schedule.isRunning, schedule.isRequested, schedule.last = true, false, now
 	r.runJob(checkpoint.Run, func() {
 		schedule.isRunning = false
 		r.store.FinishCheckpoint(checkpoint)
@@ -59,7 +61,7 @@ func (r *replica) maybeCheckpoint() {
 func (r *replica) getCheckpointInterval() time.Duration {
 	budgets := &r.worker.budgets
 	switch {
-	case budgets.isDiskSpaceLow:
+	case budgets.isDiskSpaceLow || r.checkpoints.isRequested:
 		return checkpointInterval / 4
 	case r.store.DeltaBytes() < idleDeltaBytes:
 		return idleCheckpointInterval

@@ -18,7 +18,7 @@ func (s *simulation) checkHistory(final finalState) {
 	for _, row := range final.rows {
 		live[string(row.Key)] = kv.Timestamp(row.Version)
 	}
-	exported := s.indexExportedMarkers(final.reconciliationRows)
+	exported := s.indexExportedMarkers(final)
 	for _, t := range s.history.transactionOrder {
 		s.checkOutcome(t, final.timeline, live, exported)
 	}

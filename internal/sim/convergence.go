@@ -77,6 +77,10 @@ func (s *simulation) repairRoles() {
 	for _, site := range s.scenario.deployment.Sites {
 		state := s.monitor.siteStates[site.Name]
 		cause, other := state.GetFence().GetCause(), s.monitor.siteStates[getOtherSite(site.Name)]
+		if cause == wire.Fence_HANDOVER && s.faults.hasLostStandbyData && s.now-s.faults.healTime > recoveryTimeout/4 {
+			// A site without any disk can neither accept nor decline a handover.
+			s.startProcedure(site.Name, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
+		}
 		if state.GetSiteProcedure().GetState() == pb.Procedure_RUNNING || other.GetSiteProcedure().GetKind() == pb.ProcedureKind_REJOIN &&
 			other.SiteProcedure.State == pb.Procedure_RUNNING {
 			continue

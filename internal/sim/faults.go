@@ -57,7 +57,8 @@ type faultState struct {
 	// Both of these void the times of a loss window.
 	hasClockJumped, mayExceedLagLimit bool
 	// hasChangedRoles means that west may hold the only copy of a commit.
-	hasChangedRoles bool
+	hasChangedRoles    bool
+	hasLostStandbyData bool
 }
 
 // injectFaults uses a random subset of the kinds, because some bugs need a kind
@@ -305,7 +306,7 @@ func (s *simulation) loseStandbyData() bool {
 		return false
 	}
 	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, west)
-	s.faults.mayExceedLagLimit, s.monitor.timelineOrder[0].wasUnprotected = true, true
+	s.faults.hasLostStandbyData, s.faults.mayExceedLagLimit, s.monitor.timelineOrder[0].wasUnprotected = true, true, true
 	for range 1 + s.random.IntN(3) {
 		m := s.drawMachine(west)
 		m.logger.Info("replacing the disk", "kind", "wiped")

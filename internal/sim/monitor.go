@@ -16,9 +16,10 @@ const maxInDoubtTime = 5 * time.Second
 // monitor derives from the messages between actors what clients cannot see.
 type monitor struct {
 	// siteStates has each site's newest replicated state, and nodeStates each node's.
-	siteStates map[string]*wire.SiteState
-	nodeStates map[kv.NodeID]*wire.SiteState
-	timelines  map[uint64]*timeline
+	siteStates   map[string]*wire.SiteState
+	nodeStates   map[kv.NodeID]*wire.SiteState
+	seenVersions map[siteVersion]bool
+	timelines    map[uint64]*timeline
 	// timelineOrder lists the timelines in the order of their creation.
 	timelineOrder []*timeline
 	// inDoubtSince has the time of each transaction's first wire.InDoubt.
@@ -43,6 +44,11 @@ type timeline struct {
 	wasUnprotected bool
 }
 
+type siteVersion struct {
+	site    string
+	version uint64
+}
+
 type issuedEpoch struct {
 	epoch kv.Epoch
 	clock time.Duration
@@ -51,7 +57,8 @@ type issuedEpoch struct {
 func newMonitor() monitor {
 	return monitor{
 		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
-		timelines: map[uint64]*timeline{}, inDoubtSince: map[kv.TxnID]time.Duration{},
+		seenVersions: map[siteVersion]bool{},
+		timelines:    map[uint64]*timeline{}, inDoubtSince: map[kv.TxnID]time.Duration{},
 	}
 }
 
@@ -103,9 +110,12 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	monitor := &s.monitor
 	monitor.nodeStates[m.settings.ID] = state
-	if state.Version <= monitor.siteStates[state.Site].GetVersion() {
+	// Versions do not order the states of a site that has lost all of its disks.
+	version := siteVersion{state.Site, state.Version}
+	if monitor.seenVersions[version] {
 		return
 	}
+	monitor.seenVersions[version] = true
 	m.logger.Info("new site state", "state", state)
 	monitor.siteStates[state.Site] = state
 	if monitor.timelines[state.Mode.Timeline] == nil {

@@ -19,11 +19,12 @@ type exportedMarker struct {
 }
 
 // indexExportedMarkers returns the markers in the reconciliation log by key.
-func (s *simulation) indexExportedMarkers(rows []*pb.Row) map[string]exportedMarker {
-	entries, err := reconcile.DecodeEntries(rows)
+func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedMarker {
+	entries, err := reconcile.DecodeEntries(final.reconciliationRows)
 	if err != nil {
 		s.fail("P8 export", "the reconciliation log does not decode: %v", err)
 	}
+	mayBeIncomplete := slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return t != final.timeline && t.wasUnprotected })
 	markers := map[string]exportedMarker{}
 	for _, entry := range entries {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
@@ -31,8 +32,8 @@ func (s *simulation) indexExportedMarkers(rows []*pb.Row) map[string]exportedMar
 		if isRow {
 			s.counts["exported row"]++
 		}
-		if !entry.Complete && !s.monitor.timelines[entry.Timeline].wasUnprotected {
-			s.fail("P9 rollback", "the entry {%v} is incomplete, although its timeline's lag limit was never lifted", entry)
+		if !entry.Complete && !mayBeIncomplete {
+			s.fail("P9 rollback", "the entry {%v} is incomplete, although no abandoned timeline had its lag limit lifted", entry)
 		}
 		for _, mutation := range entry.Mutations {
 			if !isMarker(mutation.Key) {
