@@ -25,6 +25,9 @@ func RankStatus(siteStatus *plimsollv1.SiteStatus) int {
 
 // FormatRole returns a role's name as operators see it, such as "primary".
 func FormatRole(role plimsollv1.SiteRole) string {
+	if role == plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED {
+		return "unknown"
+	}
 	return strings.ToLower(role.String())
 }
 

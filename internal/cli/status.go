@@ -227,7 +227,7 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 		writeField("Cut pinned", "%s", cause)
 	}
 	if site.GetFenceReason() != "" {
-		writeField("Fenced", "%s", site.GetFenceReason())
+		writeField("Not serving", "%s", site.GetFenceReason())
 	}
 	for _, procedure := range []*plimsollv1.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
 		if procedure != nil {
