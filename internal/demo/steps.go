@@ -56,8 +56,8 @@ func (d *demo) runHealthyLoad(ctx context.Context) error {
 	result := d.finishLoad(d.session.Start(ctx, bench.Stage{Rate: d.rate, WarmUp: warmUpDuration, Duration: healthyDuration}))
 	d.report.CommitsPerSecond, d.report.LatencyP50Ms, d.report.LatencyP99Ms = result.CommitsPerSecond, result.LatencyP50Ms, result.LatencyP99Ms
 	d.narrate("%s commits/s, latency p50 %.1f ms and p99 %.1f ms", formatCount(int(result.CommitsPerSecond)), result.LatencyP50Ms, result.LatencyP99Ms)
-	if lag := result.StandbyLagP99Ms; lag != nil {
-		d.narrate("Commits are visible on the standby after %.0f ms (p99).", *lag)
+	if result.StandbyLagP50Ms != nil {
+		d.narrate("Standby lag p50 %.0f ms and p99 %.0f ms", *result.StandbyLagP50Ms, *result.StandbyLagP99Ms)
 	}
 	return nil
 }
