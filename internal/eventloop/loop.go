@@ -23,6 +23,7 @@ type Stats struct {
 type Loop struct {
 	Stats Stats
 
+	id      actor.ID
 	runtime *Runtime
 	mailbox *mailbox
 
@@ -35,8 +36,8 @@ type Loop struct {
 
 var _ actor.Env = (*Loop)(nil)
 
-func newLoop(r *Runtime) *Loop {
-	return &Loop{runtime: r, mailbox: newMailbox(), local: newRouter(r)}
+func newLoop(r *Runtime, id actor.ID) *Loop {
+	return &Loop{id: id, runtime: r, mailbox: newMailbox(), local: newRouter(r)}
 }
 
 func (l *Loop) run(target actor.Actor) {
@@ -53,6 +54,7 @@ func (l *Loop) run(target actor.Actor) {
 		}
 		l.runBatch(target, remaining, tickDue)
 		clear(events)
+		l.waitForNextBatch()
 	}
 }
 

@@ -191,3 +191,28 @@ func TestRunInParallelReportsAConstructorThatCallsFail(t *testing.T) {
 		t.Errorf("error is %v, expected %v", err, failure)
 	}
 }
+
+func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
+	runNode(t, func(t *testing.T, n *testNode) {
+		// countBatches offers requestRate for a second, and returns a worker's batches in the next one.
+		countBatches := func(requestRate int) uint64 {
+			const stepsPerSecond = 4000
+			loop := n.GetLoop(actor.FirstWorker)
+			for step := range 2 * stepsPerSecond {
+				if step == stepsPerSecond {
+					loop.Stats.BatchCount.Store(0)
+				}
+				n.CountRequests(requestRate / stepsPerSecond)
+				loop.Post(func() {})
+				time.Sleep(time.Second / stepsPerSecond)
+			}
+			return loop.Stats.BatchCount.Load()
+		}
+		if count, expected := countBatches(2*saturatedRequestRate), uint64(time.Second/maxBatchInterval); count < expected-1 || count > expected+1 {
+			t.Errorf("%d batches per second under load, expected %d", count, expected)
+		}
+		if count := countBatches(0); count < 4000 {
+			t.Errorf("%d batches for 4000 events without load, expected one each", count)
+		}
+	})
+}

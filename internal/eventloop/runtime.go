@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
@@ -53,6 +54,9 @@ type Runtime struct {
 	lifetime   context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+
+	requestCount  atomic.Uint64
+	batchInterval atomic.Int64
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.
@@ -62,7 +66,7 @@ func New(config Config) *Runtime {
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
 	for id := range r.loops {
-		r.loops[id] = newLoop(r)
+		r.loops[id] = newLoop(r, actor.ID(id))
 	}
 	return r
 }
@@ -86,9 +90,11 @@ func (r *Runtime) Start(actors []actor.Actor) {
 func (r *Runtime) sendTicks() {
 	ticker := time.NewTicker(actor.TickInterval)
 	defer ticker.Stop()
+	var pacing pacer
 	for {
 		select {
 		case <-ticker.C:
+			r.batchInterval.Store(int64(pacing.update(r.Now(), r.requestCount.Load())))
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()
 			}

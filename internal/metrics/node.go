@@ -80,6 +80,7 @@ func (s scrape) collectTransport(source *transport.Transport) {
 }
 
 func (s scrape) collectLoops(runtime *eventloop.Runtime) {
+	s.addGauge("loop_batch_interval_seconds", "Minimum time between the batches of a worker.", runtime.GetBatchInterval().Seconds())
 	for id := range actor.ID(runtime.CountLoops()) {
 		stats, name := &runtime.GetLoop(id).Stats, formatActorName(id)
 		s.addCounter("loop_busy_seconds_total", "Time that an event loop spent on events.", time.Duration(stats.BusyNanoseconds.Load()).Seconds(), "actor", name)

@@ -50,7 +50,8 @@ type synchronizedFollower struct {
 func (r *Replica) tickLeader() {
 	now := r.host.env.Now()
 	if now >= r.leader.nextHeartbeat {
-		r.leader.nextHeartbeat = now + heartbeatInterval
+		// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
+		r.leader.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
 		r.election.lastLeaderTerm, r.election.isScheduled = r.Term(), false
 		r.leader.heartbeatCount++
 		r.raft.Tick()

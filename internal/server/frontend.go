@@ -81,6 +81,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 	if err := f.queuedRequestBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
+	f.runtime.CountRequests(len(calls))
 	f.loop.Post(func() {
 		for _, call := range calls {
 			f.gateway.Submit(call)

@@ -58,14 +58,17 @@ func testMetrics(t *testing.T, node *endpoint) {
 		}
 	}
 	exported := listMetricNames(text)
-	if documented := readMetricNames(t, "../../docs/monitoring.md"); !slices.Equal(documented, exported) {
-		t.Errorf("the documented metrics differ from the exported ones:\n%v\n%v", documented, exported)
+	documented := readMetricNames(t, "../../docs/monitoring.md")
+	if names := subtractNames(exported, documented); len(names) > 0 {
+		t.Errorf("metrics %v are exported but not documented", names)
 	}
-	for _, name := range readMetricNames(t, "../../deploy/alerts.yml") {
-		if !slices.Contains(exported, name) {
-			t.Errorf("an alert rule uses %s, which is not exported", name)
-		}
+	if names := subtractNames(slices.Concat(documented, readMetricNames(t, "../../deploy/alerts.yml")), exported); len(names) > 0 {
+		t.Errorf("metrics %v are documented or used in an alert rule, but not exported", names)
 	}
+}
+
+func subtractNames(names, excluded []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
 }
 
 func startBrowser(t *testing.T) context.Context {

@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -44,8 +43,8 @@ func (w *Worker) maybeRequestEpoch() {
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
 	}
-	// Half a tick of slack keeps timer jitter from adding a whole tick.
-	if w.site.GetMode().GetRole().IsPrimary() && now-w.epochs.lastRequest >= interval-actor.TickInterval/2 {
+	// All workers of a node close in the same tick, and share one fetch and one log sync.
+	if w.site.GetMode().GetRole().IsPrimary() && now.Truncate(interval) > w.epochs.lastRequest {
 		w.requestFreshEpoch()
 	}
 }

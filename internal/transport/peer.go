@@ -23,7 +23,7 @@ type linkProfile struct {
 
 var (
 	sameSiteProfile = linkProfile{
-		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 2, wire.BulkLane: 1},
+		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 1, wire.BulkLane: 1},
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
 		connectTimeout:     500 * time.Millisecond,
 		acknowledgeTimeout: 1500 * time.Millisecond,
