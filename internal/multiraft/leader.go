@@ -73,7 +73,8 @@ func (r *Replica) updateSynchronized() {
 			return
 		}
 		followerCount++
-		isSilent := r.host.IsDead(NodeOfReplica(id)) || r.leader.heartbeatCount-r.leader.answeredHeartbeats[id] > maxUnansweredHeartbeats
+		answered, hasAnswered := r.leader.answeredHeartbeats[id]
+		isSilent := r.host.IsDead(NodeOfReplica(id)) || !hasAnswered || r.leader.heartbeatCount-answered > maxUnansweredHeartbeats
 		if progress.State != tracker.StateReplicate || progress.Match < r.leader.previousApplied || isSilent {
 			return
 		}
@@ -89,9 +90,23 @@ func (r *Replica) updateSynchronized() {
 	}
 }
 
+// MarkStateLost declares that the state machine cannot follow the log until the
+// replica is opened again. It still votes, but never counts as synchronized, so
+// it is not promoted and no other replica is removed in its favor.
+func (r *Replica) MarkStateLost() { r.lacksState = true }
+
+// recordHeartbeatResponse ignores the answer of a follower that has called MarkStateLost.
+func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
+	if response.Reject {
+		delete(r.leader.answeredHeartbeats, response.From)
+	} else if r.isRaftLeader() {
+		r.leader.answeredHeartbeats[response.From] = r.leader.heartbeatCount
+	}
+}
+
 // IsSynchronized reports whether a leading replica considers replicaID's log current.
 func (r *Replica) IsSynchronized(replicaID uint64) bool {
-	return replicaID == r.id ||
+	return replicaID == r.id && !r.lacksState ||
 		slices.ContainsFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == replicaID })
 }
 

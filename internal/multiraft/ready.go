@@ -141,8 +141,8 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 			r.recordLeaderContact()
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
-		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp && r.isRaftLeader() {
-			r.leader.answeredHeartbeats[message.From] = r.leader.heartbeatCount
+		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp {
+			r.recordHeartbeatResponse(message)
 		}
 		r.mustSendProbes = r.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
 		r.step(message)
@@ -172,6 +172,9 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	isCommitNotice := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.mustSendProbes
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
+	}
+	if r.lacksState && message.GetType() == raftpb.MsgHeartbeatResp {
+		message.Reject = new(true)
 	}
 	r.host.env.Send(NodeOfReplica(message.GetTo()), encodeRaftMessage(r.group, message))
 }

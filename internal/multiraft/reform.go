@@ -79,7 +79,9 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 		case report == nil && !slices.Contains(lostNodes, uint32(node)):
 			silentNodes = append(silentNodes, node)
 		case report.GetFrom() != 0:
-			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && report.From < r.id {
+			// A leader wins a tie, because its followers take the group for working.
+			losesTie := report.IsLeader && !r.isRaftLeader() || report.IsLeader == r.isRaftLeader() && report.From < r.id
+			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && losesTie {
 				return false
 			}
 			if existing = append(existing, report.From); report.Applied.GetIndex() > membership.Index {

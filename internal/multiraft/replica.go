@@ -69,6 +69,7 @@ type Replica struct {
 	// mustSendProbes is set when the library may have produced an empty append
 	// for a reason other than announcing the commit index.
 	mustSendProbes bool
+	lacksState     bool
 	isDirty        bool
 	isClosed       bool
 }

@@ -165,7 +165,7 @@ func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 		Shard: query.Shard, From: r.id, Nonce: query.Nonce,
 		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(),
 	}
-	if r.isRaftLeader() {
+	if report.IsLeader = r.isRaftLeader(); report.IsLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == query.From {
 				report.AcknowledgedIndex = progress.Match

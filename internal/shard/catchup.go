@@ -46,6 +46,7 @@ type repairState struct {
 // invalidateBase is called when the entry at index makes the base stale.
 func (r *replica) invalidateBase(index uint64) {
 	r.repair = repairState{staleIndex: index}
+	r.raft.MarkStateLost()
 	r.worker.reporting.isDue = true
 	if c := r.catchUp; c != nil && c.refill != nil {
 		r.installRefill(c)

@@ -151,7 +151,7 @@ func (w *Worker) deleteRemovedReplicas() {
 // reformLostGroups re-forms the groups that have lost their majority for good. A
 // standby does so by itself, and then refills the shard from the primary.
 func (w *Worker) reformLostGroups() {
-	isStandby := w.site.GetMode().GetRole() == wire.Role_ROLE_STANDBY
+	isStandby := w.site.GetMode().GetRole().IsStandby()
 	for _, r := range w.replicas {
 		if r.catchUp != nil || !r.raft.ShouldReform(isStandby) {
 			continue
