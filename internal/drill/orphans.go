@@ -23,6 +23,7 @@ const (
 	orphanValue     = "o"
 	orphanBatchSize = 500
 	contenderCount  = 128
+	orphanLagLimit  = 100 * time.Second
 	// resolutionTargetMs counts from the moment at which all shards have leaders.
 	resolutionTargetMs = 1000
 )

@@ -19,7 +19,11 @@ const (
 )
 
 var loadScenarios = []Scenario{
-	{Name: "orphaned-prepares", Description: "hold many prepared transactions, kill their coordinator, and keep using their keys", script: runOrphanedPrepares},
+	{
+		Name: "orphaned-prepares", Description: "hold many prepared transactions, kill their coordinator, and keep using their keys", script: runOrphanedPrepares,
+		// The first held transaction pins the cut. Under the usual limit, lag control would refuse most of the others.
+		configure: func(options *localcluster.Options) { options.LagLimit = max(options.LagLimit, orphanLagLimit) },
+	},
 	{
 		Name: "overload", Description: "raise the load to three times the capacity, and drop it again", script: runOverload,
 		// The load generator needs more cores than the nodes have.

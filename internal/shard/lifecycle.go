@@ -44,23 +44,38 @@ func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err erro
 	return nil
 }
 
+// unusableLog is the log of a replica that could not be restored.
+type unusableLog struct {
+	shard kv.ShardID
+	err   error
+}
+
 // restoreReplica opens a replica at startup. If its log is damaged or does not
-// continue its base, it drops the log, and the replica rejoins under a new ID.
+// continue its base, it leaves the replica to dropUnusableLogs.
 func (w *Worker) restoreReplica(shard kv.ShardID) error {
 	r, position, err := w.loadReplica(shard, w.budgets.getStoreOptions())
 	if err != nil {
 		return err
 	}
 	err = w.attachReplica(r, position)
-	_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
-	isOnlyCopy := len(position.GetVoters()) == 1
-	if isOnlyCopy || !isCorrupt && !errors.Is(err, multiraft.ErrLogGap) {
+	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); !isCorrupt && !errors.Is(err, multiraft.ErrLogGap) {
 		return err
 	}
-	w.env.Logger().Error("the shard's log is unusable; it will be repaired from the other replicas", "shard", shard, "error", err)
-	w.changing[shard] = true
-	w.host.DeleteReplica(shard, func() { w.finishChange(shard) })
+	w.changing[shard], w.unusableLogs = true, append(w.unusableLogs, unusableLog{shard, err})
 	return nil
+}
+
+// dropUnusableLogs lets the replicas rejoin under new IDs. It needs the site's
+// state: the only copy of a primary's shard is kept, but a standby can refill its own.
+func (w *Worker) dropUnusableLogs() {
+	for _, log := range w.unusableLogs {
+		if nodes := w.site.Shards[log.shard].Nodes; slices.Equal(nodes, []uint32{uint32(w.config.Node)}) && !w.site.Mode.Role.IsStandby() {
+			w.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
+		}
+		w.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
+		w.host.DeleteReplica(log.shard, func() { w.finishChange(log.shard) })
+	}
+	w.unusableLogs = nil
 }
 
 // followPlacement creates the replicas that the placement puts on this node. An

@@ -48,6 +48,8 @@ type Worker struct {
 	// closing has those of their replicas that still wait for background jobs.
 	changing map[kv.ShardID]bool
 	closing  []*replica
+	// unusableLogs is empty once the site's state is known.
+	unusableLogs []unusableLog
 	// dirty lists the replicas that have work for Flush.
 	dirty   []*replica
 	scratch wire.Scratch
@@ -160,6 +162,7 @@ func (w *Worker) setSiteState(site *wire.SiteState) {
 	for _, r := range w.replicas {
 		r.followSiteState()
 	}
+	w.dropUnusableLogs()
 	w.followPlacement()
 }
 
