@@ -93,7 +93,7 @@ function classifyShard(shard, status) {
 }
 
 function drawShard(shard, status) {
-  const isPinning = status.standby?.pinning_cause && status.standby.pinning_shard === shard.shard;
+  const isPinning = status.standby?.pinning_node && status.standby.pinning_shard === shard.shard;
   const title = [
     `Shard ${shard.shard}, term ${shard.term}`,
     `Voters: ${shard.voters.join(", ") || "none"}`,
@@ -118,8 +118,8 @@ function drawNodes(status) {
     ])));
 }
 
-function describePin({ pinning_shard, pinning_node, pinning_cause }) {
-  return pinning_cause ? `shard ${pinning_shard}${pinning_node ? ` on node ${pinning_node}` : ""}: ${pinning_cause}` : "nothing";
+function describePin({ pinning_node, pinning_cause }) {
+  return pinning_node ? `${pinning_cause} (node ${pinning_node})` : pinning_cause;
 }
 
 function drawSite({ document: { status }, error }) {
@@ -131,7 +131,7 @@ function drawSite({ document: { status }, error }) {
   ];
   if (status.standby) {
     facts.push(["Cut", `${formatTimestamp(status.standby.cut)}, visible ${formatTimestamp(status.standby.visible_cut)}`]);
-    facts.push(["Cut pinned by", describePin(status.standby)]);
+    facts.push(["Cut pinned", describePin(status.standby) || "no"]);
   }
   const [level, availability] = error ? ["down", "unreachable"] : status.available ? ["healthy", "available"] : ["down", "unavailable"];
   return createElement("article", { class: `card${error ? " stale" : ""}` },
@@ -157,7 +157,8 @@ function listSiteAlerts({ status, samples }) {
   if (countShards("degraded") > 0) addAlert("degraded", `${formatQuantity(countShards("degraded"), "shard")} with a replica behind or missing`);
   if (status.role !== "PRIMARY" || !status.standby) return alerts;
   const { lag_ms, lag_limit_ms, limit_lifted_reason, writes_refused } = status.standby;
-  const lag = `standby lag is ${formatDuration(Number(lag_ms))} of ${formatDuration(Number(lag_limit_ms))} allowed; the cut is pinned by ${describePin(status.standby)}`;
+  const cause = describePin(status.standby);
+  const lag = `standby lag is ${formatDuration(Number(lag_ms))} of ${formatDuration(Number(lag_limit_ms))} allowed${cause && `; ${cause}`}`;
   if (writes_refused) addAlert("down", `writes are refused: ${lag}`);
   else if (limit_lifted_reason) addAlert("degraded", `the lag limit is lifted: ${limit_lifted_reason}`);
   else if (Number(lag_ms) > 1000) addAlert("degraded", lag);
@@ -168,6 +169,7 @@ function listSiteAlerts({ status, samples }) {
 function drawAlerts(sites) {
   const reachable = sites.filter((site) => !site.error);
   const alerts = reachable.flatMap((site) => listSiteAlerts(site.document));
+  alerts.sort(([a], [b]) => (b === "down") - (a === "down"));
   const error = ownSite.error ?? otherSite.error;
   if (error) alerts.unshift(["down", error]);
   if (reachable.filter((site) => site.document.status.role === "PRIMARY").length > 1) alerts.unshift(["down", "Both sites report the primary role."]);
