@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -38,38 +39,22 @@ type changeCursor struct {
 	losers []int
 }
 
-// runCursor is the unread part of a run. key is that of its first entry, if any.
+// runCursor is the unread keys of a run, [keyIndex, endIndex). key is the first.
 type runCursor struct {
-	sortedRun
-	key []byte
-	// prefetchSum keeps the compiler from removing the reads of prefetch.
-	prefetchSum byte
+	run                *sortedRun
+	keyIndex, endIndex int
+	key                []byte
 }
 
-const (
-	prefetchCount  = 16
-	prefetchBytes  = 320
-	cacheLineBytes = 64
-)
-
-// prefetch reads the start of the next mutations. Key order is random access to
-// memory that is no longer cached, and these cache misses overlap each other.
-func (run *runCursor) prefetch() {
-	sum := run.prefetchSum
-	for _, entry := range run.entries[:prefetchCount] {
-		mutation := run.data[entry.keyOffset:]
-		for offset := 0; offset < min(len(mutation), prefetchBytes); offset += cacheLineBytes {
-			sum += mutation[offset]
-		}
-	}
-	run.prefetchSum = sum
-}
+func (cursor *runCursor) isExhausted() bool { return cursor.keyIndex == cursor.endIndex }
 
 func (frozen frozenDelta) newCursor(r kv.Range) *changeCursor {
 	cursor := &changeCursor{after: frozen.after, upTo: frozen.upTo}
 	for _, segment := range frozen.segments {
-		if run := segment.keyOrder.getRun(segment.data).restrict(r); len(run.entries) > 0 {
-			cursor.runs = append(cursor.runs, runCursor{sortedRun: run, key: run.entries[0].getKey(run.data)})
+		for _, run := range segment.keyOrder.getRuns(segment.data) {
+			if first, end := run.findRange(r); first < end {
+				cursor.runs = append(cursor.runs, runCursor{run, first, end, run.getKey(first)})
+			}
 		}
 	}
 	if len(cursor.runs) == 0 {
@@ -96,8 +81,8 @@ func (cursor *changeCursor) buildTree(node int) int {
 // precedes orders runs by their next key and then by arrival, exhausted runs last.
 func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
 	left, right := &cursor.runs[leftIndex], &cursor.runs[rightIndex]
-	if len(left.entries) == 0 || len(right.entries) == 0 {
-		return len(left.entries) > 0
+	if left.isExhausted() || right.isExhausted() {
+		return !left.isExhausted()
 	}
 	order := bytes.Compare(left.key, right.key)
 	return order < 0 || order == 0 && leftIndex < rightIndex
@@ -107,18 +92,14 @@ func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
 // finds the next winner.
 func (cursor *changeCursor) foldWinner(folder *changeFolder) {
 	winner := cursor.losers[0]
-	run := &cursor.runs[winner]
-	for key := run.key; len(run.entries) > 0; run.entries = run.entries[1:] {
-		if len(run.entries)%prefetchCount == 0 {
-			run.prefetch()
-		}
-		entry := run.entries[0]
-		if run.key = entry.getKey(run.data); !bytes.Equal(run.key, key) {
-			break
-		}
+	head := &cursor.runs[winner]
+	for _, entry := range head.run.getEntries(head.keyIndex) {
 		if entry.timestamp > cursor.after && entry.timestamp <= cursor.upTo {
-			folder.add(entry.getMutation(run.data), entry.timestamp)
+			folder.add(head, entry)
 		}
+	}
+	if head.keyIndex++; !head.isExhausted() {
+		head.key = head.run.getKey(head.keyIndex)
 	}
 	for node := (len(cursor.runs) + winner) / 2; node > 0; node /= 2 {
 		if cursor.precedes(cursor.losers[node], winner) {
@@ -133,11 +114,38 @@ func (cursor *changeCursor) next() (Change, bool) {
 	var folder changeFolder
 	for {
 		run := &cursor.runs[cursor.losers[0]]
-		if len(run.entries) == 0 || !folder.isEmpty() && !bytes.Equal(run.key, folder.change.Key) {
+		if run.isExhausted() || !folder.isEmpty() && !bytes.Equal(run.key, folder.change.Key) {
 			return folder.finish(), !folder.isEmpty()
 		}
 		cursor.foldWinner(&folder)
 	}
+}
+
+// nextBatch fills changes up to its capacity, and returns an empty slice at the end.
+func (cursor *changeCursor) nextBatch(changes []Change) []Change {
+	for changes = changes[:0]; len(changes) < cap(changes); {
+		change, ok := cursor.next()
+		if !ok {
+			break
+		}
+		changes = append(changes, change)
+	}
+	prefetchValues(changes)
+	return changes
+}
+
+// prefetchValues reads the start of each value. Key order is random access to
+// memory that is no longer cached, and these cache misses overlap each other.
+func prefetchValues(changes []Change) {
+	const prefetchBytes, cacheLineBytes = 512, 64
+	var sum byte
+	for index := range changes {
+		value := changes[index].Value
+		for offset := 0; offset < min(len(value), prefetchBytes); offset += cacheLineBytes {
+			sum += value[offset]
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // changeFolder reduces the mutations of one key, in arrival order, to a Change.
@@ -150,19 +158,18 @@ type changeFolder struct {
 
 func (folder *changeFolder) isEmpty() bool { return folder.change.Kind == 0 }
 
-func (folder *changeFolder) add(mutation kv.Mutation, timestamp kv.Timestamp) {
-	if mutation.Kind != kv.Add || folder.isEmpty() {
-		*folder = changeFolder{change: Change{Kind: mutation.Kind, Key: mutation.Key}}
+// add folds entry, a mutation of the first key of head.
+func (folder *changeFolder) add(head *runCursor, entry runEntry) {
+	if entry.kind != kv.Add || folder.isEmpty() {
+		*folder = changeFolder{change: Change{Kind: entry.kind, Key: head.key}}
 	}
-	switch mutation.Kind {
-	case kv.Put:
-		folder.change.Value = mutation.Payload
-	case kv.Add:
-		folder.change.Amount += mutation.Operand().Amount
+	if entry.kind == kv.Add {
+		folder.change.Amount += entry.operand
 		folder.hasAdds = true
-	case kv.Delete:
+	} else {
+		folder.change.Value = head.run.getValue(entry)
 	}
-	folder.change.Version = max(folder.change.Version, timestamp)
+	folder.change.Version = max(folder.change.Version, entry.timestamp)
 }
 
 func (folder *changeFolder) finish() Change {

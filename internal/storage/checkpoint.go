@@ -6,12 +6,17 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+// changeBatchCount is the number of changes whose cache misses overlap. It also
+// bounds how long a checkpoint holds the row cache's mutex.
+const changeBatchCount = 32
+
 // Checkpoint is a job that moves the oldest commits of the delta into the base.
 type Checkpoint struct {
-	base  Base
-	cache *rowCache
-	delta frozenDelta
-	meta  []Meta
+	base   Base
+	cache  *rowCache
+	filter keyFilter
+	delta  frozenDelta
+	meta   []Meta
 	// view is the base after the write.
 	view View
 }
@@ -25,7 +30,7 @@ func (s *Store) BeginCheckpoint(at kv.Timestamp, meta []Meta) *Checkpoint {
 		panic(fmt.Sprintf("storage: checkpoint at %v is below the checkpoint timestamp %v", at, s.checkpointTimestamp))
 	}
 	s.checkpointTimestamp = at
-	return &Checkpoint{base: s.base, cache: s.cache, delta: s.freezeDelta(at), meta: meta}
+	return &Checkpoint{base: s.base, cache: s.cache, filter: s.filter.beginCheckpoint(s.options.getFilterBytes()), delta: s.freezeDelta(at), meta: meta}
 }
 
 // Run writes the coalesced changes and the metadata, atomically and durably. It blocks.
@@ -44,26 +49,25 @@ func (c *Checkpoint) write() error {
 	defer batch.Abort()
 	// Rows that enter the cache from now on include this checkpoint (FinishLoad).
 	updatesCache := !c.cache.isEmpty()
-	var updates []Change
 	cursor := c.delta.newCursor(kv.Range{})
-	for change, ok := cursor.next(); ok; change, ok = cursor.next() {
-		if err := batch.Append(change); err != nil {
-			return err
+	for changes := cursor.nextBatch(make([]Change, changeBatchCount)); len(changes) > 0; changes = cursor.nextBatch(changes) {
+		for _, change := range changes {
+			if err := batch.Append(change); err != nil {
+				return err
+			}
 		}
 		if updatesCache {
-			updates = append(updates, change)
+			c.cache.update(changes)
 		}
-		if len(updates) == cacheUpdateCount {
-			c.cache.update(updates)
-			updates = updates[:0]
-		}
+		c.filter.update(changes)
 	}
-	c.cache.update(updates)
 	if err := batch.Commit(c.delta.upTo, c.meta); err != nil {
 		return err
 	}
-	c.view, err = c.base.NewView()
-	return err
+	if c.view, err = c.base.NewView(); err != nil {
+		return err
+	}
+	return c.filter.rebuildIfNeeded(c.view)
 }
 
 // FinishCheckpoint switches reads to the new base and frees the commits it holds.
@@ -71,8 +75,9 @@ func (s *Store) FinishCheckpoint(c *Checkpoint) {
 	s.view.release()
 	s.view = newSharedView(c.view)
 	s.delta.trim(s.view.timestamp)
+	s.filter = c.filter
 	if !s.versionsUsed {
-		s.versions = nil
+		s.versions, s.filter.bloom = nil, nil
 	}
 	if s.versions != nil {
 		s.versions.trim()

@@ -74,6 +74,7 @@ func checkDiffFormat(version uint32) error {
 type responseBuilder struct {
 	diffpb.Response
 	remainingBytes int
+	copier         rowCopier
 }
 
 // admit charges for key. If the response is full, it ends it before key and
@@ -132,7 +133,7 @@ func (export *Export) serveRanges(request *diffpb.RangesRequest, response *respo
 		}
 		err = export.snapshot.visitRows(r, func(row kv.Row) bool {
 			if response.admit(row.Key) {
-				response.addRow(cloneRow(row))
+				response.addRow(response.copier.copyRow(row))
 			}
 			return response.ResumeKey == nil
 		})

@@ -3,6 +3,7 @@ package storage
 import (
 	"hash/maphash"
 	"math/bits"
+	"runtime"
 )
 
 // hashSeed is random so that clients cannot choose colliding keys. No result
@@ -30,8 +31,6 @@ type hashIndex struct {
 	shift     int
 	usedCount int
 	floor     uint64
-	// prefetchSum keeps the compiler from removing the reads of prefetch.
-	prefetchSum uint64
 	// hasKey reports whether a reference at or above floor holds key.
 	hasKey func(reference uint64, key []byte) bool
 }
@@ -70,11 +69,11 @@ func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {
 // prefetch reads the slots of hashes, so that their cache misses overlap instead
 // of each stalling one later lookup.
 func (index *hashIndex) prefetch(hashes []uint64) {
-	sum := index.prefetchSum
+	var sum uint64
 	for _, hash := range hashes {
 		sum += index.slots[hash>>index.shift].hash
 	}
-	index.prefetchSum = sum
+	runtime.KeepAlive(sum)
 }
 
 // get returns the reference of key.

@@ -19,8 +19,9 @@ import (
 var modelKeys = []string{"", "a", "a\x00", "b", "c", "long-shared-key-prefix/1", "long-shared-key-prefix/2", "\xff\xff"}
 
 var (
-	keyGenerator   = rapid.SampledFrom(modelKeys)
-	rangeGenerator = rapid.Custom(func(t *rapid.T) kv.Range {
+	cacheBytesGenerator = rapid.SampledFrom([]int{0, 1 << 10, 1 << 20})
+	keyGenerator        = rapid.SampledFrom(modelKeys)
+	rangeGenerator      = rapid.Custom(func(t *rapid.T) kv.Range {
 		return kv.Range{Start: []byte(keyGenerator.Draw(t, "start")), End: []byte(keyGenerator.Draw(t, "end"))}
 	})
 )
@@ -48,7 +49,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
 		rapid.Check(t, func(t *rapid.T) {
 			model := &storeModel{engine: newEngine(t, false), meta: map[string][]byte{}}
-			model.cacheBytes = rapid.SampledFrom([]int{0, 1 << 10, 1 << 20}).Draw(t, "cacheBytes")
+			model.cacheBytes = cacheBytesGenerator.Draw(t, "cacheBytes")
 			model.store, _ = openStore(t, model.engine, model.cacheBytes)
 			actions := map[string]func(*rapid.T){
 				"apply": model.apply, "applyMany": model.applyMany, "close": model.advanceClosed,
@@ -286,11 +287,13 @@ func (model *storeModel) finishJob(t *rapid.T) {
 }
 
 func (model *storeModel) disrupt(t *rapid.T) {
-	switch rapid.SampledFrom([]string{"none", "none", "none", "rollback", "reopen"}).Draw(t, "disruption") {
+	switch rapid.SampledFrom([]string{"none", "none", "resize", "rollback", "reopen"}).Draw(t, "disruption") {
 	case "rollback":
 		to := drawTimestamp(t, model.closed, model.newest)
 		requireEqual(t, "Rollback", model.store.Rollback(to), model.history.getCommits(to, kv.MaxTimestamp))
 		model.history = model.history.getCommits(0, to)
+	case "resize":
+		model.store.SetRowCacheBytes(cacheBytesGenerator.Draw(t, "cacheBytes"))
 	case "reopen":
 		model.reopen(t)
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -116,54 +115,8 @@ func (s *Store) readBase(key []byte, loaded *Load) (rowState, bool) {
 			return loaded.rows[index], true
 		}
 	}
+	if s.filter.excludes(key) {
+		return rowState{}, true
+	}
 	return s.cache.get(key)
-}
-
-// Load is a job that reads rows from the base.
-type Load struct {
-	view *sharedView
-	keys [][]byte
-	rows []rowState
-}
-
-// NewLoad prepares a read of keys, which it copies. They may repeat and be in
-// any order. The caller must call Run once and, if it succeeds, FinishLoad.
-func (s *Store) NewLoad(keys [][]byte) *Load {
-	buffer := bytes.Join(keys, nil)
-	load := &Load{view: s.view.acquire(), keys: make([][]byte, len(keys))}
-	for index, key := range keys {
-		load.keys[index], buffer = buffer[:len(key)], buffer[len(key):]
-	}
-	return load
-}
-
-// Run reads the rows. It blocks.
-func (load *Load) Run() error {
-	defer load.view.release()
-	slices.SortFunc(load.keys, bytes.Compare)
-	load.keys = slices.CompactFunc(load.keys, bytes.Equal)
-	load.rows = make([]rowState, len(load.keys))
-	err := load.view.Get(load.keys, func(keyIndex int, row kv.Row) {
-		load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
-	})
-	if err != nil {
-		return fmt.Errorf("load %d keys: %w", len(load.keys), err)
-	}
-	return nil
-}
-
-// FinishLoad adds the rows of load to the row cache. Reads that pass load succeed
-// for its keys until the next checkpoint finishes, whatever the cache evicts.
-func (s *Store) FinishLoad(load *Load) {
-	if load.view != s.view {
-		return
-	}
-	for index, key := range load.keys {
-		state := load.rows[index]
-		if s.checkpointTimestamp > s.view.timestamp {
-			// The running checkpoint may have passed this key in the cache already.
-			state, _ = s.read(key, s.checkpointTimestamp, load)
-		}
-		s.cache.put(key, state)
-	}
 }

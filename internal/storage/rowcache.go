@@ -11,8 +11,6 @@ import (
 const (
 	// minCacheSegmentCount bounds the share of the cache that one eviction drops.
 	minCacheSegmentCount = 16
-	// cacheUpdateCount bounds how long a checkpoint holds the mutex.
-	cacheUpdateCount = 32
 	// cacheIndexBytesPerRow is the charge for a row's share of the hash index.
 	cacheIndexBytesPerRow = 40
 	// cacheRowOverheadBytes bounds the version and the two length prefixes.
@@ -33,7 +31,6 @@ type cacheSegment struct {
 type rowCache struct {
 	mutex              sync.Mutex
 	capacityBytes      int
-	segmentBytes       int
 	chargeBytes        int
 	segments           []cacheSegment
 	firstSegmentNumber int
@@ -43,7 +40,6 @@ type rowCache struct {
 func newRowCache(capacityBytes int) *rowCache {
 	cache := &rowCache{
 		capacityBytes: capacityBytes,
-		segmentBytes:  min(capacityBytes/minCacheSegmentCount, maxSegmentBytes),
 		// Locations in segment zero would collide with the reserved references.
 		firstSegmentNumber: 1,
 	}
@@ -52,6 +48,26 @@ func newRowCache(capacityBytes int) *rowCache {
 		return bytes.Equal(storedKey, key)
 	})
 	return cache
+}
+
+func (cache *rowCache) getSegmentBytes() int {
+	return min(cache.capacityBytes/minCacheSegmentCount, maxSegmentBytes)
+}
+
+func (cache *rowCache) setCapacity(capacityBytes int) {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	cache.capacityBytes = capacityBytes
+	if cache.evict(); len(cache.segments) == 0 {
+		cache.index.allocate(0)
+	}
+}
+
+// getSpareBytes returns how much may be added before the cache is half full.
+func (cache *rowCache) getSpareBytes() int {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.capacityBytes/2 - cache.chargeBytes
 }
 
 func (cache *rowCache) isEmpty() bool {
@@ -69,21 +85,31 @@ func (cache *rowCache) get(key []byte) (rowState, bool) {
 	}
 	state := cache.decode(location(reference))
 	age := cache.firstSegmentNumber + len(cache.segments) - location(reference).segmentNumber()
-	if age*cache.segmentBytes > cache.capacityBytes/2 {
+	if age*cache.getSegmentBytes() > cache.capacityBytes/2 {
 		cache.append(key, state)
 	}
 	return state, true
 }
 
-func (cache *rowCache) put(key []byte, state rowState) {
+// add caches the rows of keys. It keeps the entries that exist, which are current.
+func (cache *rowCache) add(keys [][]byte, states []rowState) {
+	hashes := make([]uint64, 0, 2*readAheadRowCount)
+	for _, key := range keys {
+		hashes = append(hashes, hashKey(key))
+	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.append(key, state)
+	cache.index.prefetch(hashes)
+	for index, key := range keys {
+		if _, exists := cache.index.get(key); !exists {
+			cache.append(key, states[index])
+		}
+	}
 }
 
-// update applies at most cacheUpdateCount changes of a checkpoint.
+// update applies some changes of a checkpoint.
 func (cache *rowCache) update(changes []Change) {
-	hashes := make([]uint64, 0, cacheUpdateCount)
+	hashes := make([]uint64, 0, changeBatchCount)
 	for _, change := range changes {
 		hashes = append(hashes, hashKey(change.Key))
 	}
@@ -154,7 +180,7 @@ func (cache *rowCache) reserve(byteCount int) *cacheSegment {
 			return tail
 		}
 	}
-	capacity := max(byteCount, min(max(2*previousCapacity, minSegmentBytes), cache.segmentBytes))
+	capacity := max(byteCount, min(max(2*previousCapacity, minSegmentBytes), cache.getSegmentBytes()))
 	cache.segments = append(cache.segments, cacheSegment{data: make([]byte, 0, capacity), chargeBytes: capacity})
 	cache.chargeBytes += capacity
 	return &cache.segments[len(cache.segments)-1]

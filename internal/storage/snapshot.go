@@ -56,6 +56,7 @@ func (snapshot *Snapshot) Get(key []byte) (kv.Row, bool, error) {
 type rowReader struct {
 	snapshot *Snapshot
 	cursor   *changeCursor
+	copier   rowCopier
 	// change is the first change of the delta that is not below the last key read.
 	change    Change
 	hasChange bool
@@ -73,7 +74,7 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 	}
 	isChanged := reader.hasChange && bytes.Equal(reader.change.Key, key)
 	if !isChanged || reader.change.Kind == kv.Add {
-		err = reader.snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) { row, exists = cloneRow(stored), true })
+		err = reader.snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) { row, exists = reader.copier.copyRow(stored), true })
 	}
 	if err != nil {
 		return kv.Row{}, false, fmt.Errorf("read at %v: %w", reader.snapshot.Timestamp(), err)
@@ -90,12 +91,13 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 // Scan returns the first rows of r, and whether r has more. It stops at rowLimit
 // rows or once keys and values reach byteLimit; a limit of zero is no limit.
 func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, more bool, err error) {
+	var copier rowCopier
 	byteCount := 0
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
 		if more = rowLimit > 0 && len(rows) >= rowLimit || byteLimit > 0 && byteCount >= byteLimit; more {
 			return false
 		}
-		rows = append(rows, cloneRow(row))
+		rows = append(rows, copier.copyRow(row))
 		byteCount += len(row.Key) + len(row.Value)
 		return true
 	})
@@ -163,9 +165,17 @@ func (scan *Scan) Run() (rows []kv.Row, more bool, err error) {
 	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.byteLimit)
 }
 
-func cloneRow(row kv.Row) kv.Row {
-	buffer, keyLength := slices.Concat(row.Key, row.Value), len(row.Key)
-	return kv.Row{Key: buffer[:keyLength:keyLength], Value: buffer[keyLength:], Version: row.Version}
+// rowCopier copies rows into shared buffers that double in size.
+type rowCopier struct{ buffer []byte }
+
+func (copier *rowCopier) copyRow(row kv.Row) kv.Row {
+	if size := len(row.Key) + len(row.Value); size > cap(copier.buffer)-len(copier.buffer) {
+		copier.buffer = make([]byte, 0, max(size, min(2*cap(copier.buffer), maxSegmentBytes)))
+	}
+	keyStart := len(copier.buffer)
+	copier.buffer = append(append(copier.buffer, row.Key...), row.Value...)
+	valueStart, end := keyStart+len(row.Key), len(copier.buffer)
+	return kv.Row{Key: copier.buffer[keyStart:valueStart:valueStart], Value: copier.buffer[valueStart:end:end], Version: row.Version}
 }
 
 // getSuccessor returns the lowest key above key.

@@ -25,10 +25,13 @@ import (
 
 // Options configures a Store.
 type Options struct {
-	// RowCacheBytes bounds the rows cached from the base. The memory is allocated
-	// as reads miss, so a replica that serves no reads uses none.
+	// RowCacheBytes bounds the rows cached from the base and the filter of its keys.
+	// The memory is allocated as reads miss, so a replica that serves no reads uses none.
 	RowCacheBytes int
 }
+
+func (options Options) getFilterBytes() int { return options.RowCacheBytes / 8 }
+func (options Options) getRowBytes() int    { return options.RowCacheBytes - options.getFilterBytes() }
 
 // Store is the storage of one shard replica. It is not safe for concurrent use.
 type Store struct {
@@ -43,6 +46,7 @@ type Store struct {
 	versions     *versionIndex
 	versionsUsed bool
 	cache        *rowCache
+	filter       keyFilter
 }
 
 // Open returns a Store over base and all metadata, ascending by Key. It blocks.
@@ -66,7 +70,7 @@ func newStore(base Base, view View, options Options) *Store {
 		options:             options,
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
-		cache:               newRowCache(options.RowCacheBytes),
+		cache:               newRowCache(options.getRowBytes()),
 	}
 }
 
@@ -75,6 +79,15 @@ func newStore(base Base, view View, options Options) *Store {
 func (s *Store) Close() error {
 	s.view.release()
 	return s.base.Close()
+}
+
+// SetRowCacheBytes changes Options.RowCacheBytes, so that a budget can follow the
+// replicas that serve reads.
+func (s *Store) SetRowCacheBytes(byteCount int) {
+	if byteCount != s.options.RowCacheBytes {
+		s.options.RowCacheBytes = byteCount
+		s.cache.setCapacity(s.options.getRowBytes())
+	}
 }
 
 // CheckpointTimestamp returns the timestamp below which reads are expired.

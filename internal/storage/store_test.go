@@ -85,3 +85,42 @@ func TestLargestKeyAndValue(t *testing.T) {
 		requireEqual(t, "the value is intact", string(actual) == value, true)
 	})
 }
+
+// The base grows to many times the first filter, so the filter is both updated and rebuilt.
+func TestKeyFilterAnswersAbsentKeysWithoutLoads(t *testing.T) {
+	const roundCount, insertCount = 30, 500
+	store, _ := openStore(t, membase.NewEngine(), 1<<20)
+	loadCount := 0
+	for round := range roundCount {
+		at := kv.Timestamp(round + 1)
+		for index := range insertCount {
+			key := fmt.Sprintf("new/%d/%d", round, index)
+			_, _, result := store.Get([]byte(key), at, nil)
+			if result == storage.NeedsLoad {
+				loadCount++
+				_, _, result = store.Get([]byte(key), at, runLoad(t, store, []byte(key)))
+			}
+			requireEqual(t, "result before the insert", result, storage.Absent)
+			store.Apply(newCommit(at, newPut(key, "value")))
+		}
+		runCheckpoint(t, store, at)
+		for _, row := range scanAll(t, store, at) {
+			if _, _, result := store.Get(row.Key, at, nil); result == storage.Absent {
+				t.Fatalf("key %s is reported absent", row.Key)
+			}
+		}
+	}
+	if limit := insertCount + roundCount*insertCount/50; loadCount > limit {
+		t.Errorf("%d reads needed a load, expected at most %d", loadCount, limit)
+	}
+}
+
+func TestLoadReadsAheadOnlyIntoSpareCache(t *testing.T) {
+	for cacheBytes, expected := range map[int]storage.Result{1 << 20: storage.Found, 32 << 10: storage.NeedsLoad} {
+		store, _ := openStore(t, membase.NewEngine(), cacheBytes)
+		fillReplicas(t, 100, store)
+		runLoad(t, store, []byte("row/0000010"))
+		_, _, result := store.Get([]byte("row/0000020"), 1, nil)
+		requireEqual(t, "result for a following row", result, expected)
+	}
+}

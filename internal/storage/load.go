@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// While the row cache is less than half full, a Load also fetches the rows that
+// follow a key. A sequential row costs a twentieth of a lookup, so a new leader
+// with a small working set is warm within seconds.
+const (
+	readAheadRowCount = 64
+	readAheadBytes    = 32 << 10
+)
+
+// Load is a job that reads rows from the base.
+type Load struct {
+	view *sharedView
+	keys [][]byte
+	rows []rowState
+
+	readsAhead bool
+	extraKeys  [][]byte
+	extraRows  []rowState
+}
+
+// NewLoad prepares a read of keys, which it copies. They may repeat and be in
+// any order. The caller must call Run once and, if it succeeds, FinishLoad.
+func (s *Store) NewLoad(keys [][]byte) *Load {
+	buffer := bytes.Join(keys, nil)
+	load := &Load{view: s.view.acquire(), keys: make([][]byte, len(keys)), readsAhead: s.cache.getSpareBytes() > readAheadBytes}
+	for index, key := range keys {
+		load.keys[index], buffer = buffer[:len(key)], buffer[len(key):]
+	}
+	return load
+}
+
+// Run reads the rows. It blocks.
+func (load *Load) Run() error {
+	defer load.view.release()
+	slices.SortFunc(load.keys, bytes.Compare)
+	load.keys = slices.CompactFunc(load.keys, bytes.Equal)
+	load.rows = make([]rowState, len(load.keys))
+	err := load.view.Get(load.keys, func(keyIndex int, row kv.Row) {
+		load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
+	})
+	// Only one key is followed, which bounds the latency that read-ahead adds.
+	if index := slices.IndexFunc(load.rows, func(row rowState) bool { return row.exists }); err == nil && load.readsAhead && index >= 0 {
+		err = load.readAhead(load.keys[index])
+	}
+	if err != nil {
+		return fmt.Errorf("load %d keys: %w", len(load.keys), err)
+	}
+	return nil
+}
+
+func (load *Load) readAhead(key []byte) error {
+	copier := rowCopier{buffer: make([]byte, 0, readAheadBytes)}
+	load.extraKeys, load.extraRows = make([][]byte, 0, readAheadRowCount), make([]rowState, 0, readAheadRowCount)
+	return load.view.Scan(kv.Range{Start: getSuccessor(key)}, func(row kv.Row) bool {
+		if len(copier.buffer)+len(row.Key)+len(row.Value) > readAheadBytes {
+			return false
+		}
+		row = copier.copyRow(row)
+		load.extraKeys = append(load.extraKeys, row.Key)
+		load.extraRows = append(load.extraRows, rowState{exists: true, value: row.Value, version: row.Version})
+		return len(load.extraKeys) < readAheadRowCount
+	})
+}
+
+// FinishLoad adds the rows of load to the row cache. Reads that pass load succeed
+// for its keys until the next checkpoint finishes, whatever the cache evicts.
+func (s *Store) FinishLoad(load *Load) {
+	if load.view != s.view {
+		return
+	}
+	for _, row := range load.rows {
+		if !row.exists {
+			s.filter.absentLoadCount++
+		}
+	}
+	if s.checkpointTimestamp == s.view.timestamp {
+		s.cache.add(load.keys, load.rows)
+		s.cache.add(load.extraKeys, load.extraRows)
+		return
+	}
+	// The running checkpoint may have passed these keys in the cache already.
+	states := make([]rowState, len(load.keys))
+	for index, key := range load.keys {
+		states[index], _ = s.read(key, s.checkpointTimestamp, load)
+	}
+	s.cache.add(load.keys, states)
+}
