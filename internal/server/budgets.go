@@ -44,7 +44,7 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 		resolved.WorkerCount = min(max(coreCount/2, 1), maxDefaultWorkerCount)
 	}
 	memory := int64(resolved.Memory)
-	return budgets{Budgets: resolved, blockCacheBytes: memory / 5, workerBytes: memory * 2 / 5, responseBytes: max(memory/16, maxUnsentBytes)}
+	return budgets{Budgets: resolved, blockCacheBytes: memory / 10, workerBytes: memory / 2, responseBytes: max(memory/16, maxUnsentBytes)}
 }
 
 func countNodesOnHost(nodes []config.Node, self config.Node) int {

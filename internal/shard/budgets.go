@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -11,26 +10,34 @@ type budgets struct {
 	deltaBytes int
 	// backlogBytes bounds the sum of a standby's received, unapplied batches.
 	backlogBytes int
-	// rowCacheBytes is per replica.
+	// rowCacheBytes bounds the sum of the row caches.
 	rowCacheBytes int
 
 	usedDeltaBytes int
 	isDiskSpaceLow bool
 }
 
-func newBudgets(memoryBytes int64, replicaCount int) budgets {
-	b := budgets{deltaBytes: int(memoryBytes) * 3 / 4, backlogBytes: int(memoryBytes) / 4}
-	b.divideRowCache(replicaCount)
-	return b
+func newBudgets(memoryBytes int64) budgets {
+	// The row caches share the backlog's budget, which a primary does not need.
+	total := int(memoryBytes)
+	return budgets{deltaBytes: total * 3 / 5, backlogBytes: total * 2 / 5, rowCacheBytes: total * 2 / 5}
 }
 
-// divideRowCache shares the backlog's budget, which a primary does not need, among the row caches.
-func (b *budgets) divideRowCache(replicaCount int) {
-	b.rowCacheBytes = b.backlogBytes / max(replicaCount, 1)
-}
-
-func (b *budgets) getStoreOptions() storage.Options {
-	return storage.Options{RowCacheBytes: b.rowCacheBytes}
+// divideRowCache gives the row cache budget to the leaders, which serve all reads.
+func (w *Worker) divideRowCache() {
+	leaderCount := 0
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			leaderCount++
+		}
+	}
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			r.store.SetRowCacheBytes(w.budgets.rowCacheBytes / leaderCount)
+		} else {
+			r.store.SetRowCacheBytes(0)
+		}
+	}
 }
 
 func (w *Worker) measureUsage() {

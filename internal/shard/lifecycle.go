@@ -15,12 +15,12 @@ import (
 )
 
 // loadReplica reads a shard's base. It blocks, and may run outside the loop.
-func (w *Worker) loadReplica(shard kv.ShardID, options storage.Options) (*replica, *wire.LogPosition, error) {
+func (w *Worker) loadReplica(shard kv.ShardID) (*replica, *wire.LogPosition, error) {
 	base, err := w.engine.OpenBase(shard)
 	if err != nil {
 		return nil, nil, err
 	}
-	store, metadata, err := storage.Open(base, options)
+	store, metadata, err := storage.Open(base, storage.Options{})
 	if err != nil {
 		return nil, nil, errors.Join(err, base.Close())
 	}
@@ -53,7 +53,7 @@ type unusableLog struct {
 // restoreReplica opens a replica at startup. If its log is damaged or does not
 // continue its base, it leaves the replica to dropUnusableLogs.
 func (w *Worker) restoreReplica(shard kv.ShardID) error {
-	r, position, err := w.loadReplica(shard, w.budgets.getStoreOptions())
+	r, position, err := w.loadReplica(shard)
 	if err != nil {
 		return err
 	}
@@ -81,15 +81,10 @@ func (w *Worker) dropUnusableLogs() {
 // followPlacement creates the replicas that the placement puts on this node. An
 // existing base is reused: it holds only committed data.
 func (w *Worker) followPlacement() {
-	var placed []kv.ShardID
 	for index, placement := range w.site.Shards {
-		if shard := kv.ShardID(index); w.isResponsibleFor(shard) && slices.Contains(placement.Nodes, uint32(w.config.Node)) {
-			placed = append(placed, shard)
-		}
-	}
-	w.budgets.divideRowCache(len(placed))
-	for _, shard := range placed {
-		if w.byShard[shard] == nil && !w.changing[shard] {
+		shard := kv.ShardID(index)
+		isPlaced := w.isResponsibleFor(shard) && slices.Contains(placement.Nodes, uint32(w.config.Node))
+		if isPlaced && w.byShard[shard] == nil && !w.changing[shard] {
 			w.changing[shard] = true
 			w.host.CreateReplica(shard, func() { w.openInBackground(shard) })
 		}
@@ -101,8 +96,7 @@ func (w *Worker) openInBackground(shard kv.ShardID) {
 	var r *replica
 	var position *wire.LogPosition
 	var err error
-	options := w.budgets.getStoreOptions()
-	w.env.Go(func() { r, position, err = w.loadReplica(shard, options) }, func() {
+	w.env.Go(func() { r, position, err = w.loadReplica(shard) }, func() {
 		if err == nil {
 			err = w.attachReplica(r, position)
 		}

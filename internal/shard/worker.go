@@ -92,7 +92,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		site: &wire.SiteState{}, progress: &wire.SiteProgress{},
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
-	w.budgets = newBudgets(config.MemoryBytes, len(groups))
+	w.budgets = newBudgets(config.MemoryBytes)
 	for _, group := range groups {
 		if err := w.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
@@ -201,6 +201,7 @@ func (w *Worker) Tick() {
 
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
+	w.divideRowCache()
 	for _, r := range w.replicas {
 		r.expirePins()
 		r.tickCatchUp()
