@@ -258,7 +258,9 @@ func TestInvalidHistories(t *testing.T) {
 			b := newHistoryBuilder()
 			test.build(b)
 			violations := Check(&b.History).Violations
-			if !slices.ContainsFunc(violations, func(v Violation) bool { return v.Promise == test.promise && strings.Contains(v.Description, test.fragment) }) {
+			if !slices.ContainsFunc(violations, func(v Violation) bool {
+				return v.Promise == test.promise && strings.Contains(v.Description, test.fragment)
+			}) {
 				t.Errorf("violations %q, expected one of %s that contains %q", violations, test.promise, test.fragment)
 			}
 		})

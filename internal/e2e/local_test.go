@@ -103,6 +103,24 @@ func TestStatusExplainsACutLinkAndALostQuorum(t *testing.T) {
 	c.expectOutput("Site west: standby", "status")
 }
 
+func TestRestoredNodeCatchesUp(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{OmitStandby: true})
+	c := commandLine{t, cluster.Directory()}
+	c.run("put", "key", "old")
+	requireNoError(t, cluster.SaveDisk(1))
+	c.run("put", "key", "new")
+	requireNoError(t, cluster.RestoreDisk(1))
+	requireNoError(t, cluster.StartRestored(t.Context(), 1))
+	requireNoError(t, cluster.WaitUntilSynchronized(t.Context()))
+	c.run("verify")
+
+	// The only majority now includes the restored node.
+	requireNoError(t, cluster.Kill(2))
+	c.expectOutput("new", "get", "key")
+	c.run("put", "key", "newest")
+}
+
 func TestNodesDieWithTheirOwner(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("only Linux has a parent-death signal")

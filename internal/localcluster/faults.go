@@ -3,7 +3,6 @@ package localcluster
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -37,10 +36,4 @@ func (c *Cluster) SetFaults(ctx context.Context, set faults.Set, ids ...kv.NodeI
 		}
 		return faults.Apply(ctx, httpClient, baseURL, set)
 	})
-}
-
-// Isolate silently drops the peer traffic between a node and all others. Clients still reach it.
-func (c *Cluster) Isolate(ctx context.Context, id kv.NodeID) error {
-	others := slices.DeleteFunc(c.NodeIDs(), func(other kv.NodeID) bool { return other == id })
-	return c.SetFaults(ctx, faults.Set{DropTo: others, DropFrom: others}, id)
 }

@@ -32,15 +32,6 @@ func (c *Cluster) GetNodeUsage(id kv.NodeID) Usage { return c.getNodeProcess(id)
 // GetLinkUsage returns the usage of the link emulator.
 func (c *Cluster) GetLinkUsage() Usage { return c.link.getUsage() }
 
-// GetTotalUsage returns the usage of all nodes and of the link emulator.
-func (c *Cluster) GetTotalUsage() Usage {
-	total := c.link.getUsage()
-	for _, id := range c.NodeIDs() {
-		total = total.add(c.GetNodeUsage(id))
-	}
-	return total
-}
-
 // GetResidentBytes returns a node's resident memory, or zero if it is not running.
 func (c *Cluster) GetResidentBytes(id kv.NodeID) int64 {
 	stat, _ := readProcessStat(c.getNodeProcess(id).getPID())

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	statusPollInterval = 50 * time.Millisecond
+	// Every poll opens a connection, so a large cluster is polled less often.
+	minPollInterval     = 50 * time.Millisecond
+	pollIntervalPerNode = 5 * time.Millisecond
 	// defaultWaitTimeout applies to a context without a deadline.
 	defaultWaitTimeout = 2 * time.Minute
 )
@@ -109,7 +111,8 @@ func (c *Cluster) WaitUntil(ctx context.Context, ids []kv.NodeID, check func(*pl
 
 func (c *Cluster) waitForNode(ctx context.Context, abort context.CancelCauseFunc, id kv.NodeID, check func(*plimsollv1.SiteStatus) error) error {
 	var lastErr error
-	err := pollUntil(ctx, statusPollInterval, func() bool {
+	interval := max(minPollInterval, time.Duration(len(c.Config().Nodes))*pollIntervalPerNode)
+	err := pollUntil(ctx, interval, func() bool {
 		if p := c.getNodeProcess(id); p.getPID() == 0 {
 			abort(fmt.Errorf("%s %w; %s", p.name, errNotRunning, p.describeLog()))
 			return false
