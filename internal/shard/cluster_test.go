@@ -54,6 +54,7 @@ type testCluster struct {
 	epoch kv.Epoch
 	// isSequencerDown leaves epoch requests unanswered; isCutFrozen stops the cut.
 	isSequencerDown, isCutFrozen bool
+	dropsStandbyAcks             bool
 	memoryBytes                  int64
 	sequence                     uint64
 	inbox                        []wire.Message
@@ -181,6 +182,9 @@ func (c *testCluster) settle() {
 }
 
 func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) {
+	if _, isAck := message.(*wire.StreamAck); isAck && c.dropsStandbyAcks && from.site == c.standby {
+		return
+	}
 	switch message := message.(type) {
 	case *wire.FreshEpochRequest:
 		if !c.isSequencerDown && !from.isIsolated {

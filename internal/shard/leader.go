@@ -93,6 +93,9 @@ func (l *leader) start() {
 	if l.mode.Role.IsPrimary() {
 		l.firstEpochSequence = w.requestFreshEpoch()
 	}
+	if l.sender != nil {
+		l.replica.subscription.Resume(l.sender, l.env.Now())
+	}
 	w.reporting.isDue, w.reporting.nextAnnouncement = true, 0
 }
 
@@ -113,10 +116,6 @@ func (l *leader) receive(from kv.NodeID, message wire.Message) {
 		l.receiveLock(from, request)
 	case *wire.ChangeBatch:
 		l.receiveChangeBatch(from, request)
-	case *wire.StreamAck:
-		if l.sender != nil {
-			l.sender.ReceiveAck(from, request)
-		}
 	case *wire.FetchLost:
 		l.fetchLost(from, request)
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 
+	"github.com/jinhai-freight/plimsoll/internal/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
@@ -27,6 +28,7 @@ type replica struct {
 	history     timestampHistory
 	// awaitingApplied holds the requests for timestamps above state.Applied().
 	awaitingApplied []appliedWaiter
+	subscription    changestream.Subscription
 	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
 	diffSource *rowdiff.Source
 	catchUp    *catchUp
@@ -97,6 +99,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 		return true
 	case *wire.DiffResponse:
 		r.receiveDiff(request)
+		return true
+	case *wire.StreamAck:
+		r.receiveStreamAck(from, request)
 		return true
 	case *wire.Pin:
 		r.receivePin(from, request)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -83,6 +84,23 @@ func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
 		return
 	}
 	r.waitUntilApplied(kv.Timestamp(request.Timestamp), r.newRead(from, request, nil).run)
+}
+
+// receiveStreamAck advances a leader's stream, and prepares the other replicas to take it over.
+func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
+	w := r.worker
+	r.subscription.Record(from, ack, w.env.Now())
+	if ack.Subscriber != 0 || r.leader == nil || r.leader.sender == nil {
+		return
+	}
+	r.leader.sender.ReceiveAck(from, ack)
+	if copied := r.subscription.TakeCopy(w.env.Now()); copied != nil {
+		for _, voter := range r.raft.AppliedPosition().Voters {
+			if node := multiraft.NodeOfReplica(voter); node != w.config.Node {
+				w.env.Send(node, copied)
+			}
+		}
+	}
 }
 
 // receiveChangeBatch appends the next batch of the primary's stream to the log.

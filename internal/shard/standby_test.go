@@ -73,6 +73,19 @@ func (c *testCluster) liftLimit() {
 	c.updateSite(c.primary, func(state *wire.SiteState) { state.LimitLiftedReason = "suspended" })
 }
 
+func TestNewLeaderResumesStreamWithoutHearingFromStandby(t *testing.T) {
+	c := newCluster(t, 1)
+	c.advance(time.Second)
+	c.dropsStandbyAcks = true
+	c.crash(c.waitForLeader(c.primary))
+	c.waitForLeader(c.primary)
+	c.advance(100 * time.Millisecond)
+	timestamp := c.commit(newPut("key", "1"))
+	c.waitUntil("the commit to reach the standby", time.Second, func() bool {
+		return kv.Timestamp(c.getNode(4).report.CompleteTimestamp) >= timestamp
+	})
+}
+
 func TestStandbyAppliesOnlyUpToCut(t *testing.T) {
 	c := newCluster(t, 1)
 	c.isCutFrozen = true

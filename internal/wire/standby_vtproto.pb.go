@@ -58,6 +58,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.Received = m.Received
 	r.WindowBytes = m.WindowBytes
 	r.StreamId = m.StreamId
+	r.Subscriber = m.Subscriber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -243,6 +244,11 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Subscriber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscriber))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.StreamId != 0 {
 		i -= 8
@@ -490,6 +496,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.StreamId != 0 {
 		n += 9
+	}
+	if m.Subscriber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscriber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -875,6 +884,25 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StreamId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscriber", wireType)
+			}
+			m.Subscriber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Subscriber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1585,6 +1613,25 @@ func (m *StreamAck) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.StreamId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Subscriber", wireType)
+			}
+			m.Subscriber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Subscriber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,44 @@
+package changestream
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// copyInterval adds to what a new leader sends a second time.
+const copyInterval = 200 * time.Millisecond
+
+// Subscription is the last acknowledgment that a primary replica has seen, from
+// the standby or as a copy from its leader. With it a new leader resumes the stream
+// at once. Waiting for the receiver to find it would add searchTimeout and a round
+// trip to the lag of the whole site. The zero value is empty.
+type Subscription struct {
+	subscriber           kv.NodeID
+	ack                  *wire.StreamAck
+	receivedAt, nextCopy time.Duration
+}
+
+// Record remembers ack, which arrived from node from.
+func (s *Subscription) Record(from kv.NodeID, ack *wire.StreamAck, now time.Duration) {
+	s.subscriber, s.ack, s.receivedAt = cmp.Or(kv.NodeID(ack.Subscriber), from), ack, now
+}
+
+// TakeCopy returns the recorded acknowledgment for the followers, or nil if they got one recently.
+func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
+	if now < s.nextCopy {
+		return nil
+	}
+	copied := s.ack.CloneVT()
+	copied.Subscriber, s.nextCopy = uint32(s.subscriber), now+copyInterval
+	return copied
+}
+
+// Resume starts sender from the recorded acknowledgment, if that is recent.
+func (s *Subscription) Resume(sender *Sender, now time.Duration) {
+	if s.ack != nil && now-s.receivedAt < subscriptionTimeout {
+		sender.ReceiveAck(s.subscriber, s.ack)
+	}
+}
