@@ -1,0 +1,19 @@
+# Backup: logical rows through the public client
+
+**Problem.** A backup must be one timestamp of all shards, taken under load from either site.
+
+| Option | For | Against |
+|---|---|---|
+| Copy each shard's Pebble checkpoint (not built) | no decoding; restore by ingestion | tied to the storage format and the shard count; needs a new path off every node |
+| Scan a pinned snapshot per shard (chosen) | needs only the `read` role; any shard count; the format is independent of storage | restore goes through Raft and ships to the standby; rows get new versions |
+
+With 2,000,000 rows (550 MB) on an overloaded machine, a backup took 1.2 s and a restore 2.7 s. `export`, which merges
+all shards in one stream, took 8.0 s. That is why a backup has one file per shard.
+
+A restore cannot be atomic, so a marker key names the backup while it runs. That lets the same restore be repeated on
+partial data, and makes any other restore, and any backup, refuse the deployment.
+
+The test treats the restored deployment as a fork at the backup's timestamp and runs the benchmark's verifier on it:
+every commit at or below the timestamp must be whole, and every later one absent. Its first run reported double
+applications, because the verifier also compares each row's version with its commit timestamp. That one check cannot hold
+after a restore, and `VerifyOptions.IsRestored` omits it.
