@@ -224,7 +224,14 @@ var switchoverRequest = &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER, 
 
 func (t *trial) switchOver() {
 	before := t.waitForCommit()
-	t.runProcedure(t.primarySite, switchoverRequest)
+	// With a lag above a second the switchover is refused or undone, and an operator tries again.
+	refusalCount := -1.0
+	t.waitUntil("the switchover", func(context.Context) error {
+		refusalCount++
+		_, err := t.tryProcedure(t.primarySite, switchoverRequest)
+		return err
+	})
+	t.report.addTarget("switchover_refusal_count", refusalCount, 0)
 	t.primarySite, t.standbySite = t.standbySite, t.primarySite
 	if after := t.waitForCommit(); after.Timeline == before.Timeline {
 		t.fail("commits are still on timeline %x after the switchover", after.Timeline)

@@ -24,6 +24,7 @@ var nodeScenarios = []Scenario{
 	{Name: "pause-node", Description: "SIGSTOP a primary node, and resume it", script: newFaultScript(silenceStallTargetMs, pauseFault)},
 	{Name: "partition-node", Description: "cut a primary node off from its peers, but not from clients", script: newFaultScript(silenceStallTargetMs, partitionFault)},
 	{Name: "partition-node-one-way", Description: "drop what a primary node sends, and then what it receives", script: newFaultScript(silenceStallTargetMs, outboundPartitionFault, inboundPartitionFault)},
+	{Name: "partial-partition", Description: "cut the connection between two primary nodes that both reach the third", script: runPartialPartition},
 	{Name: "stalled-disk", Description: "hang the log writes of a primary node", script: newFaultScript(silenceStallTargetMs, stalledDiskFault)},
 	{Name: "restart-site", Description: "SIGKILL and restart the primary site, the standby site, and both", script: runRestartSite},
 	{Name: "lagging-replica", Description: "restart a node that catches up from the retained log", script: runLaggingReplica},
@@ -45,7 +46,13 @@ var (
 	outboundPartitionFault = newInjectedFault(func(others []kv.NodeID) faults.Set { return faults.Set{DropTo: others} })
 	inboundPartitionFault  = newInjectedFault(func(others []kv.NodeID) faults.Set { return faults.Set{DropFrom: others} })
 	stalledDiskFault       = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogStalled: true} })
+	partialPartitionFault  = nodeFault{inject: cutOffFromFirstPeer, heal: partitionFault.heal}
 )
+
+func cutOffFromFirstPeer(t *trial, node kv.NodeID) {
+	peer := t.listPeers(node)[:1]
+	t.setFaults(faults.Set{DropTo: peer, DropFrom: peer}, node)
+}
 
 func startNode(t *trial, node kv.NodeID) { t.startNodes(node) }
 
@@ -104,6 +111,21 @@ func countLedShards(status *pb.SiteStatus, node kv.NodeID) (count int) {
 		}
 	}
 	return count
+}
+
+func runPartialPartition(t *trial) {
+	t.report.stallTargetMs = silenceStallTargetMs
+	node := t.selectNode(t.primarySite)
+	peers := t.listPeers(node)
+	start, loadOffset := t.getTime(), t.load.Elapsed()
+	partialPartitionFault.inject(t, node)
+	t.waitForStatus(node, "the loss of a peer", func(status *pb.SiteStatus) bool {
+		return slices.ContainsFunc(status.Nodes, func(peer *pb.NodeStatus) bool { return kv.NodeID(peer.Id) == peers[0] && !peer.Alive })
+	})
+	t.measureResolution(start, peers[1])
+	t.sleep(t.options.FaultDuration)
+	t.recordRecovery(loadOffset)
+	partialPartitionFault.heal(t, node)
 }
 
 func runRestartSite(t *trial) {

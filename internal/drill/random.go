@@ -30,14 +30,7 @@ var randomScenarios = []Scenario{
 // transientFaults lose no data, so any number of them may overlap.
 var transientFaults = []nodeFault{
 	killFault, killFault, pauseFault, partitionFault, outboundPartitionFault, inboundPartitionFault, stalledDiskFault,
-	// A partial partition: the node loses only its first peer.
-	{
-		inject: func(t *trial, node kv.NodeID) {
-			peer := t.listPeers(node)[:1]
-			t.setFaults(faults.Set{DropTo: peer, DropFrom: peer}, node)
-		},
-		heal: partitionFault.heal,
-	},
+	partialPartitionFault,
 	newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: 100} }),
 }
 

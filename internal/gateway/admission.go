@@ -14,6 +14,11 @@ const (
 	// The rest is the margin in which admitted commits can still be acknowledged.
 	refusalPercent = 80
 
+	// firstMeasurementTimeout is how long commits wait for the first measurement of
+	// the lag, which takes a few round trips after a start or a switchover. Refusing
+	// them all would exhaust the clients' retry budgets.
+	firstMeasurementTimeout = time.Second
+
 	lagSampleInterval = 5 * time.Millisecond
 	maxLagSampleCount = 4096
 )
@@ -71,6 +76,14 @@ func (g *Gateway) isLagAdmissible() bool {
 	return g.lag.isWithin(g.config.LagLimit*refusalPercent/100, g.env.Now())
 }
 
+func (g *Gateway) isAwaitingFirstMeasurement() bool {
+	return g.lag.isEnforced && !g.lag.isMeasured && g.lag.getAge(0, g.env.Now()) < firstMeasurementTimeout
+}
+
+func (g *Gateway) resumeLagWaiters() {
+	g.lagWaiters.drain(func(call *Call) { call.operation.resume(g, call) })
+}
+
 // mayAcknowledge reports whether a client may learn of a commit. If a forced
 // failover then loses the commit, it lies within the reported window (P7).
 func (g *Gateway) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
@@ -105,6 +118,9 @@ func (g *Gateway) tickAdmission() {
 	var lag time.Duration
 	if isPrimary && (g.lag.isEnforced || g.progress.GetVisibleCut() != 0) {
 		lag = g.lag.getAge(0, now)
+	}
+	if isPrimary && !g.lag.isMeasured && !g.isAwaitingFirstMeasurement() {
+		g.resumeLagWaiters()
 	}
 	g.stats.LagNanoseconds.Store(int64(lag))
 	g.stats.WritesRefused.Store(isPrimary && !g.isLagAdmissible())

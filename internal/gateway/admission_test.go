@@ -19,9 +19,11 @@ func (h *harness) confirmNewestEpoch() {
 func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 	h := newHarness(t, withStandbySite)
 	_, request := h.newCommit(0)
-	h.requireError(h.submit(request), pb.Error_THROTTLED, "not measured")
+	unmeasured := h.submit(request)
+	h.requirePending(unmeasured)
+	h.advance(firstMeasurementTimeout + 100*time.Millisecond)
+	h.requireError(unmeasured, pb.Error_THROTTLED, "not measured")
 
-	h.advance(time.Second)
 	h.confirmNewestEpoch()
 	h.advance(7500 * time.Millisecond)
 	id, request := h.newCommit(0)
@@ -38,6 +40,16 @@ func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 	h.requirePending(resolved)
 	h.confirmNewestEpoch()
 	requireEqual(t, "acknowledged", admitted.GetCommit() != nil && resolved.GetResolve().GetCommitted(), true)
+}
+
+func TestCommitWaitsForFirstMeasurement(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	id, request := h.newCommit(0)
+	result := h.submit(request)
+	h.advance(firstMeasurementTimeout / 2)
+	h.confirmNewestEpoch()
+	h.deliverVote(id, 0, committed, 9)
+	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
 }
 
 func TestLiftedLimitAdmitsWithoutMeasurement(t *testing.T) {

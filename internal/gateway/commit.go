@@ -70,6 +70,10 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 			return
 		}
 	}
+	if g.isAwaitingFirstMeasurement() {
+		g.lagWaiters.pushBack(&call.waitLink, call)
+		return
+	}
 	if err := g.admitCommit(commit.prepares); err != nil {
 		g.finishCall(call, err)
 		return

@@ -57,7 +57,7 @@ func (g *Gateway) applyProgress() {
 	visibleCut := kv.Timestamp(g.progress.GetVisibleCut())
 	if g.getRole().IsPrimary() {
 		g.lag.advanceCut(visibleCut)
-		g.lagWaiters.drain(func(call *Call) { call.operation.resume(g, call) })
+		g.resumeLagWaiters()
 		return
 	}
 	g.publishedEpoch.Store(uint64(visibleCut.Epoch()))
