@@ -82,9 +82,10 @@ func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duratio
 		}
 		if complete < shards.Complete {
 			shards.Complete, shards.SlowestShard = complete, shard
+			shards.EarliestWallTime, shards.CompleteWallTime = entry.EarliestWallTime, entry.CompleteWallTime
 		}
 		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {
-			shards.Applied, shards.AppliedWallTime, shards.EarliestWallTime = applied, entry.AppliedWallTime, entry.EarliestWallTime
+			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
 		}
 	}
 	if shards.PendingCount > 0 {

@@ -54,8 +54,8 @@ type Shards struct {
 	Applied kv.Timestamp
 	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
 	AppliedWallTime int64
-	// EarliestWallTime precedes every commit above Applied.
-	EarliestWallTime int64
+	// EarliestWallTime precedes every commit above Complete. CompleteWallTime follows the issue of Complete.
+	EarliestWallTime, CompleteWallTime int64
 	LastCommit       kv.Timestamp
 }
 

@@ -52,7 +52,7 @@ func newSites(t reporter) (primary, standby *testSite) {
 
 func (s *testSite) observe() Observation {
 	observation := Observation{
-		Shards: Shards{Complete: s.complete, Applied: s.complete, AppliedWallTime: int64(time.Hour), LastCommit: s.lastCommit, InDoubtCount: s.inDoubtCount},
+		Shards: Shards{Complete: s.complete, Applied: s.complete, EarliestWallTime: int64(time.Hour), CompleteWallTime: int64(time.Hour), LastCommit: s.lastCommit, InDoubtCount: s.inDoubtCount},
 		Cut:    s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
 		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second),
 		Random:   func() uint64 { s.timelineCount++; return s.firstTimelineID + s.timelineCount },

@@ -127,8 +127,6 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		// The other site may have been the primary ever since this one was fenced.
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.state.Fence.WallTime).Add(-wallTimeMargin).UnixMilli()}
 	}
-	// The primary measures lag from the visible cut, which is at or below Applied.
-	appliedTime := time.Unix(0, t.Shards.AppliedWallTime)
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
@@ -137,8 +135,9 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
-	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.AppliedWallTime != 0:
-		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, appliedTime.Add(t.LagLimit).UnixMilli()+1
+	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0:
+		// The primary measures lag from the visible cut. That is at or below Complete, but above Applied after a restart.
+		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, t.Shards.CompleteWallTime).Add(t.LagLimit).UnixMilli()+1
 	}
 	return window
 }

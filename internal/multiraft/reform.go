@@ -28,6 +28,8 @@ type survey struct {
 	nonce   uint64
 	endsAt  time.Duration
 	reports map[kv.NodeID]*wire.LogReport
+	// isConfirmation means that the previous survey found this replica to be the best survivor.
+	isConfirmation bool
 }
 
 func (s *survey) record(from kv.NodeID, report *wire.LogReport) {
@@ -44,7 +46,7 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	now := r.host.env.Now()
 	isOrdered := now < r.host.reform.expiry
 	// A leader counts a node as live even if that node has lost its replica.
-	isWorking := r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && len(r.leader.synchronized) >= len(r.applied.Voters)/2
+	isWorking := r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && r.hasSynchronizedMajority()
 	if isWorking || !isRecoverable && !isOrdered {
 		r.survey = survey{}
 		return false
@@ -56,10 +58,12 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	if isOrdered {
 		lostNodes = r.host.reform.lostNodes
 	}
-	if r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0) {
+	// One survey can miss a replica that is being created, and that would re-form too.
+	isBest := r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0)
+	if isBest && r.survey.isConfirmation {
 		return true
 	}
-	r.survey = survey{nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	r.survey = survey{isConfirmation: isBest, nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
 	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: r.survey.nonce}
 	for _, node := range r.listPeerNodes(nil, true) {
 		r.host.env.Send(node, query)
@@ -67,10 +71,22 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	return false
 }
 
+func (r *Replica) hasSynchronizedMajority() bool {
+	count := 0
+	for _, voter := range r.applied.Voters {
+		if voter == r.id || r.IsSynchronized(voter) {
+			count++
+		}
+	}
+	return count > len(r.applied.Voters)/2
+}
+
 // isBestSurvivor evaluates a finished survey. A silent node counts as holding
 // its replica, unless it is in lostNodes or has left the site.
 func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
-	membership, existing, end := r.applied, []uint64{r.id}, logEnd{r.lastTerm, r.lastIndex}
+	membership, end := r.applied, logEnd{r.lastTerm, r.lastIndex}
+	// A restored replica cannot vote without the report of a voter that is gone.
+	mayVote := map[uint64]bool{r.id: !r.isUnchecked()}
 	var silentNodes []kv.NodeID
 	for _, node := range r.host.nodes {
 		report := r.survey.reports[node]
@@ -84,7 +100,7 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && losesTie {
 				return false
 			}
-			if existing = append(existing, report.From); report.Applied.GetIndex() > membership.Index {
+			if mayVote[report.From] = !report.IsUnchecked; report.Applied.GetIndex() > membership.Index {
 				membership = report.Applied
 			}
 		}
@@ -99,7 +115,7 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 	}
 	survivorCount := 0
 	for _, voter := range membership.Voters {
-		if slices.Contains(existing, voter) {
+		if mayVote[voter] {
 			survivorCount++
 		}
 	}

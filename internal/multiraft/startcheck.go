@@ -94,6 +94,8 @@ func (r *Replica) suspectDisk(acknowledgedIndex uint64) {
 // MayAnswer reports whether the replica may vouch for its term.
 func (r *Replica) MayAnswer() bool { return r.check == nil || r.check.hasReports }
 
+func (r *Replica) isUnchecked() bool { return !r.MayAnswer() && r.check.isSuspect }
+
 func (r *Replica) mayVoteFor(term uint64, end logEnd) bool {
 	return r.check == nil || r.check.hasReports && term > r.check.term && r.isCurrent(end)
 }
@@ -163,7 +165,7 @@ func (r *Replica) hasCaughtUp() bool {
 func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 	report := &wire.LogReport{
 		Shard: query.Shard, From: r.id, Nonce: query.Nonce,
-		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(),
+		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(), IsUnchecked: r.isUnchecked(),
 	}
 	if report.IsLeader = r.isRaftLeader(); report.IsLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

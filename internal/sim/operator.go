@@ -37,6 +37,10 @@ func (s *simulation) findSite(roles ...wire.Role) (site string, isFound bool) {
 
 func (s *simulation) startSiteProcedure(kind pb.ProcedureKind, roles ...wire.Role) bool {
 	site, isFound := s.findSite(roles...)
+	if kind == pb.ProcedureKind_PROMOTE && s.monitor.siteStates[site].GetMode().GetRole().IsPrimary() {
+		// This lifts the old primary's lag limit, as a suspension does.
+		s.faults.mayExceedLagLimit = true
+	}
 	s.faults.hasChangedRoles = s.faults.hasChangedRoles || kind == pb.ProcedureKind_PROMOTE || kind == pb.ProcedureKind_SWITCHOVER
 	return s.hasStandby() && isFound && s.startProcedure(site, &pb.ProcedureRequest{Kind: kind, Force: true})
 }

@@ -505,8 +505,10 @@ type LogReport struct {
 	// From a leader: the last index that the asking replica has acknowledged.
 	AcknowledgedIndex uint64 `protobuf:"varint,8,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
 	IsLeader          bool   `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The replica's disk is suspect, and it still waits for the reports of all voters.
+	IsUnchecked   bool `protobuf:"varint,10,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogReport) Reset() {
@@ -598,6 +600,13 @@ func (x *LogReport) GetAcknowledgedIndex() uint64 {
 func (x *LogReport) GetIsLeader() bool {
 	if x != nil {
 		return x.IsLeader
+	}
+	return false
+}
+
+func (x *LogReport) GetIsUnchecked() bool {
+	if x != nil {
+		return x.IsUnchecked
 	}
 	return false
 }
@@ -884,7 +893,7 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\x9d\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc0\x02\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -895,7 +904,9 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x124\n" +
 	"\aapplied\x18\a \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\x12-\n" +
 	"\x12acknowledged_index\x18\b \x01(\x04R\x11acknowledgedIndex\x12\x1b\n" +
-	"\tis_leader\x18\t \x01(\bR\bisLeader\"7\n" +
+	"\tis_leader\x18\t \x01(\bR\bisLeader\x12!\n" +
+	"\fis_unchecked\x18\n" +
+	" \x01(\bR\visUnchecked\"7\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\"C\n" +

@@ -183,6 +183,7 @@ func (m *LogReport) CloneVT() *LogReport {
 	r.Applied = m.Applied.CloneVT()
 	r.AcknowledgedIndex = m.AcknowledgedIndex
 	r.IsLeader = m.IsLeader
+	r.IsUnchecked = m.IsUnchecked
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -687,6 +688,16 @@ func (m *LogReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsUnchecked {
+		i--
+		if m.IsUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.IsLeader {
 		i--
 		if m.IsLeader {
@@ -1143,6 +1154,9 @@ func (m *LogReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AcknowledgedIndex))
 	}
 	if m.IsLeader {
+		n += 2
+	}
+	if m.IsUnchecked {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2370,6 +2384,26 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLeader = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3964,6 +3998,26 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLeader = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1380,8 +1380,9 @@ type ShardReport struct {
 	// On a standby: how far commits are applied, and the primary's wall time there.
 	AppliedTimestamp uint64 `protobuf:"varint,6,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
 	AppliedWallTime  int64  `protobuf:"varint,7,opt,name=applied_wall_time,json=appliedWallTime,proto3" json:"applied_wall_time,omitempty"`
-	// No commit above applied_timestamp was made before this wall time.
+	// The primary's wall times before every commit above complete_timestamp, and after that timestamp was issued.
 	EarliestWallTime    int64    `protobuf:"varint,15,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
+	CompleteWallTime    int64    `protobuf:"varint,16,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
 	LastCommitTimestamp uint64   `protobuf:"varint,8,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
 	InDoubtCount        uint32   `protobuf:"varint,9,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
 	Voters              []uint32 `protobuf:"varint,10,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -1483,6 +1484,13 @@ func (x *ShardReport) GetAppliedWallTime() int64 {
 func (x *ShardReport) GetEarliestWallTime() int64 {
 	if x != nil {
 		return x.EarliestWallTime
+	}
+	return 0
+}
+
+func (x *ShardReport) GetCompleteWallTime() int64 {
+	if x != nil {
+		return x.CompleteWallTime
 	}
 	return 0
 }
@@ -1706,7 +1714,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xa4\x05\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xd2\x05\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -1715,7 +1723,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x12complete_timestamp\x18\x05 \x01(\x04R\x11completeTimestamp\x12+\n" +
 	"\x11applied_timestamp\x18\x06 \x01(\x04R\x10appliedTimestamp\x12*\n" +
 	"\x11applied_wall_time\x18\a \x01(\x03R\x0fappliedWallTime\x12,\n" +
-	"\x12earliest_wall_time\x18\x0f \x01(\x03R\x10earliestWallTime\x122\n" +
+	"\x12earliest_wall_time\x18\x0f \x01(\x03R\x10earliestWallTime\x12,\n" +
+	"\x12complete_wall_time\x18\x10 \x01(\x03R\x10completeWallTime\x122\n" +
 	"\x15last_commit_timestamp\x18\b \x01(\x04R\x13lastCommitTimestamp\x12$\n" +
 	"\x0ein_doubt_count\x18\t \x01(\rR\finDoubtCount\x12\x16\n" +
 	"\x06voters\x18\n" +

@@ -397,6 +397,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.AppliedTimestamp = m.AppliedTimestamp
 	r.AppliedWallTime = m.AppliedWallTime
 	r.EarliestWallTime = m.EarliestWallTime
+	r.CompleteWallTime = m.CompleteWallTime
 	r.LastCommitTimestamp = m.LastCommitTimestamp
 	r.InDoubtCount = m.InDoubtCount
 	r.BacklogBytes = m.BacklogBytes
@@ -1549,6 +1550,13 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.CompleteWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteWallTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.EarliestWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
 		i--
@@ -2192,6 +2200,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
+	}
+	if m.CompleteWallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteWallTime))
 	}
 	if m.Refill != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refill))
@@ -5303,6 +5314,25 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteWallTime", wireType)
+			}
+			m.CompleteWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8577,6 +8607,25 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CompleteWallTime", wireType)
+			}
+			m.CompleteWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CompleteWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
