@@ -16,8 +16,11 @@ import (
 const (
 	minDefaultMemory      = 256 * config.MiB
 	maxDefaultWorkerCount = 16
-	// The heap may grow to five times its live size, within the memory limit.
-	garbageCollectionPercent = 400
+	// Most of a large heap has no pointers and is cheap to mark, while memory that
+	// the process touches for the first time is expensive. So the heap grows by
+	// half between collections, or by minGarbageBytes if that is more.
+	minGarbagePercent = 50
+	minGarbageBytes   = 512 * config.MiB
 )
 
 // budgets divides a node's resources among its parts.
@@ -64,14 +67,15 @@ func tuneGarbageCollector(ctx context.Context, limits budgets) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	debug.SetGCPercent(garbageCollectionPercent)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	currentLimit := int64(0)
-	runPeriodically(ctx, time.Second, func() {
+	runPeriodically(ctx, time.Second/4, func() {
+		metrics.Read(liveHeap)
+		liveBytes := max(int64(liveHeap[0].Value.Uint64()), int64(16*config.MiB))
+		debug.SetGCPercent(int(max(minGarbagePercent, 100*int64(min(minGarbageBytes, limits.Memory/8))/liveBytes)))
 		// A limit close to the live heap would make the collector run continuously,
 		// and turn an exceeded budget into an outage.
-		metrics.Read(liveHeap)
-		limit := max(int64(limits.Memory)-limits.blockCacheBytes, int64(liveHeap[0].Value.Uint64())*3/2+int64(64*config.MiB))
+		limit := max(int64(limits.Memory)-limits.blockCacheBytes, liveBytes*3/2+int64(64*config.MiB))
 		if limit != currentLimit {
 			debug.SetMemoryLimit(limit)
 			currentLimit = limit

@@ -28,6 +28,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/machine"
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
@@ -113,6 +114,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.createRuntime()
+	machine.UseHugePages(min(int64(s.budgets.Memory), machine.GetMemoryBytes()/2))
 	go tuneGarbageCollector(s.runtime.Context(), s.budgets)
 	if err := s.openStorage(options); err != nil {
 		s.runtime.Abort(err)
