@@ -2,6 +2,7 @@ package storage_test
 
 import (
 	"encoding/binary"
+	"errors"
 	"flag"
 	"math"
 	"math/rand/v2"
@@ -18,7 +19,7 @@ var (
 	freightSeconds    = flag.Int("freight.seconds", 600, "simulated duration")
 	freightScale      = flag.Int("freight.scale", 1, "initial data, in multiples of 5 million shipments")
 	freightInterval   = flag.Int("freight.interval", 10, "simulated seconds between checkpoints")
-	freightRowCache   = flag.Int("freight.rowcache", 32, "row cache of a replica, in MiB")
+	freightRowCache   = flag.Int("freight.rowcache", 96, "row cache of a replica, in MiB")
 	freightBlockCache = flag.Int("freight.blockcache", 8, "block cache per replica, in MiB")
 )
 
@@ -235,4 +236,62 @@ func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration
 	start := time.Now()
 	follower.HasChangedSince(shard.key, shard.timestamp)
 	return time.Since(start)
+}
+
+// BenchmarkFreightReads measures reads other than point reads on a replica with the
+// most sorted runs that it has between compactions, and 15 s of commits in its delta.
+func BenchmarkFreightReads(b *testing.B) {
+	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{})
+	requireNoError(b, err)
+	defer func() { requireNoError(b, engine.Close()) }()
+	store, _ := openStore(b, engine, *freightRowCache<<20)
+	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), stores: []*storage.Store{store}, shipmentCount: freightShipmentCount}
+	shard.loadInitialRows()
+	since := shard.timestamp
+	for shard.second = 1; shard.second <= 135; shard.second++ {
+		for range freightCommitsPerSecond {
+			shard.runTransaction()
+		}
+		if shard.second%10 == 0 && shard.second <= 120 {
+			shard.checkpoint(shard.timestamp)
+		}
+	}
+	runScan := func(prefix []byte) {
+		scan, _ := store.NewScan(kv.PrefixRange(prefix), shard.timestamp, 0, 0)
+		_, _, err := scan.Run()
+		requireNoError(b, err)
+	}
+	b.Run("CommitAndShortScan", func(b *testing.B) {
+		for b.Loop() {
+			shard.runTransaction()
+			runScan(shard.formatKey("event", shard.random.IntN(shard.shipmentCount), false))
+		}
+	})
+	b.Run("AllAccounts", func(b *testing.B) {
+		for b.Loop() {
+			runScan([]byte("freight/account/"))
+		}
+	})
+	b.Run("RowDiff", func(b *testing.B) {
+		targetEngine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{})
+		requireNoError(b, err)
+		defer func() { requireNoError(b, targetEngine.Close()) }()
+		target, _ := openStore(b, targetEngine, 0)
+		runCheckpoint(b, target, since)
+		source := store.Freeze()
+		defer source.Close()
+		var progress storage.ImportProgress
+		for b.Loop() {
+			importer, export := target.NewImport(since), source.NewExport()
+			for !importer.IsComplete() {
+				request, err := importer.NextRequest()
+				requireNoError(b, err)
+				response, err := export.Serve(request)
+				requireNoError(b, errors.Join(err, importer.Accept(response)))
+			}
+			progress = importer.GetProgress()
+			importer.Abort()
+		}
+		b.SetBytes(int64(progress.RowBytes))
+	})
 }

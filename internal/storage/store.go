@@ -93,8 +93,16 @@ func (s *Store) SetRowCacheBytes(byteCount int) {
 // CheckpointTimestamp returns the timestamp below which reads are expired.
 func (s *Store) CheckpointTimestamp() kv.Timestamp { return s.checkpointTimestamp }
 
-// DeltaBytes returns the size of the commits held in memory.
-func (s *Store) DeltaBytes() int { return s.delta.byteCount }
+// DeltaBytes returns the size of the commits held in memory and of their indexes,
+// except the sorted runs that jobs build.
+func (s *Store) DeltaBytes() int {
+	const bytesPerCommitReference, bytesPerIndexedVersion = 16, 80
+	byteCount := s.delta.byteCount + len(s.delta.commits)*bytesPerCommitReference
+	if s.versions != nil {
+		byteCount += len(s.versions.versions) * bytesPerIndexedVersion
+	}
+	return byteCount
+}
 
 // Apply copies commit into the delta, unless it is at or below the checkpoint
 // timestamp. For one key, Adds may arrive in any order among themselves, but a

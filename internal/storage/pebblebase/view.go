@@ -19,8 +19,8 @@ type view struct {
 	mutex sync.Mutex
 	// snapshot is nil once the view is released.
 	snapshot *pebble.Snapshot
-	// idleIterator keeps its tables open between Gets. Only the newest view has
-	// one, because an iterator prevents the deletion of compacted tables.
+	// idleIterator keeps its tables open between Gets. It does not outlive the next
+	// commit, because an iterator prevents the deletion of compacted tables.
 	idleIterator *pebble.Iterator
 }
 
@@ -66,9 +66,9 @@ func (v *view) takePointIterator() (*pebble.Iterator, error) {
 	return v.newIterator(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
 }
 
-func (v *view) returnPointIterator(iterator *pebble.Iterator) error {
+func (v *view) returnPointIterator(iterator *pebble.Iterator, stateBeforeTake *state) error {
 	v.mutex.Lock()
-	if v.snapshot != nil && v.idleIterator == nil && v.state == v.base.state.Load() {
+	if v.snapshot != nil && v.idleIterator == nil && stateBeforeTake == v.base.state.Load() {
 		v.idleIterator, iterator = iterator, nil
 	}
 	v.mutex.Unlock()
@@ -94,6 +94,7 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 		return storage.ErrClosed
 	}
 	defer v.base.endUse()
+	stateBeforeTake := v.base.state.Load()
 	iterator, err := v.takePointIterator()
 	if err != nil {
 		return err
@@ -110,7 +111,7 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 			return errors.Join(err, iterator.Close())
 		}
 	}
-	return v.returnPointIterator(iterator)
+	return v.returnPointIterator(iterator, stateBeforeTake)
 }
 
 func readRow(iterator *pebble.Iterator) (kv.Row, error) {
