@@ -11,10 +11,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// Segments double in size up to the maximum, so that an idle replica holds little.
+// A new segment is a share of the delta's size, so that an idle replica holds
+// little and a busy one has few segments to merge.
 const (
-	minSegmentBytes = 4 << 10
-	maxSegmentBytes = 256 << 10
+	minSegmentBytes     = 4 << 10
+	maxSegmentBytes     = 1 << 20
+	segmentShareDivisor = 4
 )
 
 const commitHeaderBytes = 8 + kv.TxnIDBytes
@@ -72,14 +74,12 @@ func (d *delta) append(commit kv.Commit) location {
 
 // reserve returns the last segment, with room for byteCount more bytes.
 func (d *delta) reserve(byteCount int) *segment {
-	previousCapacity := 0
 	if len(d.segments) > 0 {
-		tail := &d.segments[len(d.segments)-1]
-		if previousCapacity = cap(tail.data); previousCapacity-len(tail.data) >= byteCount {
+		if tail := &d.segments[len(d.segments)-1]; cap(tail.data)-len(tail.data) >= byteCount {
 			return tail
 		}
 	}
-	capacity := max(byteCount, min(max(2*previousCapacity, minSegmentBytes), maxSegmentBytes))
+	capacity := max(byteCount, min(max(d.byteCount/segmentShareDivisor, minSegmentBytes), maxSegmentBytes))
 	d.segments = append(d.segments, segment{data: make([]byte, 0, capacity), minTimestamp: kv.MaxTimestamp, keyOrder: new(keyOrder)})
 	return &d.segments[len(d.segments)-1]
 }

@@ -11,6 +11,7 @@ import (
 const (
 	// minCacheSegmentCount bounds the share of the cache that one eviction drops.
 	minCacheSegmentCount = 16
+	maxCacheSegmentBytes = 256 << 10
 	// cacheIndexBytesPerRow is the charge for a row's share of the hash index.
 	cacheIndexBytesPerRow = 40
 	// cacheRowOverheadBytes bounds the version and the two length prefixes.
@@ -51,7 +52,7 @@ func newRowCache(capacityBytes int) *rowCache {
 }
 
 func (cache *rowCache) getSegmentBytes() int {
-	return min(cache.capacityBytes/minCacheSegmentCount, maxSegmentBytes)
+	return min(cache.capacityBytes/minCacheSegmentCount, maxCacheSegmentBytes)
 }
 
 func (cache *rowCache) setCapacity(capacityBytes int) {
