@@ -119,8 +119,17 @@ func (t *Transport) registerInbound(key inboundKey, socket net.Conn) {
 	if replaced != nil {
 		replaced.Close()
 	}
-	if peer := t.findPeer(key.from); peer != nil && key.lane == wire.ControlLane {
+	peer := t.findPeer(key.from)
+	if peer == nil {
+		return
+	}
+	if key.lane == wire.ControlLane {
 		peer.cancelBackoff()
+	}
+	if peer.profile == &crossSiteProfile && key.lane != wire.BulkLane && int(key.index) < len(peer.connections[key.lane]) {
+		// A switchover reverses the change streams while writes are paused. Dialing
+		// only then would add up to three round trips to the pause.
+		peer.connections[key.lane][key.index].wake()
 	}
 }
 

@@ -71,9 +71,14 @@ func (c *outbound) enqueue(frame []byte) {
 	}
 	c.mutex.Unlock()
 	if queuedBytes == 0 {
-		c.start.Do(func() { c.transport.startGoroutine(c.run) })
-		notify(c.queueFilled)
+		c.wake()
 	}
+}
+
+// wake makes the goroutine dial, unless it is connected, and send what is queued.
+func (c *outbound) wake() {
+	c.start.Do(func() { c.transport.startGoroutine(c.run) })
+	notify(c.queueFilled)
 }
 
 // swapQueue returns the queued frames and makes empty the new queue.

@@ -2,7 +2,8 @@
 //
 // Connections are one-directional: a node sends only on connections that it
 // dialed, and receives only on connections that it accepted. Each is dialed
-// when it first has something to send.
+// when it first has something to send, or when the other site dials its counterpart
+// on the control or data lane.
 //
 // Invariants:
 //   - Sending never blocks. Every connection has a bounded queue, and frames are
