@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"time"
 
@@ -21,7 +22,7 @@ const (
 	// maxSleep bounds the time until the scheduler notices Stop or a completion.
 	maxSleep = 10 * time.Millisecond
 	// maxStartsPerRound keeps a scheduler that is behind collecting completions.
-	maxStartsPerRound = 1024
+	maxStartsPerRound = 256
 	// maxStartDelay is how late an operation may start. A later one is dropped as a miss.
 	maxStartDelay = 2 * time.Second
 	// contextLifetime is how long operations are started under one deadline. A
@@ -52,6 +53,8 @@ type scheduler struct {
 	*Run
 	workload *workload.Workload
 	queue    *completionQueue
+	// round holds the operations that are about to start.
+	round []*workload.Execution
 	// spare is the queue's previous slice.
 	spare []completion
 	// onFinish adds to queue. It runs on other cores, so it reads no field that the scheduler writes.
@@ -113,8 +116,27 @@ func newTimeoutContext(parent context.Context, timeout time.Duration) context.Co
 	return ctx
 }
 
-// startOperations starts the operations that are due. It returns true if more can be started at once.
+// startOperations starts up to maxStartsPerRound operations that are due. It
+// returns true if there may be more. Such a round is submitted on another
+// goroutine, so that the scheduler does not limit the rate.
 func (s *scheduler) startOperations(ctx context.Context, now time.Duration) (isBehind bool) {
+	s.round = s.round[:0]
+	if isBehind = s.planRound(now); isBehind {
+		go startAll(ctx, slices.Clone(s.round))
+	} else {
+		startAll(ctx, s.round)
+	}
+	return isBehind
+}
+
+func startAll(ctx context.Context, executions []*workload.Execution) {
+	for _, execution := range executions {
+		execution.Start(ctx)
+	}
+}
+
+// planRound fills s.round and drops late operations. It returns true if it stopped at maxStartsPerRound.
+func (s *scheduler) planRound(now time.Duration) bool {
 	end := s.getEnd()
 	for range maxStartsPerRound {
 		intended := s.getNextStart()
@@ -123,14 +145,15 @@ func (s *scheduler) startOperations(ctx context.Context, now time.Duration) (isB
 			return false
 		}
 		s.scheduledCount++
-		operation := s.session.history.AddOperation(s.getPhase(intended))
+		execution := s.workload.NewExecution(s.session.history.AddOperation(s.getPhase(intended)), s.onFinish)
+		execution.StartTime = intended
 		if isLate {
-			s.recorder.addSample(s.newSample(operation, intended, s.workload.CountShards(operation), completion{finishTime: now, err: errDropped}))
+			s.recorder.addSample(s.newSample(completion{execution: execution, finishTime: now, err: errDropped}))
 			continue
 		}
 		s.inFlightCount++
-		execution := s.workload.StartOperation(ctx, operation, intended, s.onFinish)
-		if !s.workload.IsRead(operation.ID) {
+		s.round = append(s.round, execution)
+		if !s.workload.IsRead(execution.ID) {
 			s.stalls.beginRequest(execution.Shards(), intended)
 		}
 	}
@@ -167,7 +190,7 @@ func (s *scheduler) collectCompletions() {
 	for _, finished := range completions {
 		execution := finished.execution
 		execution.RecordOutcome(finished.commit, finished.err)
-		result := s.newSample(execution.Operation, execution.StartTime, len(execution.Shards()), finished)
+		result := s.newSample(finished)
 		s.recorder.addSample(result)
 		if result.isRead {
 			continue
@@ -182,10 +205,11 @@ func (s *scheduler) collectCompletions() {
 	s.spare = completions[:0]
 }
 
-func (s *scheduler) newSample(operation workload.Operation, intended time.Duration, shardCount int, finished completion) sample {
+func (s *scheduler) newSample(finished completion) sample {
+	intended := finished.execution.StartTime
 	result := sample{
-		isRead:             s.workload.IsRead(operation.ID),
-		isCrossShard:       shardCount > 1,
+		isRead:             s.workload.IsRead(finished.execution.ID),
+		isCrossShard:       len(finished.execution.Shards()) > 1,
 		isIntendedInWindow: s.isInWindow(intended),
 		isFinishedInWindow: s.isInWindow(finished.finishTime),
 		finishTime:         finished.finishTime,

@@ -26,6 +26,8 @@ type Execution struct {
 	observed revision
 	// writtenBytes is the size of the keys, values and amounts of the last attempt.
 	writtenBytes uint32
+	target       rowID
+	kind         operationKind
 	phase        Phase
 	shardCount   uint8
 	shards       [maxParticipants]kv.ShardID
@@ -58,30 +60,31 @@ func (s *scratch) formatValue(row rowID, header revision) []byte {
 	return s.value
 }
 
-// StartOperation submits operation to the store. When it has finished, onFinish
-// is called on any goroutine. It must not block, and RecordOutcome must follow.
-func (w *Workload) StartOperation(ctx context.Context, operation Operation, startTime time.Duration, onFinish func(*Execution, client.Result, error)) *Execution {
-	e := &Execution{Operation: operation, StartTime: startTime, workload: w, onFinish: onFinish, phase: operation.record.phase}
+// NewExecution plans operation. Once it has been started and has finished,
+// onFinish is called on any goroutine. It must not block, and RecordOutcome must follow.
+func (w *Workload) NewExecution(operation Operation, onFinish func(*Execution, client.Result, error)) *Execution {
+	e := &Execution{Operation: operation, workload: w, onFinish: onFinish, phase: operation.record.phase}
 	s := e.acquireScratch()
 	defer scratchPool.Put(s)
+	e.kind, e.target = s.plan.kind, s.plan.target
 	e.shardCount = uint8(copy(e.shards[:], s.plan.shards))
+	return e
+}
+
+// Start submits the operation to the store. It does not block.
+func (e *Execution) Start(ctx context.Context) {
+	w, s := e.workload, scratchPool.Get().(*scratch)
+	defer scratchPool.Put(s)
 	var readKey []byte
-	if s.plan.kind == track || s.plan.rewritesTarget() {
-		readKey = s.formatKey(s.plan.target)
+	if e.kind.readsTarget() {
+		s.key = w.keys.appendKey(s.key[:0], e.target)
+		readKey = s.key
 	}
-	if w.readModifyWrite && s.plan.kind != track && s.plan.kind != fileCustoms {
+	if w.readModifyWrite && e.kind != track && e.kind != fileCustoms {
 		w.store.SubmitLocking(ctx, readKey, e)
 	} else {
 		w.store.Submit(ctx, readKey, e)
 	}
-	return e
-}
-
-// CountShards returns the number of shards that operation touches, without starting it.
-func (w *Workload) CountShards(operation Operation) int {
-	s := (&Execution{Operation: operation, workload: w, phase: operation.record.phase}).acquireScratch()
-	defer scratchPool.Put(s)
-	return len(s.plan.shards)
 }
 
 // Shards returns the shards that the operation touches.
@@ -97,7 +100,7 @@ func (e *Execution) BuildWrites(current client.Value, writer Writer) error {
 	s := e.acquireScratch()
 	defer scratchPool.Put(s)
 	p := &s.plan
-	if p.kind == fileCustoms || p.kind == book {
+	if !p.kind.readsTarget() {
 		writer.RequireAbsent(s.formatKey(p.inserts[0]))
 	} else if err := e.observeTarget(s, current); err != nil {
 		return err

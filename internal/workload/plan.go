@@ -25,6 +25,9 @@ func (k operationKind) String() string {
 	return [...]string{"track", "update_status", "file_customs", "book", "settle"}[k]
 }
 
+// readsTarget is false for the one-shot transactions.
+func (k operationKind) readsTarget() bool { return k != fileCustoms && k != book }
+
 // Shares of the read-write transactions; settle has the rest.
 const (
 	updateStatusPercent = 55

@@ -41,7 +41,7 @@ func (f *fixture) executeOperations(count int) {
 		finished <- struct{}{}
 	}
 	for index := range count {
-		f.workload.StartOperation(f.Context(), f.history.AddOperation(workload.Phase(index/500)), 0, recordOutcome)
+		f.workload.NewExecution(f.history.AddOperation(workload.Phase(index/500)), recordOutcome).Start(f.Context())
 		<-finished
 	}
 	f.store.SetInterceptor(nil)
