@@ -15,7 +15,7 @@ import (
 const (
 	// maxPendingCalls bounds the unanswered requests of one connection.
 	maxPendingCalls = 1 << 17
-	// From underLoadCallCount pending calls on, a cancellation takes up to one tick.
+	// From underLoadCallCount pending calls on, a cancellation waits for expireCalls.
 	underLoadCallCount = 32
 	// probeID is the request ID of get_topology. At most one is outstanding.
 	probeID = 1

@@ -24,6 +24,10 @@ const (
 	refreshTicks = uint64(time.Second / tickInterval)
 	// callTimeoutTicks bounds the wait for a node that answers probes but not a call.
 	callTimeoutTicks = uint64(20 * time.Second / tickInterval)
+	// The scan of the pending calls blocks the connection. With a backlog it is
+	// done less often, so that it does not slow the recovery from that backlog.
+	scannedCallsPerTick = 2048
+	maxScanPeriodTicks  = 8
 	// uploadBytesPerTick is the assumed minimum bandwidth, 2 MiB/s. A probe queues
 	// behind large requests, so they extend its timeout.
 	uploadBytesPerTick = 100 << 10
@@ -128,6 +132,9 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	conn.tickCount++
+	if conn.tickCount%uint64(min(1+len(conn.pending)/scannedCallsPerTick, maxScanPeriodTicks)) != 0 {
+		return conn.tickCount, len(conn.pending)
+	}
 	for id, waiter := range conn.pending {
 		switch {
 		case waiter.ctx.Err() != nil:

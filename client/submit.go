@@ -25,7 +25,8 @@ type Handler interface {
 
 // Submit starts a transaction that reads key, unless key is nil, and then commits
 // the writes of handler. It does not block. Isolation, retries and errors are
-// those of Update, except that the end of ctx takes up to 50 ms to be noticed.
+// those of Update, except that the end of ctx is noticed after up to 50 ms, or
+// 400 ms behind a backlog of thousands of calls.
 //
 // A transaction whose first attempt succeeds uses no goroutine of its own, which
 // saves most of the client's CPU time at high rates. The caller bounds the

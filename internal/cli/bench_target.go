@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
+	"runtime"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -17,7 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/linkemu"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
 // benchTarget is the deployment that the bench command loads.
@@ -156,8 +157,17 @@ func (t *benchTarget) planProfiles(a *app, flags *benchFlags) bench.Event {
 	}}
 }
 
-// countClients returns the client count that gives the workload its connections to the primary.
-func (t *benchTarget) countClients(selected workload.Config) int {
-	nodeCount := max(len(t.primary.Nodes), 1)
-	return max((selected.MinimumConnectionCount()+nodeCount-1)/nodeCount, 1)
+// One goroutine handles the responses of a connection, which limits its rate.
+const (
+	ratePerConnection = 50_000
+	// searchRatePerCore stands in for the rate of a search, which is not known in advance.
+	searchRatePerCore = 8000
+)
+
+// countClients returns the client count that gives the workload and the rate enough connections to the primary.
+func (t *benchTarget) countClients(flags *benchFlags) int {
+	generatorCount := float64(flags.options.GeneratorCount)
+	rate := cmp.Or(flags.stage.Rate/generatorCount, float64(searchRatePerCore*runtime.GOMAXPROCS(0)))
+	connectionCount := max(float64(flags.options.Workload.MinimumConnectionCount())/generatorCount, rate/ratePerConnection)
+	return int(math.Ceil(connectionCount / float64(max(len(t.primary.Nodes), 1))))
 }
