@@ -28,6 +28,10 @@ type Config struct {
 	// RetryTimeout bounds the time from an operation's first failure to its last
 	// retry if its context has no deadline. Zero means 30 seconds.
 	RetryTimeout time.Duration
+	// DisableProvisionalReads makes the function of an Update or Submit observe
+	// only current values, even in an attempt that is retried. It adds two round
+	// trips inside the site to each such transaction.
+	DisableProvisionalReads bool
 }
 
 func (config Config) validate() error {
@@ -53,6 +57,7 @@ type Client struct {
 	pool         *pool
 	shardCount   int
 	standbyFloor standbyFloor
+	predictor    confirmationPredictor
 }
 
 // Open connects to a deployment. It returns when one endpoint has answered, and

@@ -33,6 +33,8 @@ type reader struct {
 	pinID uint64
 	// minimum is a lower bound on the timestamp of a standby read.
 	minimum Timestamp
+	// provisional describes point or, until the first response, the request for it.
+	provisional provisionalState
 }
 
 // standbyFloor is the newest standby read point that a Client has seen.
@@ -108,7 +110,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 }
 
 func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
-	point.Standby = r.standby
+	point.Standby, point.Provisional, point.FetchToken = r.standby, r.provisional.isSet, r.provisional.fetchToken
 	if r.point.Timestamp != 0 {
 		point.Timestamp, point.Timeline = uint64(r.point.Timestamp), uint64(r.point.Timeline)
 		point.Pinned, point.PinId = r.pinned, r.pinID
@@ -129,7 +131,7 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 		Timeline:  TimelineID(point.GetTimeline()),
 		Age:       time.Duration(point.GetAgeMs()) * time.Millisecond,
 	}
-	r.pinID = point.GetPinId()
+	r.pinID, r.provisional = point.GetPinId(), newProvisionalState(point)
 	if r.standby {
 		r.client.standbyFloor.raise(r.point, TimelineID(r.client.pool.routes.Load().standby.timeline))
 	}

@@ -45,6 +45,7 @@ func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
 	case key == nil:
 		s.sendCommit(Value{})
 	default:
+		s.provisional.isSet = c.prefersProvisionalReads()
 		s.sendRead()
 	}
 }
@@ -61,6 +62,12 @@ type submission struct {
 	result Result
 	// isCommitting tells whether call is the commit or the read.
 	isCommitting bool
+	// provisional describes the read, and readVersion is the version that it found.
+	provisional provisionalState
+	readVersion Timestamp
+	// isConfirming is set while a strict read confirms the provisional one, before finalError is reported.
+	isConfirming bool
+	finalError   error
 	// keys holds readKey and then, each with a length prefix, the keys of
 	// conditionCount conditions and of the mutations. Resolution needs them.
 	keys           []byte
@@ -90,7 +97,7 @@ func (s *submission) sendRead() {
 	scratch := scratchPool.Get().(*requestScratch)
 	defer scratchPool.Put(scratch)
 	scratch.keys[0] = s.readKey
-	scratch.point = pb.ReadPoint{Timeline: selected.timeline}
+	scratch.point = pb.ReadPoint{Timeline: selected.timeline, Provisional: s.provisional.isSet}
 	scratch.get = pb.GetRequest{Keys: scratch.keys[:], ReadPoint: &scratch.point}
 	scratch.request = pb.Request{Get: &scratch.get}
 	s.send(selected.conn, &scratch.request)
@@ -105,8 +112,12 @@ func (s *submission) sendCommit(value Value) {
 	if err == nil {
 		err = writes.failure.asError()
 	}
-	if err != nil || writes.isEmpty() {
-		s.finish(err)
+	needsConfirmation := err != nil || writes.isEmpty()
+	if s.readKey != nil {
+		s.client.predictor.recordAttempt(needsConfirmation)
+	}
+	if needsConfirmation {
+		s.confirmAndFinish(err)
 		return
 	}
 	scratch.commit = pb.CommitRequest{Conditions: writes.conditions, Mutations: writes.mutations, ReadPoint: &scratch.point}
@@ -124,7 +135,9 @@ func (s *submission) sendCommit(value Value) {
 	}
 	s.isCommitting, s.result.Timeline, s.result.TransactionID = true, idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	s.retainKeys(writes)
-	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline)}
+	scratch.point = pb.ReadPoint{
+		Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline), Provisional: s.provisional.isSet, FetchToken: s.provisional.fetchToken,
+	}
 	scratch.commit.TransactionId, scratch.commit.Priority = s.result.TransactionID[:], uint64(idPoint.Timestamp)
 	scratch.request = pb.Request{Commit: &scratch.commit}
 	s.send(selected.conn, &scratch.request)
@@ -146,12 +159,35 @@ func (s *submission) handleResponse(response *pb.Response) {
 		s.result.CommitTimestamp = Timestamp(response.Commit.CommitTimestamp)
 		s.finish(nil)
 	case !s.isCommitting && len(response.Get.GetValues()) == 1:
-		point, value := response.Get.ReadPoint, response.Get.Values[0]
-		s.result.ReadTimestamp, s.result.Timeline = Timestamp(point.GetTimestamp()), TimelineID(point.GetTimeline())
-		s.sendCommit(Value{Data: slices.Clip(value.Value), Found: value.Found, Version: Timestamp(value.Version)})
+		s.handleRead(response.Get.ReadPoint, response.Get.Values[0])
 	default:
 		go s.continueBlocking(s.conn.newMismatchError())
 	}
+}
+
+func (s *submission) handleRead(point *pb.ReadPoint, value *pb.Value) {
+	version, timeline := Timestamp(value.Version), TimelineID(point.GetTimeline())
+	if s.isConfirming && (version != s.readVersion || timeline != s.result.Timeline) {
+		go s.continueBlocking(newStaleReadError(s.readKey))
+		return
+	}
+	s.result.ReadTimestamp, s.result.Timeline = Timestamp(point.GetTimestamp()), timeline
+	if s.isConfirming {
+		s.finish(s.finalError)
+		return
+	}
+	s.provisional, s.readVersion = newProvisionalState(point), version
+	s.sendCommit(Value{Data: slices.Clip(value.Value), Found: value.Found, Version: version})
+}
+
+// confirmAndFinish reports err, the result of an attempt that wrote nothing, unless its read was stale.
+func (s *submission) confirmAndFinish(err error) {
+	if !s.provisional.isSet {
+		s.finish(err)
+		return
+	}
+	s.provisional, s.isCommitting, s.isConfirming, s.finalError = provisionalState{}, false, true, err
+	s.sendRead()
 }
 
 func (s *submission) finish(err error) {
@@ -171,7 +207,12 @@ func (s *submission) continueBlocking(failure *Error) {
 			s.finish(nil)
 			return
 		}
+		if failure.dependsOnReads() {
+			s.confirmAndFinish(failure)
+			return
+		}
 	}
+	state.hasFailedConfirmation = s.isConfirming
 	if failure != nil {
 		if failure = state.prepareRetry(ctx, failure, s.listReadKeys()); failure != nil {
 			s.finish(failure)

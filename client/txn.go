@@ -29,6 +29,16 @@ type Txn struct {
 	readRanges []*scannedRange
 	// failure is the first failed read.
 	failure *Error
+
+	// mayBeProvisional permits a provisional first read.
+	mayBeProvisional bool
+	// readCount is the number of reads and scans that have reached the cluster.
+	readCount int
+	// provisionalKeys and provisionalVersions are the result of a provisional read.
+	provisionalKeys     [][]byte
+	provisionalVersions []Timestamp
+	// confirmationFailure ends the attempt, whatever its function returns.
+	confirmationFailure *Error
 }
 
 // scannedRange is the part of a scan's range that the caller has observed.
@@ -76,7 +86,8 @@ func (t *Txn) fail(err error) error {
 	return err
 }
 
-// ReadPoint returns the snapshot of the transaction's reads. It is zero before the first read.
+// ReadPoint returns the snapshot of the transaction's reads. It is zero before the
+// first read. In an Update, the second read may advance it.
 func (t *Txn) ReadPoint() ReadPoint { return t.reader.point }
 
 // Get reads key.
@@ -150,7 +161,7 @@ func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
 	if lock {
 		lockOwner = t.locks.recordRequest(keys)
 	}
-	values, err := t.reader.get(t.ctx, keys, lockOwner)
+	values, err := t.readValues(keys, lockOwner)
 	if err != nil {
 		return nil, t.fail(err)
 	}
@@ -169,6 +180,7 @@ func (t *Txn) lockEscalatedKeys() error {
 	if len(keys) == 0 || t.reader.point.Timestamp != 0 {
 		return nil
 	}
+	t.readCount++
 	if _, err := t.reader.get(t.ctx, keys, t.locks.recordRequest(keys)); err != nil {
 		return t.fail(err)
 	}
@@ -184,7 +196,7 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		err := t.getFailure().asError()
 		if err == nil {
-			err = t.lockEscalatedKeys()
+			err = t.prepareScan()
 		}
 		if err != nil {
 			yield(Row{}, err)
@@ -206,6 +218,14 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 		}
 		scanned.complete = true
 	}
+}
+
+func (t *Txn) prepareScan() error {
+	t.readCount++
+	if failure := t.confirmReads(); failure != nil {
+		return t.fail(failure)
+	}
+	return t.lockEscalatedKeys()
 }
 
 func (t *Txn) trackScan(keyRange Range) *scannedRange {

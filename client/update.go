@@ -10,6 +10,9 @@ import (
 // outside the transaction that cannot be repeated. If fn returns an error,
 // nothing is written and Update returns that error. A transaction should take
 // less than 5 seconds from its first read.
+//
+// The first read of an attempt may be provisional: consistent, but stale. Such an
+// attempt is always retried, so neither its writes nor its error take effect.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 	_, err := c.UpdateWithResult(ctx, fn)
 	return err
@@ -24,6 +27,8 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 type updateState struct {
 	committer
 	locks advisoryLocks
+	// hasFailedConfirmation is set once a provisional read has turned out to be stale.
+	hasFailedConfirmation bool
 }
 
 func (c *Client) newUpdateState() *updateState {
@@ -33,7 +38,7 @@ func (c *Client) newUpdateState() *updateState {
 func (state *updateState) runAttempts(ctx context.Context, fn func(*Txn) error) (Result, error) {
 	defer state.locks.release(state.client)
 	for {
-		txn := &Txn{ctx: ctx, reader: reader{client: state.client}, locks: &state.locks}
+		txn := &Txn{ctx: ctx, reader: reader{client: state.client}, locks: &state.locks, mayBeProvisional: state.mayBeProvisional()}
 		result, failure, err := state.runAttempt(txn, fn)
 		result.AttemptCount = state.failureCount + 1
 		if failure == nil {
@@ -54,7 +59,35 @@ func (state *updateState) prepareRetry(ctx context.Context, failure *Error, read
 }
 
 // runAttempt returns a failure that may be retried, or a final error, or neither.
+// Only a commit validates a provisional read, so any other result is confirmed first.
 func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
+	result, failure, err := state.runAndCommit(txn, fn)
+	needsConfirmation := result.CommitTimestamp == 0 && (failure == nil || failure.dependsOnReads())
+	if txn.readCount > 0 {
+		state.client.predictor.recordAttempt(needsConfirmation || txn.readCount > 1)
+	}
+	if needsConfirmation && txn.reader.provisional.isSet {
+		_ = txn.confirmReads() // Sets txn.confirmationFailure.
+		result.ReadTimestamp, result.Timeline = txn.reader.point.Timestamp, txn.reader.point.Timeline
+	}
+	switch unconfirmed := txn.confirmationFailure; {
+	case unconfirmed == nil:
+		return result, failure, err
+	case unconfirmed.is(ErrConflict) || unconfirmed.is(ErrSnapshotExpired):
+		state.hasFailedConfirmation = true
+		return result, unconfirmed, nil
+	default:
+		return result, nil, unconfirmed
+	}
+}
+
+// mayBeProvisional excludes the retries after any failure but a commit's conflict,
+// because a stale read point may have been the cause.
+func (state *updateState) mayBeProvisional() bool {
+	return state.failureCount == state.conflictCount && !state.hasFailedConfirmation && state.client.prefersProvisionalReads()
+}
+
+func (state *updateState) runAndCommit(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
 	failure, err := txn.run(fn)
 	point := txn.reader.point
 	state.recordPriority(point.Timestamp)
@@ -66,7 +99,7 @@ func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Er
 	if failure != nil {
 		return result, failure, nil
 	}
-	if result, failure = state.commit(txn.ctx, request, point); failure == nil {
+	if result, failure = state.commit(txn.ctx, request, point, txn.reader.provisional); failure == nil {
 		state.locks.recordCommit(request.ReadKeys)
 	}
 	return result, failure, nil

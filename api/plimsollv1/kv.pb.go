@@ -283,7 +283,14 @@ type ReadPoint struct {
 	// In responses from the standby: the approximate age of the snapshot.
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With pinned: tells apart the snapshots that share a timestamp.
-	PinId         uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
+	PinId uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
+	// In a Get without a timestamp: accept a snapshot that may be stale, which
+	// saves two round trips inside the site. The server may decline. If the
+	// response sets it, use the values only in a Commit that passes this ReadPoint
+	// and lists the keys in read_keys: its success proves that they were current.
+	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// With provisional: an opaque value that saves the Commit a round trip.
+	FetchToken    uint64 `protobuf:"fixed64,9,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +370,20 @@ func (x *ReadPoint) GetAgeMs() uint64 {
 func (x *ReadPoint) GetPinId() uint64 {
 	if x != nil {
 		return x.PinId
+	}
+	return 0
+}
+
+func (x *ReadPoint) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
+func (x *ReadPoint) GetFetchToken() uint64 {
+	if x != nil {
+		return x.FetchToken
 	}
 	return 0
 }
@@ -1989,7 +2010,7 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xca\x01\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\x8d\x02\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
@@ -1997,7 +2018,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12\x16\n" +
 	"\x06pinned\x18\x05 \x01(\bR\x06pinned\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
-	"\x06pin_id\x18\a \x01(\x06R\x05pinId\"E\n" +
+	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x12 \n" +
+	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x1f\n" +
+	"\vfetch_token\x18\t \x01(\x06R\n" +
+	"fetchToken\"E\n" +
 	"\fBeginRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"m\n" +

@@ -22,6 +22,11 @@ type getOperation struct {
 	partOfKey []uint16
 	lockOwner uint64
 	isUnlock  bool
+	// lockedCount is the number of parts whose locks have been granted.
+	lockedCount int
+	// isProvisional lets the leader of the only part choose the timestamp (T5).
+	isProvisional bool
+	fetchToken    uint64
 	// values holds the answered prefix of the requested keys, and byteCount its size.
 	values    []*pb.Value
 	byteCount int
@@ -58,7 +63,9 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	}
 	get.parts = make([]getPart, len(shards))
 	if len(shards) == 1 {
+		point := request.ReadPoint
 		get.parts[0].keys = request.Keys
+		get.isProvisional = point.GetProvisional() && point.Timestamp == 0 && !point.Standby && !request.Unlock
 	} else {
 		for keyIndex, key := range request.Keys {
 			index := shards.findIndex(kv.ShardOfKey(key, p.shardCount))
@@ -74,6 +81,9 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 }
 
 func (get *getOperation) start(g *Gateway, call *Call) {
+	if get.isProvisional {
+		get.fetchToken = g.epochs.requestFetch()
+	}
 	switch {
 	case get.isUnlock:
 		// A lost unlock costs only the lock's expiry time, so it is sent once.
@@ -84,16 +94,25 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
 	case get.lockOwner != 0:
-		get.lockPart(g, call, 0)
+		get.lockNextPart(g, call)
 	default:
+		get.startReading(g, call)
+	}
+}
+
+func (get *getOperation) startReading(g *Gateway, call *Call) {
+	if get.isProvisional {
+		g.startRead(&call.requests[0], &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, Provisional: true})
+	} else {
 		g.acquireTimestamp(call)
 	}
 }
 
-// lockPart requests the locks of parts[index] or, after the last part, the timestamp.
-func (get *getOperation) lockPart(g *Gateway, call *Call, index int) {
+// lockNextPart requests the locks of the next part or, after the last part, starts reading.
+func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
+	index := get.lockedCount
 	if index == len(get.parts) {
-		g.acquireTimestamp(call)
+		get.startReading(g, call)
 		return
 	}
 	request := &call.requests[index]
@@ -114,9 +133,21 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 
 func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
 	call, part := request.call, &get.parts[request.index]
-	if call.timestamp == 0 {
-		get.lockPart(g, call, request.index+1)
+	switch {
+	case get.lockOwner != 0 && get.lockedCount < len(get.parts):
+		get.lockedCount++
+		get.lockNextPart(g, call)
 		return
+	case call.timestamp != 0:
+	case result.Timestamp == 0:
+		// The leader has declined the provisional read.
+		get.isProvisional = false
+		g.acquireTimestamp(call)
+		return
+	default:
+		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
+		call.timestamp = kv.Timestamp(result.Timestamp)
+		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
 	}
 	if len(result.Values) == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
@@ -144,6 +175,10 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 		get.byteCount += len(part.values[0].GetValue())
 		get.values, part.values = append(get.values, part.values[0]), part.values[1:]
 	}
-	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: g.newReadPoint(call)}
+	point := g.newReadPoint(call)
+	if get.isProvisional {
+		point.Provisional, point.FetchToken = true, get.fetchToken
+	}
+	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point}
 	g.finishRead(call, get.lockOwner == 0 && call.readPoint.GetMinTimestamp() == 0)
 }

@@ -64,6 +64,10 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 type closingState struct {
 	closed      kv.Timestamp
 	nextHorizon time.Duration
+	// appendTime is when the newest close record was appended.
+	appendTime time.Duration
+	// provisionalDeadline is when the applied close record becomes too old for provisional reads.
+	provisionalDeadline time.Duration
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
@@ -71,7 +75,10 @@ func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.replica.state.Closed(); l.closing.closed <= closed && timestamp > closed {
-		l.closing.closed = timestamp
+		if l.closing.closed != 0 {
+			l.closing.provisionalDeadline = l.closing.appendTime + maxProvisionalAge
+		}
+		l.closing.closed, l.closing.appendTime = timestamp, l.env.Now()
 		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
 	}
 	waiting := l.awaitingEpoch

@@ -22,6 +22,8 @@ type read struct {
 	leader *leader
 	// round must be confirmed before the result is sent. Zero needs no confirmation.
 	round uint64
+	// at is the timestamp of the snapshot.
+	at kv.Timestamp
 
 	from      kv.NodeID
 	request   *wire.Read
@@ -30,7 +32,8 @@ type read struct {
 }
 
 func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *leader) *read {
-	return &read{replica: r, leader: l, from: from, request: request, result: &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}}
+	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}
+	return &read{replica: r, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
 
 // receiveRead serves a strictly serializable read. It raises maxTimestamp so that
@@ -46,8 +49,12 @@ func (l *leader) receiveRead(from kv.NodeID, request *wire.Read) {
 		r.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
-	l.maxTimestamp = max(l.maxTimestamp, at)
 	rd := r.newRead(from, request, l)
+	if request.Provisional {
+		rd.startProvisional()
+		return
+	}
+	l.maxTimestamp = max(l.maxTimestamp, at)
 	if at > r.state.Complete() {
 		rd.round = l.requestConfirmation(at)
 	}
@@ -77,7 +84,7 @@ func (rd *read) getByteLimit() int {
 
 // get continues with the first key that has no value yet.
 func (rd *read) get(loaded *storage.Load) {
-	store, at := rd.replica.store, kv.Timestamp(rd.request.Timestamp)
+	store, at := rd.replica.store, rd.at
 	for len(rd.result.Values) < len(rd.request.Keys) && rd.byteCount < rd.getByteLimit() {
 		key := rd.request.Keys[len(rd.result.Values)]
 		if rd.leader != nil {
@@ -117,7 +124,7 @@ func (rd *read) loadAhead() {
 }
 
 func (rd *read) scan() {
-	r, keyRange, at := rd.replica, toRange(rd.request.Range), kv.Timestamp(rd.request.Timestamp)
+	r, keyRange, at := rd.replica, toRange(rd.request.Range), rd.at
 	if rd.leader != nil {
 		if writer, found := rd.leader.locks.FindRangeWriter(keyRange, at); found {
 			rd.leader.waitForRelease(writer, rd.run)

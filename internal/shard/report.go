@@ -70,7 +70,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 		Shard: uint32(r.shard), Term: r.raft.Term(), ModeVersion: state.Mode().Version, Timeline: state.Mode().Timeline,
 		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
 		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetWallTime(state.Complete()),
-		AppliedWallTime:  state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
+		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: uint32(state.InDoubtCount()), BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(len(state.LostBatches())),
 		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),

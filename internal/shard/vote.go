@@ -77,7 +77,7 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 		return
 	}
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
-	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
+	vote, ok := max(l.maxTimestamp, kv.Timestamp(max(t.request.StartTimestamp, t.request.VoteFloor))).Next()
 	if !ok || !l.hasFreshEpoch {
 		l.waitForEpoch(t)
 		return
@@ -115,7 +115,7 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 		return
 	}
 	l.appendRecords().AddCommit(t.id, vote, t.claim.Mutations)
-	// The vote is the commit timestamp, so the next owner's fresh epoch is above it.
+	// The vote is the commit timestamp, so the next owner's read waits for it.
 	if owner := t.request.LockOwner; owner != 0 {
 		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
 	}

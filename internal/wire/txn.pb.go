@@ -170,7 +170,10 @@ type Read struct {
 	Range     *plimsollv1.KeyRange `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
 	RowLimit  uint32               `protobuf:"varint,9,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
 	// The result ends with the value or row that reaches this size. Zero means 4 MiB.
-	ByteLimit     uint32 `protobuf:"varint,10,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	ByteLimit uint32 `protobuf:"varint,10,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// In place of timestamp: the leader chooses one that needs no confirmation. It
+	// may decline, with an empty ReadResult.
+	Provisional   bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,15 +278,24 @@ func (x *Read) GetByteLimit() uint32 {
 	return 0
 }
 
+func (x *Read) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 type ReadResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	Failure   Failure                `protobuf:"varint,3,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
 	// For a prefix of Read.keys; all of them unless byte_limit was reached.
-	Values        []*plimsollv1.Value `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
-	Rows          []*plimsollv1.Row   `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
-	More          bool                `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	Values []*plimsollv1.Value `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
+	Rows   []*plimsollv1.Row   `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
+	More   bool                `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// The timestamp that the leader chose for a provisional Read.
+	Timestamp     uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +370,13 @@ func (x *ReadResult) GetMore() bool {
 		return x.More
 	}
 	return false
+}
+
+func (x *ReadResult) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
@@ -685,7 +704,10 @@ type Prepare struct {
 	Mutations []byte `protobuf:"bytes,12,opt,name=mutations,proto3" json:"mutations,omitempty"`
 	// Fault injection: participants leave the prepare in doubt for as long as the
 	// sending node is alive, up to 8 seconds.
-	Hold          bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
+	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
+	// If start_timestamp is provisional: the vote must be above this timestamp,
+	// which is at or above an epoch fetched after the transaction began (T1).
+	VoteFloor     uint64 `protobuf:"varint,14,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,6 +831,13 @@ func (x *Prepare) GetHold() bool {
 		return x.Hold
 	}
 	return false
+}
+
+func (x *Prepare) GetVoteFloor() uint64 {
+	if x != nil {
+		return x.VoteFloor
+	}
+	return 0
 }
 
 // Query asks for a transaction's replicated state. A shard without a record
@@ -1308,7 +1337,7 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\xa4\x02\n" +
+	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\xc6\x02\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1322,7 +1351,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\trow_limit\x18\t \x01(\rR\browLimit\x12\x1d\n" +
 	"\n" +
 	"byte_limit\x18\n" +
-	" \x01(\rR\tbyteLimit\"\xd9\x01\n" +
+	" \x01(\rR\tbyteLimit\x12 \n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xf7\x01\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1331,7 +1361,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12*\n" +
 	"\x06values\x18\x04 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x12$\n" +
 	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\"}\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
+	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"}\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1358,7 +1389,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xb2\x03\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xd1\x03\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1377,7 +1408,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"conditions\x18\v \x03(\v2\x16.plimsoll.v1.ConditionR\n" +
 	"conditions\x12\x1c\n" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
-	"\x04hold\x18\r \x01(\bR\x04hold\"i\n" +
+	"\x04hold\x18\r \x01(\bR\x04hold\x12\x1d\n" +
+	"\n" +
+	"vote_floor\x18\x0e \x01(\x04R\tvoteFloor\"i\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
