@@ -32,7 +32,17 @@ type Handler interface {
 // saves most of the client's CPU time at high rates. The caller bounds the
 // number of unfinished transactions.
 func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
-	s := &submission{client: c, handler: handler, call: call{ctx: ctx}}
+	c.submit(ctx, key, handler, true)
+}
+
+// SubmitRead is Submit for a handler that is expected to write nothing. Its read is
+// never provisional, which saves the round trip that would confirm it.
+func (c *Client) SubmitRead(ctx context.Context, key []byte, handler Handler) {
+	c.submit(ctx, key, handler, false)
+}
+
+func (c *Client) submit(ctx context.Context, key []byte, handler Handler, expectsWrites bool) {
+	s := &submission{client: c, handler: handler, expectsWrites: expectsWrites, call: call{ctx: ctx}}
 	s.call.submission = s
 	s.keys = s.keyStorage[:0]
 	if key != nil {
@@ -45,7 +55,7 @@ func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
 	case key == nil:
 		s.sendCommit(Value{})
 	default:
-		s.provisional.isSet = c.prefersProvisionalReads()
+		s.provisional.isSet = expectsWrites && c.prefersProvisionalReads()
 		s.sendRead()
 	}
 }
@@ -57,6 +67,8 @@ type submission struct {
 	client  *Client
 	handler Handler
 	readKey []byte
+	// expectsWrites is false for SubmitRead.
+	expectsWrites bool
 	// conn carries call.
 	conn   *connection
 	result Result
@@ -113,7 +125,7 @@ func (s *submission) sendCommit(value Value) {
 		err = writes.failure.asError()
 	}
 	needsConfirmation := err != nil || writes.isEmpty()
-	if s.readKey != nil {
+	if s.readKey != nil && s.expectsWrites {
 		s.client.predictor.recordAttempt(needsConfirmation)
 	}
 	if needsConfirmation {
@@ -212,7 +224,7 @@ func (s *submission) continueBlocking(failure *Error) {
 			return
 		}
 	}
-	state.hasFailedConfirmation = s.isConfirming
+	state.requiresStrictReads = s.isConfirming || !s.expectsWrites
 	if failure != nil {
 		if failure = state.prepareRetry(ctx, failure, s.listReadKeys()); failure != nil {
 			s.finish(failure)

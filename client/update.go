@@ -27,8 +27,8 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 type updateState struct {
 	committer
 	locks advisoryLocks
-	// hasFailedConfirmation is set once a provisional read has turned out to be stale.
-	hasFailedConfirmation bool
+	// requiresStrictReads is set once a provisional read has failed its confirmation.
+	requiresStrictReads bool
 }
 
 func (c *Client) newUpdateState() *updateState {
@@ -74,7 +74,7 @@ func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Er
 	case unconfirmed == nil:
 		return result, failure, err
 	case unconfirmed.is(ErrConflict) || unconfirmed.is(ErrSnapshotExpired):
-		state.hasFailedConfirmation = true
+		state.requiresStrictReads = true
 		return result, unconfirmed, nil
 	default:
 		return result, nil, unconfirmed
@@ -84,7 +84,7 @@ func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Er
 // mayBeProvisional excludes the retries after any failure but a commit's conflict,
 // because a stale read point may have been the cause.
 func (state *updateState) mayBeProvisional() bool {
-	return state.failureCount == state.conflictCount && !state.hasFailedConfirmation && state.client.prefersProvisionalReads()
+	return state.failureCount == state.conflictCount && !state.requiresStrictReads && state.client.prefersProvisionalReads()
 }
 
 func (state *updateState) runAndCommit(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {

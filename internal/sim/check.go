@@ -124,8 +124,13 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 	if begin == 0 {
 		begin = t.first.getProgress(t.timeline).completed
 	}
-	if t.commitTimestamp <= begin {
-		s.fail("P4 real-time order", "transaction %v committed at %v, but began after a call at %v had finished", t.id, t.commitTimestamp, begin)
+	completed := begin
+	if read := s.history.provisionalReads[request.ReadPoint]; read != nil {
+		s.counts["commit after a provisional read"]++
+		completed = max(begin, read.getProgress(t.timeline).completed)
+	}
+	if t.commitTimestamp <= completed {
+		s.fail("P4 real-time order", "transaction %v committed at %v, but began after a call at %v had finished", t.id, t.commitTimestamp, completed)
 	}
 	readKeys := slices.Clone(request.ReadKeys)
 	for _, keyRange := range request.ReadRanges {

@@ -26,6 +26,8 @@ type client struct {
 	// primarySite is where the client believes the primary to be. It changes only
 	// after a refusal, so clients stay with an old primary for as long as it answers.
 	primarySite string
+	// lastMachine got the latest request for the primary.
+	lastMachine *machine
 	// standbyPoint is the newest that a standby read returned.
 	standbyPoint *pb.ReadPoint
 	// commits holds earlier requests, to be repeated or resolved much later.
@@ -86,7 +88,11 @@ func (c *client) callMachine(m *machine, request *pb.Request) *pb.Response {
 
 func (c *client) callPrimary(request *pb.Request) *pb.Response {
 	s := c.sim
-	response := c.callMachine(s.drawMachine(c.primarySite), request)
+	// A fetch token is valid only at the gateway that issued it.
+	if !request.Commit.GetReadPoint().GetProvisional() || s.drawChance(0.2) {
+		c.lastMachine = s.drawMachine(c.primarySite)
+	}
+	response := c.callMachine(c.lastMachine, request)
 	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE
 	if s.hasStandby() && (isRefused || response == nil && s.drawChance(0.1)) {
 		c.primarySite = getOtherSite(c.primarySite)

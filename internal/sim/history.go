@@ -16,6 +16,8 @@ type history struct {
 	transactionOrder []*transaction
 	// reads are the successful Get and Scan calls.
 	reads []*call
+	// provisionalReads maps a provisional read point to the call that returned it.
+	provisionalReads map[*pb.ReadPoint]*call
 	// isClosed drops the commit requests that are still on their way.
 	isClosed bool
 }
@@ -59,7 +61,9 @@ type transaction struct {
 	isFinal bool
 }
 
-func newHistory() history { return history{transactions: map[kv.TxnID]*transaction{}} }
+func newHistory() history {
+	return history{transactions: map[kv.TxnID]*transaction{}, provisionalReads: map[*pb.ReadPoint]*call{}}
+}
 
 func (c *call) getProgress(t *timeline) timelineProgress {
 	for _, progress := range c.before {
@@ -139,6 +143,9 @@ func (s *simulation) recordRead(c *call) {
 		if used.Timestamp != requested.Timestamp || used.Timeline != requested.Timeline {
 			s.fail("P4 read point", "a read at %v was served at %v", requested, used)
 		}
+	case used.Provisional && requested.GetProvisional():
+		s.counts["provisional read"]++
+		s.history.provisionalReads[used] = c
 	case used.Standby:
 		s.counts["standby read"]++
 		if used.Timestamp < requested.MinTimestamp {

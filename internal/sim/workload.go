@@ -30,6 +30,7 @@ var clientOperations = []func(*client){
 	(*client).updateFlag, (*client).updateFlag,
 	(*client).updateRange,
 	(*client).readPrimary, (*client).readPrimary, (*client).readPrimary,
+	(*client).readProvisionally,
 	(*client).readStandby, (*client).readStandby,
 	(*client).revisitCommit, (*client).revisitCommit,
 }
@@ -56,6 +57,9 @@ func (c *client) drawValue() []byte { return fmt.Appendf(nil, "%04x,", c.sim.ran
 func (c *client) appendToLists() {
 	s := c.sim
 	get := &pb.GetRequest{Keys: c.drawKeys(listPrefix, 3)}
+	if s.drawChance(0.6) {
+		get.Keys, get.ReadPoint = c.drawKeys(listPrefix, 1), &pb.ReadPoint{Provisional: true}
+	}
 	if s.drawChance(0.2) {
 		get.LockOwner = s.random.Uint64()
 	}
@@ -68,6 +72,9 @@ func (c *client) appendToLists() {
 	for index, key := range get.Keys[:1+s.random.IntN(len(get.Keys))] {
 		list := append(bytes.Clone(read.Values[index].Value), c.drawValue()...)
 		request.Mutations = append(request.Mutations, newPut(key, list[max(0, len(list)-maxListBytes):]))
+	}
+	if read.ReadPoint.Provisional && s.drawChance(0.3) {
+		request.Mutations = append(request.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: c.drawKeys(accountPrefix, 1)[0]})
 	}
 	if s.scenario.paddingBytes > 0 {
 		request.Mutations = append(request.Mutations, newPut(c.drawKeys(paddingPrefix, 1)[0], make([]byte, s.scenario.paddingBytes)))
@@ -152,6 +159,12 @@ func (c *client) readPrimary() {
 	if point.GetPinned() {
 		c.callPrimary(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}})
 	}
+}
+
+// readProvisionally reads the rows of one shard, which must be a snapshot even if it is stale.
+func (c *client) readProvisionally() {
+	tag := c.sim.random.IntN(tagCount)
+	c.getKeys(&pb.ReadPoint{Provisional: true}, formatKey(accountPrefix, tag), formatKey(flagPrefix, tag), formatKey(listPrefix, tag))
 }
 
 func (c *client) readStandby() {
