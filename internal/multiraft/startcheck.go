@@ -182,6 +182,12 @@ func (r *Replica) receiveLogReport(report *wire.LogReport) {
 	if check == nil || report.Nonce != check.nonce || report.From == 0 {
 		return
 	}
+	if !check.isSuspect {
+		// A replica that its node has replaced can neither lead nor be caught up with.
+		check.reports = slices.DeleteFunc(check.reports, func(old logReport) bool {
+			return old.from != report.From && NodeOfReplica(old.from) == NodeOfReplica(report.From)
+		})
+	}
 	end := logEnd{report.LastTerm, report.LastIndex}
 	if i := slices.IndexFunc(check.reports, func(old logReport) bool { return old.from == report.From }); i >= 0 {
 		// Every report has all entries that were committed before this start.

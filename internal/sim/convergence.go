@@ -45,8 +45,9 @@ func (s *simulation) logStatuses() {
 	}
 }
 
-// waitForRoles does what the runbook asks of an operator, until there is one primary and its standby.
-func (s *simulation) waitForRoles(p *process) {
+// waitForRoles does what the runbook asks of an operator, until there is one primary and its
+// standby. Each step of the last phase calls it, because a delayed request can still change the roles.
+func (s *simulation) waitForRoles(p *process) (primary string) {
 	s.waitUntil(p, "progress of roles", func() error {
 		err := s.checkRoles()
 		if err != nil {
@@ -54,6 +55,8 @@ func (s *simulation) waitForRoles(p *process) {
 		}
 		return err
 	})
+	primary, _ = s.findSite(wire.Role_ROLE_PRIMARY)
+	return primary
 }
 
 func (s *simulation) checkRoles() error {
@@ -122,8 +125,7 @@ func (s *simulation) checkReplicas(site string) error {
 func (s *simulation) readFinalState(p *process) (final finalState) {
 	c := &client{sim: s, process: p}
 	s.waitUntil(p, "progress of commits", func() error {
-		s.waitForRoles(p)
-		c.primarySite, _ = s.findSite(wire.Role_ROLE_PRIMARY)
+		c.primarySite = s.waitForRoles(p)
 		request := &pb.CommitRequest{}
 		for tag := range tagCount {
 			request.Mutations = append(request.Mutations, newPut(formatKey(flagPrefix, tag), nil))
@@ -140,8 +142,7 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
 	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })
 	s.waitUntil(p, "progress of snapshots", func() (err error) {
-		s.waitForRoles(p)
-		c.primarySite, _ = s.findSite(wire.Role_ROLE_PRIMARY)
+		c.primarySite = s.waitForRoles(p)
 		final, err = s.compareReplicas(c)
 		return err
 	})
@@ -168,7 +169,7 @@ func (s *simulation) checkExportFinished(p *process) error {
 // resolveUnknownOutcomes makes the outcome of every transaction final.
 func (s *simulation) resolveUnknownOutcomes(c *client) error {
 	s.history.isClosed = true
-	primary, _ := s.findSite(wire.Role_ROLE_PRIMARY)
+	primary := s.waitForRoles(c.process)
 	var err error
 	pendingCount := 0
 	awaitResult(c.process, 2*clientTimeout, func(complete func(bool)) {

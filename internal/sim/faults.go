@@ -57,8 +57,8 @@ type faultState struct {
 	// Both of these void the times of a loss window.
 	hasClockJumped, mayExceedLagLimit bool
 	// hasChangedRoles means that west may hold the only copy of a commit.
-	hasChangedRoles    bool
-	hasLostStandbyData bool
+	hasChangedRoles                              bool
+	hasLostStandbyData, hasChangedStandbyMembers bool
 }
 
 // injectFaults uses a random subset of the kinds, because some bugs need a kind
@@ -303,6 +303,10 @@ func (s *simulation) loseDisk() bool {
 // loseStandbyData empties any number of the standby's disks, while the primary has all of their data.
 func (s *simulation) loseStandbyData() bool {
 	if !s.hasStandby() || s.faults.hasChangedRoles || len(s.monitor.timelineOrder) == 0 {
+		return false
+	}
+	if s.faults.hasChangedStandbyMembers {
+		// A site without any disk restarts from the configuration file, which would be out of date.
 		return false
 	}
 	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, west)

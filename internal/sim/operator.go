@@ -89,5 +89,6 @@ func (s *simulation) changeMembership() bool {
 	default:
 		request.Kind = pb.ProcedureKind_REMOVE_NODES
 	}
+	s.faults.hasChangedStandbyMembers = s.faults.hasChangedStandbyMembers || site == west
 	return s.startProcedure(site, request)
 }
