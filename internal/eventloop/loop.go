@@ -62,6 +62,10 @@ func (l *Loop) run(target actor.Actor) {
 // message that prevents it is in the mailbox.
 func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.now = l.runtime.Now()
+	if l.id >= actor.FirstWorker && l.runtime.GetBatchInterval() > 0 {
+		l.runtime.Wakeups.Begin()
+		defer l.runtime.Wakeups.End()
+	}
 	for index := range events {
 		if event := &events[index]; event.posted != nil {
 			event.posted()

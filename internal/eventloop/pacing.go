@@ -14,8 +14,8 @@ const (
 	// Up to this many client requests per second, batches start at once.
 	unpacedRequestRate = 4_000
 	// From there the interval between batches grows linearly to its maximum at this rate.
-	saturatedRequestRate = 40_000
-	maxBatchInterval     = 2 * time.Millisecond
+	saturatedRequestRate = 20_000
+	maxBatchInterval     = time.Millisecond
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 )
@@ -35,7 +35,7 @@ func (p *pacer) update(now time.Duration, requestCount uint64) time.Duration {
 	p.rate = (p.rate*weight + float64(requestCount-p.lastCount)) / (weight + elapsed.Seconds())
 	p.lastTime, p.lastCount = now, requestCount
 	load := (p.rate - unpacedRequestRate) / (saturatedRequestRate - unpacedRequestRate)
-	return time.Duration(float64(maxBatchInterval) * min(max(load, 0), 1))
+	return time.Duration(float64(maxBatchInterval) * min(max(load, 0), 1)).Round(maxBatchInterval / 4)
 }
 
 // CountRequests adds to the client requests that determine the pacing. Any goroutine may call it.
@@ -55,5 +55,6 @@ func (l *Loop) waitForNextBatch() {
 		// A request passes the gateway three times: arrival, epoch and result.
 		interval /= 2
 	}
-	time.Sleep(l.now + interval - l.runtime.Now())
+	// Batches start at multiples of the interval, so that the workers run side by side and share their writes.
+	time.Sleep(l.now.Truncate(interval) + interval - l.runtime.Now())
 }

@@ -22,6 +22,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -54,6 +55,9 @@ type Runtime struct {
 	lifetime   context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+
+	// Wakeups merges the output of the workers' batches while they are paced.
+	Wakeups wakeup.Coalescer
 
 	requestCount  atomic.Uint64
 	batchInterval atomic.Int64

@@ -160,7 +160,7 @@ func (s *server) createRuntime() {
 		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
 		ObserveSiteState: s.addMemberAddresses,
 	})
-	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger}
+	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, Wakeups: &s.runtime.Wakeups}
 	if s.credentials != nil {
 		settings.Authenticator = s.credentials
 	}
@@ -191,7 +191,7 @@ func (s *server) addMemberAddresses(state *wire.SiteState) {
 func (s *server) openStorage(options Options) error {
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
-		OnFailure: s.runtime.Abort, Logger: s.logger,
+		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups,
 	})
 	if err != nil {
 		return err

@@ -78,7 +78,11 @@ func (c *outbound) enqueue(frame []byte) {
 // wake makes the goroutine dial, unless it is connected, and send what is queued.
 func (c *outbound) wake() {
 	c.start.Do(func() { c.transport.startGoroutine(c.run) })
-	notify(c.queueFilled)
+	if c.lane == wire.DataLane {
+		c.transport.config.Wakeups.Signal(c.queueFilled)
+	} else {
+		notify(c.queueFilled)
+	}
 }
 
 // swapQueue returns the queued frames and makes empty the new queue.

@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -63,6 +64,8 @@ type Authenticator interface {
 
 // Config identifies the local end of all connections.
 type Config struct {
+	// Wakeups, which may be nil, merges the writes that concurrent senders cause on a data connection.
+	Wakeups      *wakeup.Coalescer
 	Node         kv.NodeID
 	DeploymentID string
 	// Authenticator is nil if connections are not encrypted.

@@ -177,7 +177,7 @@ func (l *FileLog) Append(batch Batch, done func()) {
 		l.failure = l.queue.Push(batch, done)
 	}
 	l.queueMutex.Unlock()
-	sendSignal(l.writerSignal)
+	l.options.Wakeups.Signal(l.writerSignal)
 }
 
 // Release implements Log.

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 
 // Options configures a FileLog. A zero field selects its default.
 type Options struct {
+	// Wakeups, which may be nil, merges the syncs that concurrent callers of Append cause.
+	Wakeups *wakeup.Coalescer
 	// SegmentBytes is the size of a segment file, from 4 KiB to 1 GiB; default 64 MiB,
 	// or a quarter of RetentionBytes if that is less. The first segments of a log are smaller.
 	SegmentBytes uint64
