@@ -37,10 +37,14 @@ type detector struct {
 
 	peers    []*peer // ascending by node
 	liveness *wire.Liveness
+	// controlLiveness is liveness as it applies to the control group.
+	controlLiveness *wire.Liveness
 
 	clock, lastTick, nextHeartbeat time.Duration
 	syncStall, stalledUntil        time.Duration
 	isStopping                     bool
+	// isDiskSpaceLow makes the node drain, because a leader without space refuses its shard's writes.
+	isDiskSpaceLow bool
 }
 
 // peer is what the detector knows about another node. Times are on its clock.
@@ -53,10 +57,14 @@ type peer struct {
 	aliveUntil time.Duration
 	// last is nil before the first heartbeat.
 	last *wire.Heartbeat
+	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
+	// last reached all nodes that this one reaches.
+	partitionRole wire.PartitionRole
+	connectedAt   time.Duration
 }
 
 func newDetector(env actor.Env, log wal.Log, self kv.NodeID, nodes []kv.NodeID) *detector {
-	d := &detector{env: env, log: log, self: self, liveness: &wire.Liveness{}}
+	d := &detector{env: env, log: log, self: self, liveness: &wire.Liveness{}, controlLiveness: &wire.Liveness{}}
 	d.setPeers(nodes)
 	return d
 }
@@ -91,7 +99,10 @@ func (d *detector) tick() bool {
 		return false
 	}
 	d.nextHeartbeat = now + heartbeatInterval
-	if d.syncStall = d.log.GetStats().SyncStall; d.syncStall >= stallThreshold && !d.isStallShared() {
+	d.assignPartitionRoles()
+	stats := d.log.GetStats()
+	d.isDiskSpaceLow = stats.LowSpace
+	if d.syncStall = stats.SyncStall; d.syncStall >= stallThreshold && !d.isStallShared() {
 		d.stalledUntil = d.clock + stallHoldTime
 	}
 	return true
@@ -132,20 +143,34 @@ func (d *detector) recordConnectionLoss(node kv.NodeID) {
 
 // updateLiveness reports whether the verdict has changed.
 func (d *detector) updateLiveness() bool {
-	var dead, draining []uint32
+	var dead, draining, controlDraining []uint32
+	ownRole := wire.PartitionRole_PARTITION_ROLE_NONE
 	for _, p := range d.peers {
 		if d.clock >= p.aliveUntil {
 			dead = append(dead, uint32(p.node))
-		} else if p.last.GetDraining() {
+			continue
+		}
+		ownRole = max(ownRole, p.last.GetPartitionRole())
+		if p.last.GetDraining() {
 			draining = append(draining, uint32(p.node))
 		}
+		if p.last.GetDraining() || p.partitionRole != wire.PartitionRole_PARTITION_ROLE_NONE {
+			controlDraining = append(controlDraining, uint32(p.node))
+		}
 	}
-	isDraining := d.isStopping || d.clock < d.stalledUntil
-	if isDraining == d.liveness.Draining && slices.Equal(dead, d.liveness.Dead) && slices.Equal(draining, d.liveness.DrainingPeers) {
+	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
+	isDraining := d.isStopping || d.isDiskSpaceLow || d.clock < d.stalledUntil || isWithdrawn
+	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
+	if d.liveness.Withdrawn == isWithdrawn && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
-	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining}
+	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn}
+	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining}
 	return true
+}
+
+func hasVerdict(liveness *wire.Liveness, dead []uint32, isDraining bool, drainingPeers []uint32) bool {
+	return liveness.Draining == isDraining && slices.Equal(liveness.Dead, dead) && slices.Equal(liveness.DrainingPeers, drainingPeers)
 }
 
 func (d *detector) isDead(node kv.NodeID) bool { return slices.Contains(d.liveness.Dead, uint32(node)) }
@@ -183,7 +208,7 @@ func (a *Agent) sendHeartbeats() {
 func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
 	a.env.Send(p.node, &wire.Heartbeat{
-		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining,
+		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
 		SyncStallMs: uint32(d.syncStall.Milliseconds()), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 	})
@@ -196,8 +221,9 @@ func (a *Agent) publishLiveness() {
 		return
 	}
 	liveness := a.detector.liveness
-	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers)
-	a.host.SetLiveness(liveness)
+	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers,
+		"withdrawn", liveness.Withdrawn)
+	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
 	if liveness.Draining != wasDraining {
 		a.sendHeartbeats()

@@ -37,6 +37,40 @@ func TestPausedNodeIsSuspectedButSuspectsNobody(t *testing.T) {
 	}
 }
 
+func TestOneEndOfPartialPartitionWithdraws(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount int
+		lostPeers []kv.NodeID
+		expected  []kv.NodeID
+	}{
+		{3, []kv.NodeID{2}, []kv.NodeID{2}},
+		{5, []kv.NodeID{2, 4}, []kv.NodeID{1}},
+		{3, []kv.NodeID{2, 3}, nil},
+		{3, nil, nil},
+	} {
+		s := newSite(t, config.Primary, test.nodeCount)
+		listWithdrawn := func() (nodes []kv.NodeID) {
+			s.advance(3 * time.Second)
+			for index, n := range s.nodes {
+				if getLast[*wire.Liveness](n).Withdrawn {
+					nodes = append(nodes, kv.NodeID(index+1))
+				}
+			}
+			return nodes
+		}
+		s.drops = func(from, to kv.NodeID) bool { return from == 1 && slices.Contains(test.lostPeers, to) }
+		if withdrawn := listWithdrawn(); !slices.Equal(withdrawn, test.expected) {
+			t.Errorf("node 1 has lost %v: nodes %v withdrew, expected %v", test.lostPeers, withdrawn, test.expected)
+		}
+		if len(test.expected) > 0 && s.getLeader() != s.nodes[2] {
+			t.Errorf("node 1 has lost %v: node 3, which reaches all nodes, does not lead the control group", test.lostPeers)
+		}
+		if s.drops = nil; len(listWithdrawn()) > 0 {
+			t.Errorf("nodes %v are still withdrawn after the partition", listWithdrawn())
+		}
+	}
+}
+
 func TestOneWayPartitionIsDetectedAtBothEnds(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	s.drops = func(from, to kv.NodeID) bool { return from == 1 && to == 2 }

@@ -21,7 +21,7 @@ var diskScenarios = []Scenario{
 	{Name: "wipe-disk", Description: "restart a node with an empty disk, also while it is the only link to the newest commits", script: newDiskScript(wipeFault)},
 	{Name: "old-disk", Description: "the same with an old copy of its disk", script: newDiskScript(oldDiskFault)},
 	{Name: "corrupt-disk", Description: "the same with flipped bits in the synced part of its log", script: newDiskScript(corruptionFault)},
-	{Name: "full-disk", Description: "report low disk space on every primary node", script: runFullDisk},
+	{Name: "full-disk", Description: "report low disk space on one primary node, and then on all", script: runFullDisk},
 }
 
 // diskFault kills a node and damages its disk.
@@ -165,6 +165,8 @@ func (t *trial) runFalseMajority(fault diskFault, damaged kv.NodeID) {
 
 func runFullDisk(t *trial) {
 	nodes := t.listPrimaryNodes()
+	t.failPrimaryNode(newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LowDiskSpace: true} }), t.selectNode(t.primarySite))
+	t.waitForCommit()
 	start := t.getTime()
 	t.setFaults(faults.Set{LowDiskSpace: true}, nodes...)
 	t.waitForRefusal("disk")

@@ -19,6 +19,8 @@ const (
 	silenceStallTargetMs = 1500
 )
 
+const slowDiskDelayMs = 200
+
 var nodeScenarios = []Scenario{
 	{Name: "kill-node", Description: "SIGKILL a primary node, and restart it", script: newFaultScript(crashStallTargetMs, killFault)},
 	{Name: "pause-node", Description: "SIGSTOP a primary node, and resume it", script: newFaultScript(silenceStallTargetMs, pauseFault)},
@@ -26,6 +28,7 @@ var nodeScenarios = []Scenario{
 	{Name: "partition-node-one-way", Description: "drop what a primary node sends, and then what it receives", script: newFaultScript(silenceStallTargetMs, outboundPartitionFault, inboundPartitionFault)},
 	{Name: "partial-partition", Description: "cut the connection between two primary nodes that both reach the third", script: runPartialPartition},
 	{Name: "stalled-disk", Description: "hang the log writes of a primary node", script: newFaultScript(silenceStallTargetMs, stalledDiskFault)},
+	{Name: "slow-disk", Description: "add 200 ms to every log write of a primary node", script: runSlowDisk},
 	{Name: "restart-site", Description: "SIGKILL and restart the primary site, the standby site, and both", script: runRestartSite},
 	{Name: "lagging-replica", Description: "restart a node that catches up from the retained log", script: runLaggingReplica},
 	{
@@ -46,6 +49,7 @@ var (
 	outboundPartitionFault = newInjectedFault(func(others []kv.NodeID) faults.Set { return faults.Set{DropTo: others} })
 	inboundPartitionFault  = newInjectedFault(func(others []kv.NodeID) faults.Set { return faults.Set{DropFrom: others} })
 	stalledDiskFault       = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogStalled: true} })
+	slowDiskFault          = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: slowDiskDelayMs} })
 	partialPartitionFault  = nodeFault{inject: cutOffFromFirstPeer, heal: partitionFault.heal}
 )
 
@@ -126,6 +130,16 @@ func runPartialPartition(t *trial) {
 	t.sleep(t.options.FaultDuration)
 	t.recordRecovery(loadOffset)
 	partialPartitionFault.heal(t, node)
+}
+
+func runSlowDisk(t *trial) {
+	t.report.stallTargetMs = silenceStallTargetMs
+	node := t.selectNode(t.primarySite)
+	slowDiskFault.inject(t, node)
+	t.waitForMetric(slowDiskDelayMs/2*time.Millisecond.Seconds(), []kv.NodeID{node}, "log_sync_stall_seconds")
+	t.measureResolution(t.getTime(), node)
+	t.report.Details["commits_per_second_while_slow"] = t.measureCommitRate(t.options.FaultDuration)
+	slowDiskFault.heal(t, node)
 }
 
 func runRestartSite(t *trial) {

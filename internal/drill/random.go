@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
@@ -31,7 +30,7 @@ var randomScenarios = []Scenario{
 var transientFaults = []nodeFault{
 	killFault, killFault, pauseFault, partitionFault, outboundPartitionFault, inboundPartitionFault, stalledDiskFault,
 	partialPartitionFault,
-	newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: 100} }),
+	slowDiskFault,
 }
 
 var diskFaults = []diskFault{wipeFault, oldDiskFault, randomCorruptionFault}

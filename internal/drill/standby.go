@@ -23,6 +23,8 @@ var standbyScenarios = []Scenario{
 	{Name: "lossy-link", Description: "lose 1% of the packets between the sites", script: runLossyLink},
 	{Name: "suspend-standby", Description: "lift the lag limit, write with the standby down, and resume", script: runSuspendStandby},
 	{Name: "wipe-standby-node", Description: "restart a standby node with an empty disk, and try to promote before its refill", script: runWipeStandbyNode},
+	{Name: "replace-standby-node", Description: "kill a standby node for good, remove it and add a new one", script: runReplaceStandbyNode},
+	{Name: "cut-node-link", Description: "cut one primary node off from the standby site only", script: runCutNodeLink},
 }
 
 func runSlowStandbyShard(t *trial) {
@@ -167,4 +169,26 @@ func runWipeStandbyNode(t *trial) {
 	t.waitUntilHealthy()
 	t.report.Details["refill_ms"] = toMilliseconds(t.getTime() - start)
 	t.waitForMetric(1, []kv.NodeID{node}, "replicas")
+}
+
+func runReplaceStandbyNode(t *trial) {
+	node := t.selectNode(t.standbySite)
+	start := t.getTime()
+	t.killNodes(node)
+	t.removeNode(node)
+	t.waitUntilHealthy()
+	t.report.Details["refill_ms"] = toMilliseconds(t.getTime() - start)
+	t.addNode(t.standbySite)
+}
+
+func runCutNodeLink(t *trial) {
+	node, standbys := t.selectNode(t.primarySite), t.listStandbyNodes()
+	t.waitUntilLeading(node)
+	start := t.getTime()
+	t.setFaults(faults.Set{DropTo: standbys, DropFrom: standbys}, node)
+	t.waitForStatus(t.listPeers(node)[0], "other nodes to lead all shards", func(status *pb.SiteStatus) bool { return countLedShards(status, node) == 0 })
+	t.waitForStandby()
+	t.report.Details["stream_resumption_ms"] = toMilliseconds(t.getTime() - start)
+	t.report.Details["commits_per_second_while_cut"] = t.measureCommitRate(t.getLagLimit())
+	t.setFaults(faults.Set{}, node)
 }

@@ -65,7 +65,7 @@ type Gateway struct {
 	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
 	progress, latestProgress *wire.SiteProgress
 	deadNodes                []uint32
-	isCutOff                 bool
+	isCutOff, isWithdrawn    bool
 
 	epochs   epochFetcher
 	router   router

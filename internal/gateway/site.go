@@ -67,6 +67,10 @@ func (g *Gateway) applyProgress() {
 func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	previouslyDead := g.deadNodes
 	g.deadNodes = liveness.Dead
+	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {
+		err := g.newWithdrawnError()
+		g.calls.drain(func(call *Call) { g.abandonCall(call, err) })
+	}
 	for shard := range g.router.routes {
 		leader := g.router.routes[shard].leader
 		switch {
@@ -112,6 +116,10 @@ func (g *Gateway) newCutOffError() *pb.Error {
 	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach a majority of the control group", g.config.NodeID)
 }
 
+func (g *Gateway) newWithdrawnError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach all of the nodes that serve its site; it has lost %v", g.config.NodeID, g.deadNodes)
+}
+
 // checkSite returns an error unless this site's role and timeline can serve call.
 func (g *Gateway) checkSite(call *Call) *pb.Error {
 	if g.site == nil {
@@ -124,6 +132,9 @@ func (g *Gateway) checkSite(call *Call) *pb.Error {
 	if role := g.getRole(); role != expectedRole {
 		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
 			g.site.Site, convertRole(role), convertRole(expectedRole))
+	}
+	if g.isWithdrawn {
+		return g.newWithdrawnError()
 	}
 	_, isResolve := call.operation.(*resolveOperation)
 	// Resolution does not need the sequencer (C5).

@@ -22,6 +22,59 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// PartitionRole is a node's part in a partial partition: it and another node
+// cannot reach each other, and a third node reaches both.
+type PartitionRole int32
+
+const (
+	PartitionRole_PARTITION_ROLE_NONE PartitionRole = 0
+	// The node goes on serving, but does not lead the control group.
+	PartitionRole_PARTITION_ROLE_REMAIN PartitionRole = 1
+	// The node leads nothing and serves no clients.
+	PartitionRole_PARTITION_ROLE_WITHDRAW PartitionRole = 2
+)
+
+// Enum value maps for PartitionRole.
+var (
+	PartitionRole_name = map[int32]string{
+		0: "PARTITION_ROLE_NONE",
+		1: "PARTITION_ROLE_REMAIN",
+		2: "PARTITION_ROLE_WITHDRAW",
+	}
+	PartitionRole_value = map[string]int32{
+		"PARTITION_ROLE_NONE":     0,
+		"PARTITION_ROLE_REMAIN":   1,
+		"PARTITION_ROLE_WITHDRAW": 2,
+	}
+)
+
+func (x PartitionRole) Enum() *PartitionRole {
+	p := new(PartitionRole)
+	*p = x
+	return p
+}
+
+func (x PartitionRole) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PartitionRole) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_control_proto_enumTypes[0].Descriptor()
+}
+
+func (PartitionRole) Type() protoreflect.EnumType {
+	return &file_internal_wire_control_proto_enumTypes[0]
+}
+
+func (x PartitionRole) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PartitionRole.Descriptor instead.
+func (PartitionRole) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{0}
+}
+
 // ControlRecord is an entry of the control group's log. It sets one of state,
 // epoch_ceiling and cut.
 type ControlRecord struct {
@@ -240,6 +293,10 @@ type Heartbeat struct {
 	CommitCount   uint64 `protobuf:"varint,5,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	ElectionCount uint64 `protobuf:"varint,6,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	CatchUpBytes  uint64 `protobuf:"varint,7,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
+	// The nodes that the sender considers dead.
+	Dead []uint32 `protobuf:"varint,8,rep,packed,name=dead,proto3" json:"dead,omitempty"`
+	// The sender's verdict on the receiver.
+	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -321,6 +378,20 @@ func (x *Heartbeat) GetCatchUpBytes() uint64 {
 		return x.CatchUpBytes
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetDead() []uint32 {
+	if x != nil {
+		return x.Dead
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetPartitionRole() PartitionRole {
+	if x != nil {
+		return x.PartitionRole
+	}
+	return PartitionRole_PARTITION_ROLE_NONE
 }
 
 // NodeReports forwards a node's shard reports to the control leader.
@@ -1056,7 +1127,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x87\x02\n" +
+	"\x16ControlSnapshotRequest\"\xe0\x02\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\"\n" +
@@ -1064,7 +1135,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fcommit_count\x18\x05 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12$\n" +
-	"\x0ecatch_up_bytes\x18\a \x01(\x04R\fcatchUpBytes\"C\n" +
+	"\x0ecatch_up_bytes\x18\a \x01(\x04R\fcatchUpBytes\x12\x12\n" +
+	"\x04dead\x18\b \x03(\rR\x04dead\x12C\n" +
+	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
@@ -1117,7 +1190,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0eProcedureReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +
-	"\tprocedure\x18\x02 \x01(\v2\x16.plimsoll.v1.ProcedureR\tprocedureB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\tprocedure\x18\x02 \x01(\v2\x16.plimsoll.v1.ProcedureR\tprocedure*`\n" +
+	"\rPartitionRole\x12\x17\n" +
+	"\x13PARTITION_ROLE_NONE\x10\x00\x12\x19\n" +
+	"\x15PARTITION_ROLE_REMAIN\x10\x01\x12\x1b\n" +
+	"\x17PARTITION_ROLE_WITHDRAW\x10\x02B2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_control_proto_rawDescOnce sync.Once
@@ -1131,54 +1208,57 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 	return file_internal_wire_control_proto_rawDescData
 }
 
+var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_control_proto_goTypes = []any{
-	(*ControlRecord)(nil),               // 0: plimsoll.wire.ControlRecord
-	(*ControlSnapshot)(nil),             // 1: plimsoll.wire.ControlSnapshot
-	(*ControlSnapshotRequest)(nil),      // 2: plimsoll.wire.ControlSnapshotRequest
-	(*Heartbeat)(nil),                   // 3: plimsoll.wire.Heartbeat
-	(*NodeReports)(nil),                 // 4: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                  // 5: plimsoll.wire.SiteUpdate
-	(*Beacon)(nil),                      // 6: plimsoll.wire.Beacon
-	(*BeaconDetails)(nil),               // 7: plimsoll.wire.BeaconDetails
-	(*CutPin)(nil),                      // 8: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 9: plimsoll.wire.LostSource
-	(*LostSources)(nil),                 // 10: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),               // 11: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                   // 12: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),               // 13: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 14: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 15: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 16: plimsoll.wire.LogPosition
-	(*ShardReport)(nil),                 // 17: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 18: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 19: plimsoll.wire.SiteSummary
-	(*Member)(nil),                      // 20: plimsoll.wire.Member
-	(*plimsollv1.ProcedureRequest)(nil), // 21: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 22: plimsoll.v1.Procedure
+	(PartitionRole)(0),                  // 0: plimsoll.wire.PartitionRole
+	(*ControlRecord)(nil),               // 1: plimsoll.wire.ControlRecord
+	(*ControlSnapshot)(nil),             // 2: plimsoll.wire.ControlSnapshot
+	(*ControlSnapshotRequest)(nil),      // 3: plimsoll.wire.ControlSnapshotRequest
+	(*Heartbeat)(nil),                   // 4: plimsoll.wire.Heartbeat
+	(*NodeReports)(nil),                 // 5: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                  // 6: plimsoll.wire.SiteUpdate
+	(*Beacon)(nil),                      // 7: plimsoll.wire.Beacon
+	(*BeaconDetails)(nil),               // 8: plimsoll.wire.BeaconDetails
+	(*CutPin)(nil),                      // 9: plimsoll.wire.CutPin
+	(*LostSource)(nil),                  // 10: plimsoll.wire.LostSource
+	(*LostSources)(nil),                 // 11: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),               // 12: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                   // 13: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),               // 14: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 15: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 16: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 17: plimsoll.wire.LogPosition
+	(*ShardReport)(nil),                 // 18: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 19: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 20: plimsoll.wire.SiteSummary
+	(*Member)(nil),                      // 21: plimsoll.wire.Member
+	(*plimsollv1.ProcedureRequest)(nil), // 22: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 23: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	15, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	16, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	15, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
-	17, // 3: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	18, // 4: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	15, // 5: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	19, // 6: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	18, // 7: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	7,  // 8: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	20, // 9: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	8,  // 10: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	9,  // 11: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	9,  // 12: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	9,  // 13: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	21, // 14: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	22, // 15: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	17, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	16, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
+	18, // 4: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	19, // 5: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	16, // 6: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	20, // 7: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	19, // 8: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	8,  // 9: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	21, // 10: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	9,  // 11: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	10, // 12: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	10, // 13: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	10, // 14: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	22, // 15: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	23, // 16: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1193,13 +1273,14 @@ func file_internal_wire_control_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_wire_control_proto_goTypes,
 		DependencyIndexes: file_internal_wire_control_proto_depIdxs,
+		EnumInfos:         file_internal_wire_control_proto_enumTypes,
 		MessageInfos:      file_internal_wire_control_proto_msgTypes,
 	}.Build()
 	File_internal_wire_control_proto = out.File

@@ -1130,10 +1130,12 @@ func (x *ShardBacklog) GetTimestamp() uint64 {
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Dead  []uint32               `protobuf:"varint,1,rep,packed,name=dead,proto3" json:"dead,omitempty"`
-	// This node is stopping or its disk is stalled: it hands over its leaderships.
+	// This node is stopping, or its disk is stalled or nearly full: it hands over its leaderships.
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Live peers that are draining, and should not become leaders.
 	DrainingPeers []uint32 `protobuf:"varint,3,rep,packed,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`
+	// This node cannot reach a peer that goes on serving. It drains, and refuses clients.
+	Withdrawn     bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1187,6 +1189,13 @@ func (x *Liveness) GetDrainingPeers() []uint32 {
 		return x.DrainingPeers
 	}
 	return nil
+}
+
+func (x *Liveness) GetWithdrawn() bool {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return false
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -1698,11 +1707,12 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\"B\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"a\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x7f\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
-	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\"$\n" +
+	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
+	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +
 	"\fEpochRequest\x12\x1a\n" +

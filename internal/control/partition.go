@@ -1,0 +1,49 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// partitionTimeout outlasts the moment in which a returning node has reconnected to only some peers.
+const partitionTimeout = 200 * time.Millisecond
+
+// assignPartitionRoles settles the partial partitions between this node's live peers.
+//
+// Raft is content with such a partition: each end keeps its leaderships with the
+// vote of a third node. But a transaction needs the leaders of all its shards,
+// and the watermark needs a report from each. So one end must withdraw, and only
+// a third node can tell this case from the death of the other end. The end that
+// has lost more peers withdraws, and among equals the one with the higher ID.
+// The control group, which must reach both ends, leaves both.
+func (d *detector) assignPartitionRoles() {
+	for _, p := range d.peers {
+		if p.partitionRole = d.findPartitionRole(p); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
+			p.connectedAt = d.clock
+		} else if d.clock-p.connectedAt < partitionTimeout {
+			p.partitionRole = wire.PartitionRole_PARTITION_ROLE_NONE
+		}
+	}
+}
+
+func (d *detector) findPartitionRole(p *peer) (role wire.PartitionRole) {
+	if d.isDead(p.node) {
+		return role
+	}
+	for _, node := range p.last.GetDead() {
+		other := d.findPeer(kv.NodeID(node))
+		// A node that has died does not report its peer in turn.
+		if other == nil || d.isDead(other.node) || !slices.Contains(other.last.GetDead(), uint32(p.node)) {
+			continue
+		}
+		if cmp.Or(cmp.Compare(len(p.last.Dead), len(other.last.Dead)), cmp.Compare(p.node, other.node)) > 0 {
+			return wire.PartitionRole_PARTITION_ROLE_WITHDRAW
+		}
+		role = wire.PartitionRole_PARTITION_ROLE_REMAIN
+	}
+	return role
+}
