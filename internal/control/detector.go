@@ -45,6 +45,7 @@ type detector struct {
 	isStopping                     bool
 	// isDiskSpaceLow makes the node drain, because a leader without space refuses its shard's writes.
 	isDiskSpaceLow bool
+	otherSite      otherSiteContact
 }
 
 // peer is what the detector knows about another node. Times are on its clock.
@@ -100,6 +101,7 @@ func (d *detector) tick() bool {
 	}
 	d.nextHeartbeat = now + heartbeatInterval
 	d.assignPartitionRoles()
+	d.updateOtherSiteContact()
 	stats := d.log.GetStats()
 	d.isDiskSpaceLow = stats.LowSpace
 	if d.syncStall = stats.SyncStall; d.syncStall >= stallThreshold && !d.isStallShared() {
@@ -159,7 +161,7 @@ func (d *detector) updateLiveness() bool {
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
-	isDraining := d.isStopping || d.isDiskSpaceLow || d.clock < d.stalledUntil || isWithdrawn
+	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.clock < d.stalledUntil || isWithdrawn
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	if d.liveness.Withdrawn == isWithdrawn && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
@@ -209,7 +211,8 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
 	a.env.Send(p.node, &wire.Heartbeat{
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
-		SyncStallMs: uint32(d.syncStall.Milliseconds()), StateVersion: a.getStateVersion(),
+		HearsOtherSite: d.hearsOtherSite(),
+		SyncStallMs:    uint32(d.syncStall.Milliseconds()), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 	})
 }

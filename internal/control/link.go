@@ -35,9 +35,9 @@ type link struct {
 }
 
 type beaconSchedule struct {
-	hasNews                 bool
-	lastSend                time.Duration
-	nextBeacon, nextDetails time.Duration
+	hasNews                            bool
+	lastSend                           time.Duration
+	nextBeacon, nextDetails, nextProbe time.Duration
 	// lostBatchCount is the total in the last details.
 	lostBatchCount int
 }
@@ -95,13 +95,16 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
 		return
 	}
+	isFromOtherSite := a.detector.findPeer(from) == nil
+	if isFromOtherSite {
+		a.detector.recordOtherSite()
+	}
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())
 	if a.leader != nil {
 		a.leader.isStale = true
 		return
 	}
-	// The sender has an outdated list of this site's control nodes.
-	isFromOtherSite := a.detector.findPeer(from) == nil
+	// The sender may have an outdated list of this site's control nodes.
 	if leader := a.getControlLeader(); isFromOtherSite && leader != 0 && !slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
 		a.env.Send(leader, beacon)
 	}
@@ -134,6 +137,8 @@ func (l *leader) maybeSendBeacon() {
 	}
 	if len(recipients) == 0 && beacon.Details != nil {
 		recipients = l.state.ListRemoteNodes()
+	} else if beacon.Details == nil && now >= schedule.nextProbe {
+		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+probeInterval
 	}
 	for _, node := range recipients {
 		l.env.Send(node, beacon)

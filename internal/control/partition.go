@@ -9,8 +9,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// partitionTimeout outlasts the moment in which a returning node has reconnected to only some peers.
-const partitionTimeout = 200 * time.Millisecond
+const (
+	// partitionTimeout outlasts the moment in which a returning node has reconnected to only some peers.
+	partitionTimeout = 200 * time.Millisecond
+	// probeInterval paces the beacons to the other site's nodes outside its control group.
+	probeInterval = 300 * time.Millisecond
+	// otherSiteTimeout is the silence after which a node has lost the other site. It
+	// then waits as long again for its peers to lose it too.
+	otherSiteTimeout = time.Second
+)
 
 // assignPartitionRoles settles the partial partitions between this node's live peers.
 //
@@ -46,4 +53,24 @@ func (d *detector) findPartitionRole(p *peer) (role wire.PartitionRole) {
 		role = wire.PartitionRole_PARTITION_ROLE_REMAIN
 	}
 	return role
+}
+
+// otherSiteContact detects that this node alone has lost the other site. Its
+// leaders would hold the cut back until the whole primary refused writes, so it drains.
+type otherSiteContact struct {
+	heardUntil time.Duration
+	// unsuspectedAt is when this node last heard the other site, or no peer did.
+	unsuspectedAt time.Duration
+	isLostAlone   bool
+}
+
+func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + otherSiteTimeout }
+
+func (d *detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
+
+func (d *detector) updateOtherSiteContact() {
+	if d.hearsOtherSite() || !slices.ContainsFunc(d.peers, func(p *peer) bool { return !d.isDead(p.node) && p.last.GetHearsOtherSite() }) {
+		d.otherSite.unsuspectedAt = d.clock
+	}
+	d.otherSite.isLostAlone = d.clock-d.otherSite.unsuspectedAt >= otherSiteTimeout
 }

@@ -179,6 +179,12 @@ func runReplaceStandbyNode(t *trial) {
 	t.waitUntilHealthy()
 	t.report.Details["refill_ms"] = toMilliseconds(t.getTime() - start)
 	t.addNode(t.standbySite)
+
+	// The removed node still has its disk, and must not disturb its successors.
+	t.startNodes(node)
+	t.sleep(t.options.FaultDuration)
+	t.waitForStandby()
+	t.killNodes(node)
 }
 
 func runCutNodeLink(t *trial) {

@@ -30,11 +30,12 @@ type Host struct {
 	log  wal.Log
 	self kv.NodeID
 
-	replicas []*Replica // in the order in which they were opened
-	byGroup  map[kv.ShardID]*Replica
-	dirty    []*Replica // replicas that may have work for Flush
-	liveness *wire.Liveness
-	nodes    []kv.NodeID
+	replicas     []*Replica // in the order in which they were opened
+	byGroup      map[kv.ShardID]*Replica
+	dirty        []*Replica // replicas that may have work for Flush
+	liveness     *wire.Liveness
+	nodes        []kv.NodeID
+	leavingNodes []uint32
 
 	// updates and writers form the log batch that Flush is building.
 	// writers has one element per pendingWrite that the batch completes.
@@ -135,6 +136,9 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 
 // SetNodes sets the nodes of the site, any of which may lead a group that a replica has to find.
 func (h *Host) SetNodes(nodes []kv.NodeID) { h.nodes = nodes }
+
+// SetLeavingNodes sets the nodes that an operator is removing from the site.
+func (h *Host) SetLeavingNodes(nodes []uint32) { h.leavingNodes = nodes }
 
 // IsDead reports whether the failure detector considers node dead.
 func (h *Host) IsDead(node kv.NodeID) bool { return slices.Contains(h.liveness.Dead, uint32(node)) }

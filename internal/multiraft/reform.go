@@ -56,7 +56,13 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	}
 	var lostNodes []uint32
 	if isOrdered {
-		lostNodes = r.host.reform.lostNodes
+		lostNodes = slices.Clone(r.host.reform.lostNodes)
+	}
+	for _, node := range r.host.leavingNodes {
+		// A removal ends only when the group has moved, so it cannot wait for the node to leave.
+		if isRecoverable && r.host.IsDead(kv.NodeID(node)) {
+			lostNodes = append(lostNodes, node)
+		}
 	}
 	// One survey can miss a replica that is being created, and that would re-form too.
 	isBest := r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0)

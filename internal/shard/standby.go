@@ -118,6 +118,8 @@ func (l *leader) tickStreams() {
 	switch {
 	case l.sender != nil && !r.state.IsStale():
 		l.sender.Tick()
+	case w.site.FindMember(uint32(w.config.Node)) == nil:
+		// A node that was removed while it was down must not take the stream from the re-formed shard.
 	case l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY):
 		freeBytes := w.budgets.backlogBytes/len(w.replicas) - r.state.BacklogBytes()
 		if w.budgets.isDiskSpaceLow {

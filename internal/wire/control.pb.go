@@ -297,8 +297,10 @@ type Heartbeat struct {
 	Dead []uint32 `protobuf:"varint,8,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	// The sender's verdict on the receiver.
 	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The sender has recently had a beacon directly from the other site.
+	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -392,6 +394,13 @@ func (x *Heartbeat) GetPartitionRole() PartitionRole {
 		return x.PartitionRole
 	}
 	return PartitionRole_PARTITION_ROLE_NONE
+}
+
+func (x *Heartbeat) GetHearsOtherSite() bool {
+	if x != nil {
+		return x.HearsOtherSite
+	}
+	return false
 }
 
 // NodeReports forwards a node's shard reports to the control leader.
@@ -1127,7 +1136,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xe0\x02\n" +
+	"\x16ControlSnapshotRequest\"\x8a\x03\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\"\n" +
@@ -1137,7 +1146,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12$\n" +
 	"\x0ecatch_up_bytes\x18\a \x01(\x04R\fcatchUpBytes\x12\x12\n" +
 	"\x04dead\x18\b \x03(\rR\x04dead\x12C\n" +
-	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\"C\n" +
+	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
+	"\x10hears_other_site\x18\n" +
+	" \x01(\bR\x0ehearsOtherSite\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
