@@ -2,6 +2,7 @@ package drill
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -58,32 +59,39 @@ func (t *trial) drawDuration(limit time.Duration) time.Duration {
 	return time.Duration(t.random.Int64N(int64(limit)))
 }
 
-// runRandomRound injects up to three overlapping faults and heals them. The next
-// round may begin before the nodes have caught up.
+// runRandomRound injects up to three overlapping faults and heals them. Half of
+// the rounds begin before the nodes have recovered from the previous one.
 func (t *trial) runRandomRound() {
-	nodes := t.cluster.NodeIDs()
 	// Two thirds of the faults are on the primary.
-	nodes = append(nodes, t.listPrimaryNodes()...)
+	nodes := slices.Concat(t.cluster.NodeIDs(), t.listPrimaryNodes())
+	isHealthy := t.random.IntN(2) == 0
+	if isHealthy {
+		t.waitUntilHealthy()
+	}
 	var heals []func()
 	isFaulty := make(map[kv.NodeID]bool)
-	for index := range 1 + t.random.IntN(3) {
+	for range 1 + t.random.IntN(3) {
 		node, fault := nodes[t.random.IntN(len(nodes))], transientFaults[t.random.IntN(len(transientFaults))]
 		switch choice := t.random.IntN(10); {
 		case choice == 0:
 			t.cutLink(t.random.IntN(2) == 0, t.random.IntN(2) == 0)
-			heals = append(heals, func() { t.cutLink(false, false) })
+			isHealthy, heals = false, append(heals, func() { t.cutLink(false, false) })
 			continue
 		case isFaulty[node]:
 			continue
-		case choice <= 2 && index == 0:
+		case choice <= 4 && isHealthy:
 			// Damage is survivable only while all other replicas are intact.
 			damage := diskFaults[t.random.IntN(len(diskFaults))]
-			t.waitUntilHealthy()
 			t.prepareDiskFault(damage, node)
 			fault = damage.toNodeFault()
 		}
+		start := t.getTime()
 		fault.inject(t, node)
-		isFaulty[node], heals = true, append(heals, func() { fault.heal(t, node) })
+		if peers := t.listPeers(node); isHealthy && t.findNode(node).Site == t.primarySite {
+			// The site must get past one fault while it lasts. The last peer is outside a partial partition.
+			t.measureResolution(start, peers[len(peers)-1])
+		}
+		isHealthy, isFaulty[node], heals = false, true, append(heals, func() { fault.heal(t, node) })
 		t.sleep(t.drawDuration(t.options.FaultDuration / 4))
 	}
 	t.sleep(t.drawDuration(t.options.FaultDuration / 2))
