@@ -1,7 +1,7 @@
 package pebblebase
 
 import (
-	"errors"
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -19,7 +19,7 @@ type view struct {
 	mutex sync.Mutex
 	// snapshot is nil once the view is released.
 	snapshot *pebble.Snapshot
-	// idleIterator keeps its tables open between Gets. It does not outlive the next
+	// idleIterator keeps its tables open between reads. It does not outlive the next
 	// commit, because an iterator prevents the deletion of compacted tables.
 	idleIterator *pebble.Iterator
 }
@@ -48,34 +48,46 @@ func (v *view) ReadMeta() ([]storage.Meta, error) {
 	return meta, nil
 }
 
-// newIterator requires the view's mutex.
-func (v *view) newIterator(options *pebble.IterOptions) (*pebble.Iterator, error) {
+// withIterator calls read with an iterator without bounds, which it must leave so.
+func (v *view) withIterator(read func(iterator *pebble.Iterator) error) error {
+	if !v.base.beginUse() {
+		return storage.ErrClosed
+	}
+	defer v.base.endUse()
+	stateBefore := v.base.state.Load()
+	iterator, err := v.takeIterator()
+	if err != nil {
+		return err
+	}
+	if err = read(iterator); err == nil && v.keepIterator(iterator, stateBefore) {
+		return nil
+	}
+	return cmp.Or(err, iterator.Close())
+}
+
+func (v *view) takeIterator() (*pebble.Iterator, error) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
 	if v.snapshot == nil {
 		return nil, storage.ErrClosed
 	}
-	return v.snapshot.NewIter(options)
-}
-
-func (v *view) takePointIterator() (*pebble.Iterator, error) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
 	if iterator := v.idleIterator; iterator != nil {
 		v.idleIterator = nil
 		return iterator, nil
 	}
-	return v.newIterator(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
+	return v.snapshot.NewIter(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
 }
 
-func (v *view) returnPointIterator(iterator *pebble.Iterator, stateBeforeTake *state) error {
+// keepIterator makes iterator the idle one, unless there is one already or the base
+// has had a commit since stateBefore.
+func (v *view) keepIterator(iterator *pebble.Iterator, stateBefore *state) bool {
 	v.mutex.Lock()
-	if v.snapshot != nil && v.idleIterator == nil && stateBeforeTake == v.base.state.Load() {
-		v.idleIterator, iterator = iterator, nil
+	defer v.mutex.Unlock()
+	if v.snapshot == nil || v.idleIterator != nil || stateBefore != v.base.state.Load() {
+		return false
 	}
-	v.mutex.Unlock()
-	if iterator == nil {
-		return nil
-	}
-	return iterator.Close()
+	v.idleIterator = iterator
+	return true
 }
 
 func (v *view) closeIdleIterator() {
@@ -90,28 +102,21 @@ func (v *view) closeIdleIterator() {
 }
 
 func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
-	if !v.base.beginUse() {
-		return storage.ErrClosed
-	}
-	defer v.base.endUse()
-	stateBeforeTake := v.base.state.Load()
-	iterator, err := v.takePointIterator()
-	if err != nil {
-		return err
-	}
-	rowKey := make([]byte, 0, 64)
-	for keyIndex, key := range keys {
-		if rowKey = appendRowKey(rowKey[:0], key); iterator.SeekPrefixGE(rowKey) {
-			var row kv.Row
-			if row, err = readRow(iterator); err == nil {
+	return v.withIterator(func(iterator *pebble.Iterator) error {
+		rowKey := make([]byte, 0, 64)
+		for keyIndex, key := range keys {
+			if rowKey = appendRowKey(rowKey[:0], key); iterator.SeekPrefixGE(rowKey) {
+				row, err := readRow(iterator)
+				if err != nil {
+					return err
+				}
 				visit(keyIndex, row)
+			} else if err := iterator.Error(); err != nil {
+				return err
 			}
 		}
-		if err != nil || iterator.Error() != nil {
-			return errors.Join(err, iterator.Close())
-		}
-	}
-	return v.returnPointIterator(iterator, stateBeforeTake)
+		return nil
+	})
 }
 
 func readRow(iterator *pebble.Iterator) (kv.Row, error) {
@@ -122,31 +127,25 @@ func readRow(iterator *pebble.Iterator) (kv.Row, error) {
 	return decodeRow(iterator.Key()[1:], stored)
 }
 
-func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) (err error) {
-	if !v.base.beginUse() {
-		return storage.ErrClosed
-	}
-	defer v.base.endUse()
-	options := &pebble.IterOptions{LowerBound: appendRowKey(nil, r.Start), UpperBound: markerKey}
+func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
+	start, end := appendRowKey(nil, r.Start), markerKey
 	if len(r.End) > 0 {
-		options.UpperBound = appendRowKey(nil, r.End)
+		end = appendRowKey(nil, r.End)
 	}
-	v.mutex.Lock()
-	iterator, err := v.newIterator(options)
-	v.mutex.Unlock()
-	if err != nil {
-		return err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for valid := iterator.First(); valid; valid = iterator.Next() {
-		if v.base.closing.Load() {
-			return storage.ErrClosed
+	return v.withIterator(func(iterator *pebble.Iterator) error {
+		// The upper bound stops the iterator from skipping tombstones beyond r.
+		iterator.SetBounds(nil, end)
+		defer iterator.SetBounds(nil, nil)
+		for valid := iterator.SeekGE(start); valid; valid = iterator.Next() {
+			if v.base.closing.Load() {
+				return storage.ErrClosed
+			}
+			if row, err := readRow(iterator); err != nil || !visit(row) {
+				return err
+			}
 		}
-		if row, err := readRow(iterator); err != nil || !visit(row) {
-			return err
-		}
-	}
-	return nil
+		return iterator.Error()
+	})
 }
 
 func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
