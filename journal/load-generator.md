@@ -84,6 +84,10 @@ An idle Go runtime rounds a timer up to a millisecond, and latency counts from t
 keeps its thread's processor, so goroutines that it has just woken can be left waiting: I suspect it in the
 `GOMAXPROCS=1` row above. With at most two processors, or above 10,000 operations per second, it uses `time.Sleep`.
 
+Light load is not cheap per commit: on a real cluster at 7,000/s the generator used 166 µs per commit, about
+1.2 cores (load average 45-68). I did not profile that; nearly every request is its own gRPC message there,
+and the audits are a fixed cost.
+
 ## What the verifier stores
 
 | Option | Why not, or why |

@@ -133,9 +133,15 @@ func TestStopEndsOpenStage(t *testing.T) {
 		time.Sleep(10 * time.Millisecond)
 	}
 	run.Stop()
+	stopReturnTime := run.Elapsed()
 	measurement := run.Wait()
-	if count, expected := measurement.mergeLatency().Count, measurement.Duration.Seconds()*1000; math.Abs(float64(count)-expected) > 1 {
-		t.Errorf("%d transactions were scheduled in %v, expected %.0f", count, measurement.Duration, expected)
+	// An operation is due every 800 µs from time zero, and every fifth is a read.
+	countDue := func(duration time.Duration) uint64 {
+		operationCount := uint64(math.Ceil(float64(duration) / float64(800*time.Microsecond)))
+		return operationCount - operationCount/5
+	}
+	if count, minimum, maximum := measurement.mergeLatency().Count, countDue(measurement.Duration), countDue(stopReturnTime); count < minimum || count > maximum {
+		t.Errorf("%d transactions were scheduled in %v, expected %d to %d", count, measurement.Duration, minimum, maximum)
 	}
 }
 

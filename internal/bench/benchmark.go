@@ -117,7 +117,12 @@ func (s *Session) findHeadline(ctx context.Context, benchmark Benchmark) (last M
 	}
 	stage := benchmark.Stage
 	stage.Rate, err = searchRate(getInitialSearchRate(s.options.GeneratorCount), func(rate float64) (bool, error) {
-		return runTrial(Stage{Rate: rate, WarmUp: min(trialWarmUp, stage.WarmUp), Duration: min(trialDuration, stage.Duration)}, nil)
+		trial := Stage{Rate: rate, WarmUp: stage.WarmUp, Duration: min(trialDuration, stage.Duration)}
+		// The first trial keeps the whole warm-up, in which the loaded data is checkpointed.
+		if len(trials) > 0 {
+			trial.WarmUp = min(trialWarmUp, stage.WarmUp)
+		}
+		return runTrial(trial, nil)
 	})
 	for count, isConfirmed := 0, false; err == nil && !isConfirmed && count < maxConfirmations; count++ {
 		isConfirmed, err = runTrial(stage, benchmark.Events)
