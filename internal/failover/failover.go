@@ -56,7 +56,7 @@ type Shards struct {
 	AppliedWallTime int64
 	// EarliestWallTime precedes every commit above Complete. CompleteWallTime follows the issue of Complete.
 	EarliestWallTime, CompleteWallTime int64
-	LastCommit       kv.Timestamp
+	LastCommit                         kv.Timestamp
 }
 
 // HasCut reports whether a standby with the given cut can be promoted.

@@ -1,0 +1,84 @@
+# Switchover, promotion, rejoin and the reconciliation log
+
+All figures are from one 32-core machine that other work kept at a load average of 30 to 100.
+
+## Problem
+
+Two Raft-replicated sites, with a link that can fail at any moment, must change roles without two primaries
+on one timeline. Every step has to survive the crash of whichever node is driving it.
+
+## How procedures are driven
+
+| Option | Verdict |
+|---|---|
+| The command line drives the steps by RPC | The operator's terminal becomes a coordinator that can die between fence and promotion. Not built. |
+| A replicated step counter, with requests and replies between the sites | Every message needs its own retry, deduplication and timeout. Not built. |
+| **A pure function from the replicated state and an observation to the next state; the sites only repeat a summary of their state** | Chosen. There is no step counter: role, fence and procedure say what comes next. A lost or repeated beacon changes nothing. |
+
+## Who starts the timeline in a switchover
+
+The old primary could start it and turn standby in the same step, which saves a round trip. But the standby's
+cut keeps advancing through empty batches, so a delayed handover would put the fork below the standby's
+checkpoint. So the standby starts it, at its own cut, by the same code as a forced promotion. The price is
+that the primary cannot cancel once it has offered the handover. The standby can: after 2 s it replicates that
+it declines, and the primary resumes. A link failure inside that one round trip leaves the primary fenced. That
+is the two generals' problem, and the docs state it.
+
+## The switchover's pause
+
+Four round trips and five replicated steps predict about 560 ms.
+
+| Version | Longest stall | Failed transactions |
+|---|---|---|
+| First, 10,000 commits/s, no TLS | 989 ms | 9,493 in two switchovers |
+| No THROTTLED before the new primary's first lag measurement | 849, 902, 903 ms | 0 |
+| The same with TLS, 5,000 commits/s | 1,046, 1,079, 1,125 ms | 0 |
+| Reverse data connections dialed in advance | 849, 851, 882 ms | 0 |
+| Reverse control connections too | 593, 594, 633 ms | 0 |
+
+The clue was that a second switchover on the same cluster took 558 ms and the first 802 ms. Connections were
+dialed on first use, and each direction has its own. The first guess covered only the data lane; the
+acknowledgment that subscribes a stream travels on the control lane, between nodes that had never used it in
+that direction.
+
+About 250 ms of what remains is the new primary waiting for its first lag measurement. Counting from the
+takeover instead would remove it, but a paused node learns of the takeover late and would understate its lag,
+which breaks the loss window. Not built.
+
+## Forced promotion
+
+Stopping the streams at once gives the fastest promotion. Waiting 400 ms for a live primary to fence and ship
+its tail turns a loss into none, and still meets the target: 539 to 696 ms to the first commit when the primary
+has just died, and about 100 ms for the command when the link has been silent already.
+
+What went wrong:
+
+- The window first started at the wall time of the visible cut. The simulator found commits before it: a close
+  record's wall time is taken after its epoch was issued, seconds later after a pause. Shards now report a time
+  that precedes every commit above the fork.
+- It first ended at the applied timestamp plus the limit. After a restart the applied timestamp is below the
+  visible cut that the primary had heard of. It now ends from the fork.
+- A superseded site that an operator promoted fenced itself again within 3 ms, because its recorded summary of
+  the other site was now a sibling. The runbook test found it. Siblings now fence only on live contact.
+
+## When a suspension ends
+
+"The limit returns once the standby has caught up" would end a suspension at once if the standby is healthy,
+which is when an operator suspends for planned work. Holding it until `resume` leaves a forgotten suspension
+in place forever. So it ends once the standby has fallen behind and caught up, or on `resume`.
+
+## The reconciliation log
+
+- **Key.** The plan had the timeline in the key. With sibling timelines, one site holds a commit under the
+  timeline it was made on and the other under the timeline it was rolled back from, which would give two entries.
+  The key is the commit timestamp, the transaction ID and the shard. For the same reason the collector drops
+  commits that the winning history contains.
+- **One shard per entry**, by a hash tag, so that reading or settling one entry is not a scan of all shards.
+- **A lost apply** has parts on shards that do not hold the mark, so the mark cannot identify it. Its
+  transaction ID carries 48 fixed bits instead, and the collector skips such IDs.
+- **Discarding** waits for the standby to pass a fresh timestamp even if nothing was merged. A primary that has
+  been replaced unawares takes every lost commit for a live one, and would otherwise discard them all.
+- **Fetching** one batch per round trip took 3.2 s for 4,470 transactions, because a batch spans 100 ms. With
+  256 KiB per fetch, 1,548,444 transactions were rolled back, merged and counted in 28 s.
+- `rejoin` once reported 8 entries of 4,470: it finished before the primary had heard that there was anything
+  to merge. The list of lost batches now goes out with the first beacon after a fork.
