@@ -1,14 +1,9 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
 
-	"github.com/cespare/xxhash/v2"
-
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
-	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -21,6 +16,8 @@ type refill struct {
 	leader   *leader
 	timeline uint64
 	phase    refillPhase
+	// resume, if not nil, continues saving lost rows at the next tick.
+	resume func()
 }
 
 type refillPhase uint8
@@ -56,7 +53,7 @@ func (r *replica) startRefill() {
 	l := r.leader
 	c := &catchUp{refill: &refill{leader: l, timeline: l.mode.Timeline}}
 	r.catchUp = c
-	r.saveLostRows(l, nil, func() {
+	r.saveLostRows(c.refill, func() {
 		if !l.isCurrent() {
 			r.catchUp = nil
 			return
@@ -73,6 +70,10 @@ func (r *replica) startRefill() {
 
 func (r *replica) tickRefill(c *catchUp) {
 	switch l := c.refill.leader; {
+	case c.refill.resume != nil:
+		resume := c.refill.resume
+		c.refill.resume = nil
+		resume()
 	case c.refill.phase == refillFetching:
 	case !l.isCurrent() || c.refill.phase == refillStaged && !l.needsRefill():
 		r.cancelCatchUp(errRefillAbandoned)
@@ -102,51 +103,4 @@ func (r *replica) offerRefill(timeline uint64) (rowdiff.Offer, bool) {
 	}
 	snapshot, ok := r.store.Pin(r.store.CheckpointTimestamp())
 	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}}, ok
-}
-
-// saveLostRows appends the base's rows from start on that belong to an abandoned
-// timeline to the lost batches, and then calls done. Their transactions are gone
-// from the delta, so each row becomes an incomplete transaction of its own.
-func (r *replica) saveLostRows(l *leader, start []byte, done func()) {
-	staleness := r.state.GetStaleness()
-	if staleness == nil || staleness.LostTimeline == 0 || l.hasSavedLostRows || !l.isCurrent() {
-		done()
-		return
-	}
-	snapshot := r.store.Freeze()
-	var commits, next []byte
-	r.runJob(func() (err error) {
-		defer snapshot.Close()
-		commits, next, err = encodeRowsAbove(snapshot, start, staleness.ValidUpTo)
-		return err
-	}, func() {
-		if len(commits) > 0 && l.isCurrent() {
-			l.appendRecords().AddLost(&wire.LostBatch{ForkTimestamp: uint64(staleness.ValidUpTo), Batch: &wire.ChangeBatch{
-				Timeline: staleness.LostTimeline, After: uint64(staleness.ValidUpTo), UpTo: uint64(r.store.CheckpointTimestamp()),
-				WallTime: r.state.GetWallTime(r.store.CheckpointTimestamp()), Commits: r.worker.scratch.Compress(nil, commits),
-			}})
-		}
-		l.hasSavedLostRows = next == nil
-		r.saveLostRows(l, next, done)
-	})
-}
-
-// encodeRowsAbove reads one page from start. next is nil after the last page.
-func encodeRowsAbove(snapshot *storage.Snapshot, start []byte, version kv.Timestamp) (commits, next []byte, err error) {
-	const pageBytes = 1 << 20
-	rows, more, err := snapshot.Scan(kv.Range{Start: start}, 0, pageBytes)
-	for _, row := range rows {
-		if row.Version > version && !kv.IsSystemKey(row.Key) {
-			commits = wire.AppendCommit(commits, kv.Commit{
-				Timestamp: row.Version, ID: kv.TxnID{High: uint64(row.Version), Low: xxhash.Sum64(row.Key)},
-				// No shard reports for this participant, which marks the entry as incomplete.
-				Participants: kv.ShardList(nil).Append(kv.ControlGroup),
-				Mutations:    kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: row.Key, Payload: row.Value}),
-			})
-		}
-	}
-	if more {
-		next = append(bytes.Clone(rows[len(rows)-1].Key), 0)
-	}
-	return commits, next, err
 }

@@ -187,11 +187,11 @@ func TestWipedStandbyReformsFromPrimary(t *testing.T) {
 
 func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	c := newCluster(t, 1)
-	c.commit(newPut("kept", "1"), newPut("overwritten", "1"))
+	c.commit(newPut("kept", "1"), newPut("overwritten", "1"), newPut("deleted", "1"))
 	c.advance(time.Second)
 	c.crash(c.getNode(4))
 	c.liftLimit()
-	c.commit(newPut("inserted", "2"), newPut("overwritten", "2"))
+	c.commit(newPut("inserted", "2"), newPut("overwritten", "2"), newDelete("deleted"))
 	c.advance(7 * time.Minute)
 	c.commit(newPut("tail", "3"))
 	c.isCutFrozen = true
@@ -200,6 +200,6 @@ func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	c.failOver()
 	c.advance(10 * time.Second)
 	c.requireValue("overwritten", "1")
-	c.requireEqualReplicas(2, 4, 1, 2, 3)
-	c.requireLostKeys(c.standby, "tail", "inserted", "overwritten")
+	c.requireEqualReplicas(3, 4, 1, 2, 3)
+	c.requireLostKeys(c.standby, "tail", "deleted", "inserted", "overwritten")
 }

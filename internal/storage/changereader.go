@@ -1,0 +1,81 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// ChangeReader reads what a Snapshot has changed after a timestamp, in key order.
+// It is not safe for concurrent use, and lasts as long as its Snapshot.
+//
+// It follows the changed-key lists, so its cost does not depend on the size of the
+// base. A deletion has no version: it gets the snapshot's timestamp, and one from
+// the checkpoint interval that contains since may be older than since. Where the
+// lists do not reach, it scans all rows and finds no deletions.
+type ChangeReader struct {
+	snapshot *Snapshot
+	since    kv.Timestamp
+	// start is the first key of the next page.
+	start    []byte
+	changed  *changedKeys
+	usesScan bool
+}
+
+// NewChangeReader returns a reader of the changes after since.
+func (snapshot *Snapshot) NewChangeReader(since kv.Timestamp) *ChangeReader {
+	return &ChangeReader{snapshot: snapshot, since: since}
+}
+
+// ReadPage examines about byteLimit bytes. It returns the Puts and Deletes among
+// them, and whether there is another page. It blocks.
+func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool, err error) {
+	if !reader.usesScan {
+		if changes, more, err = reader.readListedKeys(byteLimit); !errors.Is(err, ErrNoKeyHistory) {
+			return changes, more, err
+		}
+		reader.usesScan = true
+	}
+	rows, more, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, byteLimit)
+	for _, row := range rows {
+		changes = reader.appendIfNewer(changes, row)
+	}
+	if more {
+		reader.start = getSuccessor(rows[len(rows)-1].Key)
+	}
+	return changes, more, err
+}
+
+func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, more bool, err error) {
+	if reader.changed == nil {
+		if reader.changed, err = reader.snapshot.openChangedKeys(reader.since); err != nil {
+			return nil, false, err
+		}
+	}
+	rows := reader.snapshot.newRowReader(kv.Range{Start: reader.start})
+	for byteCount := 0; byteCount < byteLimit; {
+		key, ok, err := reader.changed.seek(reader.start)
+		if err != nil || !ok {
+			return changes, false, err
+		}
+		row, exists, err := rows.read(key)
+		if err != nil {
+			return changes, false, err
+		}
+		if exists {
+			changes = reader.appendIfNewer(changes, row)
+		} else {
+			changes = append(changes, Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: reader.snapshot.Timestamp()})
+		}
+		reader.start, byteCount = getSuccessor(key), byteCount+len(key)+len(row.Value)
+	}
+	return changes, true, nil
+}
+
+func (reader *ChangeReader) appendIfNewer(changes []Change, row kv.Row) []Change {
+	if row.Version <= reader.since {
+		return changes
+	}
+	return append(changes, Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version})
+}
