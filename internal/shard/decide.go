@@ -31,11 +31,16 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 	t := l.transactions[id]
 	switch {
 	case t != nil && t.vote != 0 && t.isCrossShard():
+		if commitTimestamp < t.vote {
+			// Only a client that reuses a committed ID with other keys causes a commit
+			// below the vote. It would change what has been read, shipped or checkpointed.
+			commitTimestamp = 0
+		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)
 		}
-	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN:
+	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN && !l.isLogSaturated():
 		l.forceVote(id)
 	}
 }
@@ -51,7 +56,9 @@ func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
 		l.env.Send(from, l.newVote(id, status))
 		return
 	}
-	l.forceVote(id).addInquirer(from)
+	if !l.isLogSaturated() {
+		l.forceVote(id).addInquirer(from)
+	}
 }
 
 // forceVote refuses a transaction that has no applied record, unless its vote is

@@ -20,6 +20,9 @@ const (
 	maxUnproposedBytes = 8 << 20
 	// maxWaiterCount bounds the requests that wait on one shard.
 	maxWaiterCount = 50_000
+	// maxUnappliedCount bounds the transactions that have no applied record. Even a
+	// refusal needs the log, so further requests are dropped, and gateways repeat them.
+	maxUnappliedCount = 2 * maxWaiterCount
 )
 
 // leader is the volatile state of a replica that leads, within one term and timeline.

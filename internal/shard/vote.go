@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -34,10 +35,17 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 		t.addInquirer(from)
 		return
 	}
+	if l.isLogSaturated() {
+		return
+	}
 	t := &transaction{id: id, request: request, coordinator: from, claim: newClaim(request)}
 	l.transactions[id] = t
 	l.replica.worker.recordActivity()
 	l.tryVote(t, nil)
+}
+
+func (l *leader) isLogSaturated() bool {
+	return len(l.transactions)-l.replica.state.InDoubtCount() >= maxUnappliedCount
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {
@@ -124,7 +132,8 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 // refuse replicates a no vote, so that no duplicate of the request can get a yes
 // (C1). Its commit also confirms the leadership for a failed condition.
 func (l *leader) refuse(t *transaction, failure wire.Failure, key []byte) {
-	t.phase, t.failure, t.failedKey = phaseVoting, failure, key
+	// A refusal that waits for a slow log must not retain the request.
+	t.phase, t.failure, t.failedKey, t.request, t.claim = phaseVoting, failure, bytes.Clone(key), nil, locks.Claim{}
 	if !l.isForking() {
 		l.appendRecords().AddDecision(t.id, 0)
 	}
