@@ -70,7 +70,7 @@ type SiteStatus struct {
 	ReplicaCount  uint32         `protobuf:"varint,7,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	Nodes         []*NodeStatus  `protobuf:"bytes,8,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Shards        []*ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
-	// On a primary, the lowest resolved timestamp of the shards.
+	// The shards' lowest resolved timestamp or, on a standby, their lowest applied timestamp.
 	Watermark uint64         `protobuf:"varint,10,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Standby   *StandbyStatus `protobuf:"bytes,11,opt,name=standby,proto3" json:"standby,omitempty"`
 	// Why the role is FENCED.

@@ -31,9 +31,10 @@ type Source interface {
 	GetWallTime(timestamp kv.Timestamp) int64
 	// GetEarliestWallTime returns a wall time before which no commit above timestamp was made.
 	GetEarliestWallTime(timestamp kv.Timestamp) int64
-	// ListCommits returns the commits in (after, upTo] in commit order, or false
-	// if they are no longer retained.
-	ListCommits(after, upTo kv.Timestamp) (iter.Seq[kv.Commit], bool)
+	// CheckpointTimestamp returns the timestamp above which commits are retained.
+	CheckpointTimestamp() kv.Timestamp
+	// ListCommits returns the retained commits in (after, upTo] in commit order.
+	ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit]
 }
 
 // Sender is the primary's end of a stream, within one timeline.
@@ -49,6 +50,8 @@ type Sender struct {
 	streamID   uint64
 	lastAck    time.Duration
 	window     int
+	// isTruncationReported is reset by every acknowledgment.
+	isTruncationReported bool
 	// sent is the end of the last batch sent.
 	sent          kv.Timestamp
 	inflight      []inflightBatch
@@ -75,6 +78,7 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
 	}
 	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
+	s.isTruncationReported = false
 	for len(s.inflight) > 0 && s.inflight[0].upTo <= received {
 		s.inflightBytes -= s.inflight[0].byteCount
 		s.inflight = s.inflight[1:]
@@ -91,12 +95,12 @@ func (s *Sender) Tick() {
 	if _, isSubscribed := s.GetPosition(); !isSubscribed {
 		return
 	}
+	if s.sent < s.source.CheckpointTimestamp() {
+		s.reportTruncation()
+		return
+	}
 	for s.sent < s.source.Complete() && s.inflightBytes < s.window {
-		batch, ok := s.buildBatch()
-		if !ok {
-			s.reportTruncation()
-			return
-		}
+		batch := s.buildBatch()
 		s.env.Send(s.subscriber, batch)
 		s.sent = kv.Timestamp(batch.UpTo)
 		s.inflight = append(s.inflight, inflightBatch{s.sent, batch.SizeVT()})
@@ -104,22 +108,19 @@ func (s *Sender) Tick() {
 	}
 }
 
-// reportTruncation tells the subscriber, once per acknowledgment, that it needs a row diff.
+// reportTruncation tells the subscriber, once per acknowledgment, that it needs a row
+// diff. It ignores the window, which may stay closed until every shard has staged one.
 func (s *Sender) reportTruncation() {
-	if len(s.inflight) == 0 {
+	if len(s.inflight) == 0 && !s.isTruncationReported {
 		s.env.Send(s.subscriber, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), Truncated: true})
-		s.window = 0
+		s.isTruncationReported = true
 	}
 }
 
-func (s *Sender) buildBatch() (*wire.ChangeBatch, bool) {
+func (s *Sender) buildBatch() *wire.ChangeBatch {
 	upTo := s.source.Complete()
-	commits, ok := s.source.ListCommits(s.sent, upTo)
-	if !ok {
-		return nil, false
-	}
 	var previous kv.Timestamp
-	for commit := range commits {
+	for commit := range s.source.ListCommits(s.sent, upTo) {
 		if len(s.buffer) >= maxBatchBytes && commit.Timestamp > previous {
 			upTo = previous
 			break
@@ -134,5 +135,5 @@ func (s *Sender) buildBatch() (*wire.ChangeBatch, bool) {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)
 	}
 	s.buffer = wire.ReuseBuffer(s.buffer)
-	return batch, true
+	return batch
 }

@@ -106,6 +106,9 @@ func TestRefillsKeepOldCutUntilAllAreStaged(t *testing.T) {
 	}
 	s.report(20, 20, func(shards []*wire.ShardReport) { shards[0].CompleteTimestamp, shards[0].FloorTimestamp = 50, 50 })
 	s.requireCut(20, 10)
+	if watermark := getLast[*wire.SiteProgress](s.nodes[2]).Watermark; watermark != 20 {
+		t.Fatalf("the watermark is %d below the floor, expected the applied timestamp 20", watermark)
+	}
 	s.report(50, 50, func(shards []*wire.ShardReport) { shards[0].FloorTimestamp = 50 })
 	s.requireCut(50, 50)
 }

@@ -112,8 +112,9 @@ func (l *leader) updateProgress() {
 	if l.state.Mode.Role.IsStandby() {
 		progress.Cut = l.group.machine.Cut
 		cut := kv.Timestamp(progress.Cut)
-		if visible := min(l.shards.Applied, cut); visible >= l.shards.Floor && l.shards.HasCut(cut) {
-			progress.VisibleCut, progress.VisibleWallTime = uint64(visible), l.shards.AppliedWallTime
+		applied := min(l.shards.Applied, cut)
+		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) {
+			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.shards.AppliedWallTime
 		}
 		progress.RefillsStaged = l.shards.PendingCount == 0 && (l.shards.FetchingCount == 0 || !l.shards.HasCut(cut))
 	} else {

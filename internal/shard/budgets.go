@@ -1,8 +1,14 @@
 package shard
 
 import (
+	"time"
+
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// throttledAppendInterval paces the log of a follower that waits for its
+// checkpoint. It cannot stop: a mark needs a later close record to become eligible.
+const throttledAppendInterval = 2 * time.Second
 
 // budgets divides a worker's memory, and tracks its use (S4).
 type budgets struct {
@@ -64,4 +70,23 @@ func (b *budgets) checkRoom() wire.Failure {
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	return wire.Failure_FAILURE_NONE
+}
+
+// admitAppend returns false for entries that would take a follower far over its
+// budget. The retained log arrives faster than checkpoints free memory, and leaders
+// only check their own budgets. Such entries are committed already, and are sent again.
+func (r *replica) admitAppend(message *wire.Raft) bool {
+	w := r.worker
+	isCommitted := len(message.Entries) > 0 && message.Commit >= message.Index+uint64(len(message.Entries))
+	if !isCommitted || r.store.DeltaBytes() <= w.budgets.deltaBytes/len(w.replicas) || r.state.Applied() >= r.getCheckpointLimit() {
+		return true
+	}
+	if w.measureUsage(); !w.budgets.isDeltaFull() {
+		return true
+	}
+	if w.env.Now() < r.nextThrottledAppend {
+		return false
+	}
+	r.nextThrottledAppend = w.env.Now() + throttledAppendInterval
+	return true
 }

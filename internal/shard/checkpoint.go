@@ -75,7 +75,7 @@ func (r *replica) getCheckpointInterval() time.Duration {
 func (r *replica) getCheckpointLimit() kv.Timestamp {
 	w, progress := r.worker, r.getProgress()
 	if r.state.Mode().Role.IsStandby() {
-		return kv.Timestamp(progress.GetVisibleCut())
+		return kv.Timestamp(progress.GetWatermark())
 	}
 	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention
 	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {

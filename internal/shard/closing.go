@@ -103,10 +103,7 @@ func (l *leader) maybeRaiseHorizon() {
 		return
 	}
 	l.closing.nextHorizon = now + horizonInterval
-	limit := r.getProgress().GetVisibleCut()
-	if l.mode.Role.IsPrimary() {
-		limit = r.getProgress().GetWatermark()
-	}
+	limit := r.getProgress().GetWatermark()
 	// Strictly below: a transaction may have its commit timestamp at the limit.
 	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
 		l.appendRecords().AddHorizon(horizon)

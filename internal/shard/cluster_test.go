@@ -55,9 +55,11 @@ type testCluster struct {
 	// isSequencerDown leaves epoch requests unanswered; isCutFrozen stops the cut.
 	isSequencerDown, isCutFrozen bool
 	dropsStandbyAcks             bool
-	memoryBytes                  int64
-	sequence                     uint64
-	inbox                        []wire.Message
+	// isBelowFloor stops the visible cut, as a refill of another shard does.
+	isBelowFloor bool
+	memoryBytes  int64
+	sequence     uint64
+	inbox        []wire.Message
 }
 
 // newCluster starts a primary on nodes 1 to 3 and a standby on nodes 4 to 6,
@@ -110,6 +112,14 @@ func (c *testCluster) start(n *testNode) {
 func (c *testCluster) crash(n *testNode) {
 	n.worker, n.log, n.engine, n.report = nil, n.log.Crash(), n.engine.Clone(), nil
 	c.publishLiveness()
+}
+
+func (c *testCluster) restartWithMemory(n *testNode, memoryBytes int64) {
+	defaultBytes := c.memoryBytes
+	c.crash(n)
+	c.memoryBytes = memoryBytes
+	c.start(n)
+	c.memoryBytes = defaultBytes
 }
 
 func (c *testCluster) wipe(n *testNode) {
@@ -223,7 +233,10 @@ func (c *testCluster) advance(duration time.Duration) {
 func (c *testCluster) publishProgress() {
 	primary, standby := c.primary.progress.CloneVT(), c.standby.progress.CloneVT()
 	if n := c.findLeader(c.standby); n != nil && n.report.Timeline == standby.Timeline && !n.report.BaseStale && !c.isCutFrozen {
-		standby.Cut, standby.VisibleCut = max(standby.Cut, n.report.CompleteTimestamp), max(standby.VisibleCut, n.report.AppliedTimestamp)
+		standby.Cut, standby.Watermark = max(standby.Cut, n.report.CompleteTimestamp), max(standby.Watermark, n.report.AppliedTimestamp)
+		if !c.isBelowFloor {
+			standby.VisibleCut = standby.Watermark
+		}
 	}
 	standby.RefillsStaged = true
 	if n := c.findLeader(c.primary); n != nil && n.report.Timeline == primary.Timeline {

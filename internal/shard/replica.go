@@ -2,6 +2,7 @@ package shard
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -33,6 +34,8 @@ type replica struct {
 	diffSource *rowdiff.Source
 	catchUp    *catchUp
 	repair     repairState
+	// nextThrottledAppend is when a replica that is over its budget takes further entries.
+	nextThrottledAppend time.Duration
 	// jobCount is the number of background jobs that use the store.
 	jobCount int
 	isDirty  bool

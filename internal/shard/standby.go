@@ -24,8 +24,8 @@ func (r *replica) applyUpToCut() {
 	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut || r.state.IsStale() {
 		return
 	}
-	// The replica that holds the visible cut back must go on, or no checkpoint could free memory.
-	if r.worker.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetVisibleCut())) {
+	// The replica that holds the watermark back must go on, or no checkpoint could free memory.
+	if r.worker.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetWatermark())) {
 		return
 	}
 	if err := r.state.ApplyUpTo(cut, applySliceBytes); err != nil {

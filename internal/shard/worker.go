@@ -127,6 +127,10 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.setLiveness(message)
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
+	case *wire.Raft:
+		if r := w.byShard[kv.ShardID(message.Shard)]; r == nil || r.admitAppend(message) {
+			w.host.Receive(from, message)
+		}
 	default:
 		if w.host.Receive(from, message) {
 			return

@@ -271,11 +271,11 @@ func (s *State) updateResolved() {
 	s.applied = max(s.applied, s.complete)
 }
 
-// ListCommits returns the commits in (after, upTo] in commit order, or false if
-// a checkpoint has passed after.
-func (s *State) ListCommits(after, upTo kv.Timestamp) (iter.Seq[kv.Commit], bool) {
-	if after < s.store.CheckpointTimestamp() {
-		return nil, false
-	}
-	return s.store.Commits(after, upTo), true
+// CheckpointTimestamp returns the timestamp above which ListCommits has every commit.
+func (s *State) CheckpointTimestamp() kv.Timestamp { return s.store.CheckpointTimestamp() }
+
+// ListCommits returns the commits in (after, upTo] in commit order. after must be
+// at or above CheckpointTimestamp.
+func (s *State) ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
+	return s.store.Commits(after, upTo)
 }

@@ -977,7 +977,8 @@ func (x *MembershipTarget) GetLeaving() []uint32 {
 type SiteProgress struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// On a primary, the lowest resolved timestamp.
+	// The timestamp up to which every shard has applied every commit. On a standby
+	// it equals visible_cut, except that it also advances while a refill leaves no readable cut.
 	Watermark uint64 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// On a standby, the replicated cut. On a primary, the confirmed cut.
 	Cut        uint64 `protobuf:"varint,3,opt,name=cut,proto3" json:"cut,omitempty"`
