@@ -13,15 +13,16 @@ import (
 type balancer struct {
 	nodes  []uint32
 	shards [][]uint32
-	// replicaCounts counts the replicas in shards per node.
-	replicaCounts map[uint32]int
+	// replicaCounts counts the replicas in shards. It is indexed by node ID, since
+	// Rebalance runs on the sequencer's loop and a map is several times slower.
+	replicaCounts []int
 }
 
 // Rebalance returns a placement with replicaCount replicas per shard on nodes,
 // in which the nodes' replica counts differ by at most one. It moves a replica of
 // current only if its node is gone or has too many. replicaCount must not exceed len(nodes).
 func Rebalance(current []*wire.Placement, nodes []kv.NodeID, replicaCount int) []*wire.Placement {
-	b := &balancer{replicaCounts: map[uint32]int{}}
+	b := &balancer{replicaCounts: make([]int, int(slices.Max(nodes))+1)}
 	for _, node := range nodes {
 		b.nodes = append(b.nodes, uint32(node))
 	}
@@ -80,7 +81,7 @@ func (b *balancer) moveReplica(current []*wire.Placement) bool {
 			}
 			cost := 0
 			if slices.Contains(current[shard].Nodes, node) {
-				cost = 1 + len(Subtract(replicas, current[shard].Nodes))
+				cost = 1 + countMissing(replicas, current[shard].Nodes)
 			}
 			if cost < bestCost {
 				best, bestCost = &replicas[index], cost
@@ -149,7 +150,18 @@ func StepToward(current, target *wire.Placement, isExpendable func(node uint32) 
 func CountCopies(current, target []*wire.Placement) int {
 	count := 0
 	for shard := range target {
-		count += len(Subtract(target[shard].Nodes, current[shard].Nodes))
+		count += countMissing(target[shard].Nodes, current[shard].Nodes)
+	}
+	return count
+}
+
+// countMissing returns the number of nodes that are not in present.
+func countMissing(nodes, present []uint32) int {
+	count := 0
+	for _, node := range nodes {
+		if !slices.Contains(present, node) {
+			count++
+		}
 	}
 	return count
 }
