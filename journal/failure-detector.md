@@ -28,6 +28,12 @@ wrong verdict costs only time.
 - **A log write that takes 500 ms makes the node hand over**, unless most peers report a stall too. With a shared
   disk, moving leaders only adds elections.
 
+## What the first version missed
+
+Verdicts per pair were assumed to be enough. A drill that cut only nodes 1 and 2 apart stopped the whole site:
+each kept its leaderships with the vote of node 3, and neither could reach the other's shards. Now a node that
+sees both ends tells one of them to withdraw (`internal/control/partition.go`).
+
 ## Measured
 
 `plimsoll drill SCENARIO --rate 10000`, one run each, 32 cores at a load average of about 50:
