@@ -12,7 +12,8 @@ behave, not what a cluster sustains.
 A gateway remembers when it *sent* the fetch for each epoch, and the lag is the time since the newest
 such fetch at or below the standby's visible cut. A dead link stops the cut, so the lag grows by itself;
 a wall-clock difference between the sites would read zero or anything else. A node that has just started
-has no sample at or below the cut, and admits nothing for about one link round trip.
+has no sample at or below the cut, and admits nothing for about one link round trip. Commits wait up to a
+second for that sample; refusing them broke switchovers ([drills](drills.md)).
 
 New writes stop at 80% of the limit. The remaining 20% lets admitted commits be acknowledged. The lag is
 checked again before each acknowledgment and before a resolution answer, because a commit can sit in a

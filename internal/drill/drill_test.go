@@ -20,15 +20,19 @@ const coresPerTrial = 4
 
 var trialSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/coresPerTrial, 2))
 
-// runSmallTrial returns the report and the progress output.
-func runSmallTrial(t *testing.T, scenario Scenario) (Report, string) {
-	t.Helper()
+func acquireTrialSlot(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a drill takes 10 to 60 seconds")
 	}
 	t.Parallel()
 	trialSlots <- struct{}{}
-	defer func() { <-trialSlots }()
+	t.Cleanup(func() { <-trialSlots })
+}
+
+// runSmallTrial returns the report and the progress output.
+func runSmallTrial(t *testing.T, scenario Scenario) (Report, string) {
+	t.Helper()
+	acquireTrialSlot(t)
 	var progress strings.Builder
 	report, err := Run(t.Context(), scenario, Options{
 		Rate: 200, Scale: 0.004, Seed: 1, WarmUp: time.Second, FaultDuration: 2 * time.Second, PreparedCount: 2000, TrialCount: 1,

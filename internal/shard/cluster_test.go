@@ -54,12 +54,13 @@ type testCluster struct {
 	epoch kv.Epoch
 	// isSequencerDown leaves epoch requests unanswered; isCutFrozen stops the cut.
 	isSequencerDown, isCutFrozen bool
-	dropsStandbyAcks             bool
 	// isBelowFloor stops the visible cut, as a refill of another shard does.
 	isBelowFloor bool
-	memoryBytes  int64
-	sequence     uint64
-	inbox        []wire.Message
+	// drops, unless nil, selects messages to lose.
+	drops       func(from *testNode, message wire.Message) bool
+	memoryBytes int64
+	sequence    uint64
+	inbox       []wire.Message
 }
 
 // newCluster starts a primary on nodes 1 to 3 and a standby on nodes 4 to 6,
@@ -192,7 +193,7 @@ func (c *testCluster) settle() {
 }
 
 func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) {
-	if _, isAck := message.(*wire.StreamAck); isAck && c.dropsStandbyAcks && from.site == c.standby {
+	if c.drops != nil && c.drops(from, message) {
 		return
 	}
 	switch message := message.(type) {

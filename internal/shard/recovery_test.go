@@ -65,6 +65,55 @@ func TestLaggingReplicaFetchesOnlyChangedRowsAfterTruncation(t *testing.T) {
 	c.requireCatchUpBytes(lagging, 100)
 }
 
+func TestStalledDiffFreesLogAndSlowDiffJoinsIt(t *testing.T) {
+	c := newCluster(t, 1)
+	lagging := c.getNode(3)
+	c.crash(lagging)
+	c.writeRows(0, 100)
+	c.truncateLogs()
+	rowCount := 100
+	writeAndCompact := func(secondCount int) {
+		for range secondCount {
+			// This is enough for a checkpoint at every interval.
+			c.writeRows(rowCount, rowCount+20)
+			rowCount += 20
+			c.advance(time.Second)
+			for _, n := range c.nodes {
+				n.log.Compact()
+			}
+		}
+	}
+	var responseCount, lostCount int
+	isLost := func() bool { return true }
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		if _, isResponse := message.(*wire.DiffResponse); !isResponse {
+			return false
+		}
+		responseCount++
+		return isLost()
+	}
+
+	leader := c.waitForLeader(c.primary)
+	c.start(lagging)
+	before, _ := leader.log.GetGroup(0)
+	writeAndCompact(60)
+	if after, _ := leader.log.GetGroup(0); responseCount == 0 || after.FirstIndex <= before.LastIndex {
+		t.Fatalf("after %d lost responses the log starts at %d, expected above %d", responseCount, after.FirstIndex, before.LastIndex)
+	}
+
+	// Each part now takes 7 seconds, in which the leader writes and checkpoints.
+	isLost = func() bool {
+		lostCount++
+		return lostCount%4 != 0
+	}
+	missedRowCount := rowCount
+	writeAndCompact(60)
+	c.requireEqualReplicas(uint64(rowCount), 1, 2, 3, 4)
+	if moved := int(lagging.stats.CatchUpBytes.Load()); moved > 2*missedRowCount*rowBytes {
+		t.Errorf("node 3 fetched %d bytes for %d missed rows, so its diff was repeated", moved, missedRowCount)
+	}
+}
+
 func TestReplicaThatLostAcknowledgedEntriesElectsNoStaleLeader(t *testing.T) {
 	for _, fault := range []string{"wiped", "restored"} {
 		t.Run(fault, func(t *testing.T) {

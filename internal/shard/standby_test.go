@@ -76,7 +76,10 @@ func (c *testCluster) liftLimit() {
 func TestNewLeaderResumesStreamWithoutHearingFromStandby(t *testing.T) {
 	c := newCluster(t, 1)
 	c.advance(time.Second)
-	c.dropsStandbyAcks = true
+	c.drops = func(from *testNode, message wire.Message) bool {
+		_, isAck := message.(*wire.StreamAck)
+		return isAck && from.site == c.standby
+	}
 	c.crash(c.waitForLeader(c.primary))
 	c.waitForLeader(c.primary)
 	c.advance(100 * time.Millisecond)
