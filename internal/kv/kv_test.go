@@ -56,3 +56,17 @@ func TestMutationsRoundTripAndRejectTruncation(t *testing.T) {
 		}
 	})
 }
+
+func TestMergedRangesContainTheSameKeys(t *testing.T) {
+	keys := rapid.SliceOfN(rapid.SampledFrom([]byte("abc")), 0, 2)
+	rapid.Check(t, func(t *rapid.T) {
+		ranges := rapid.SliceOf(rapid.Custom(func(t *rapid.T) kv.Range {
+			return kv.Range{Start: keys.Draw(t, "start"), End: keys.Draw(t, "end")}
+		})).Draw(t, "ranges")
+		key := keys.Draw(t, "key")
+		expected := slices.ContainsFunc(ranges, func(r kv.Range) bool { return r.Contains(key) })
+		if set := kv.MergeRanges(ranges); set.Contains(key) != expected {
+			t.Fatalf("the set %q contains key %q: %v, expected %v", set, key, !expected, expected)
+		}
+	})
+}

@@ -33,26 +33,6 @@ func ShardOfKey(key []byte, shardCount int) ShardID {
 	return ShardID(xxhash.Sum64(tag) % uint64(shardCount))
 }
 
-// Range is the key range [Start, End). An empty End means no upper bound.
-type Range struct{ Start, End []byte }
-
-// Contains reports whether key is in r.
-func (r Range) Contains(key []byte) bool {
-	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
-}
-
-// PrefixRange returns the range of all keys that start with prefix.
-func PrefixRange(prefix []byte) Range {
-	for length := len(prefix); length > 0; length-- {
-		if prefix[length-1] != 0xff {
-			end := bytes.Clone(prefix[:length])
-			end[length-1]++
-			return Range{Start: prefix, End: end}
-		}
-	}
-	return Range{Start: prefix}
-}
-
 // ShardOfRange returns the shard that stores all of r. It returns false if the
 // keys of r do not share a complete hash tag.
 func ShardOfRange(r Range, shardCount int) (ShardID, bool) {

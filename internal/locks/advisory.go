@@ -99,7 +99,7 @@ func (a *Advisory) Expire(now time.Duration) {
 		if lock == nil || lock.expiry > now {
 			continue
 		}
-		a.owners[lock.owner] = slices.DeleteFunc(a.owners[lock.owner], func(held string) bool { return held == key })
+		a.owners[lock.owner] = removeFirst(a.owners[lock.owner], slices.Index(a.owners[lock.owner], key))
 		if len(a.owners[lock.owner]) == 0 {
 			delete(a.owners, lock.owner)
 		}

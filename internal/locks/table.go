@@ -16,7 +16,7 @@ import (
 // exclusive for a Put or Delete, and a mode compatible only with itself for an Add.
 type Claim struct {
 	ReadKeys   [][]byte
-	ReadRanges []kv.Range
+	ReadRanges kv.RangeSet
 	Mutations  kv.Mutations
 }
 
@@ -158,8 +158,8 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 			return holder, key, true
 		}
 	}
-	for _, keyRange := range claim.ReadRanges {
-		if holder, found = t.FindRangeWriter(keyRange, kv.MaxTimestamp); found {
+	if len(claim.ReadRanges) > 0 {
+		if holder, found = t.FindRangeWriter(claim.ReadRanges, kv.MaxTimestamp); found {
 			return holder, nil, true
 		}
 	}
@@ -190,7 +190,7 @@ func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found 
 
 func (t *Table[H]) findRangeReader(key []byte) (holder H, found bool) {
 	for _, reader := range t.rangeHolders {
-		if slices.ContainsFunc(reader.GetClaim().ReadRanges, func(r kv.Range) bool { return r.Contains(key) }) {
+		if reader.GetClaim().ReadRanges.Contains(key) {
 			return reader, true
 		}
 	}
@@ -209,14 +209,14 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 	return holder, false
 }
 
-// FindRangeWriter returns a holder that writes into keyRange and may commit at or below at.
-func (t *Table[H]) FindRangeWriter(keyRange kv.Range, at kv.Timestamp) (holder H, found bool) {
+// FindRangeWriter returns a holder that writes into ranges and may commit at or below at.
+func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
 	for _, writer := range slices.Backward(t.holders) {
 		if writer.GetVote() > at {
 			continue
 		}
 		for mutation := range writer.GetClaim().Mutations.All() {
-			if keyRange.Contains(mutation.Key) {
+			if ranges.Contains(mutation.Key) {
 				return writer, true
 			}
 		}

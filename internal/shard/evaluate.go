@@ -21,10 +21,8 @@ func validateReads(store *storage.Store, t *transaction) (failure wire.Failure, 
 			return wire.Failure_FAILURE_CONFLICT, key
 		}
 	}
-	for _, keyRange := range t.claim.ReadRanges {
-		if store.HasRangeChangedSince(keyRange, start) {
-			return wire.Failure_FAILURE_CONFLICT, keyRange.Start
-		}
+	if key, found := store.FindChangedKey(t.claim.ReadRanges, start); found {
+		return wire.Failure_FAILURE_CONFLICT, key
 	}
 	return wire.Failure_FAILURE_NONE, nil
 }

@@ -126,7 +126,7 @@ func (rd *read) loadAhead() {
 func (rd *read) scan() {
 	r, keyRange, at := rd.replica, toRange(rd.request.Range), rd.at
 	if rd.leader != nil {
-		if writer, found := rd.leader.locks.FindRangeWriter(keyRange, at); found {
+		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
 			rd.leader.waitForRelease(writer, rd.run)
 			return
 		}

@@ -56,6 +56,7 @@ func newClaim(request *wire.Prepare) locks.Claim {
 	for _, keyRange := range request.ReadRanges {
 		claim.ReadRanges = append(claim.ReadRanges, toRange(keyRange))
 	}
+	claim.ReadRanges = kv.MergeRanges(claim.ReadRanges)
 	return claim
 }
 

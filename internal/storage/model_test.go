@@ -214,7 +214,8 @@ func (model *storeModel) checkChanges(t *rapid.T) {
 		}
 	}
 	requireEqual(t, "HasChangedSince", model.store.HasChangedSince(key, since), keyChanged)
-	requireEqual(t, "HasRangeChangedSince", model.store.HasRangeChangedSince(r, since), rangeChanged)
+	_, found := model.store.FindChangedKey(kv.RangeSet{r}, since)
+	requireEqual(t, "FindChangedKey", found, rangeChanged)
 }
 
 func (model *storeModel) beginLoad(t *rapid.T) {

@@ -147,18 +147,21 @@ func (s *Store) HasChangedSince(key []byte, since kv.Timestamp) bool {
 	return newest != nil && newest.maxTimestamp > since
 }
 
-// HasRangeChangedSince reports whether a key in r has a version above since,
-// which must be at or above the checkpoint timestamp. Its cost is proportional
-// to the commits above since.
-func (s *Store) HasRangeChangedSince(r kv.Range, since kv.Timestamp) bool {
+// FindChangedKey returns a key in ranges that has a version above since. Unless
+// ranges is empty, since must be at or above the checkpoint timestamp, and the cost
+// is proportional to the commits above it.
+func (s *Store) FindChangedKey(ranges kv.RangeSet, since kv.Timestamp) (key []byte, found bool) {
+	if len(ranges) == 0 {
+		return nil, false
+	}
 	for commit := range s.Commits(since, kv.MaxTimestamp) {
 		for mutation := range commit.Mutations.All() {
-			if r.Contains(mutation.Key) {
-				return true
+			if ranges.Contains(mutation.Key) {
+				return mutation.Key, true
 			}
 		}
 	}
-	return false
+	return nil, false
 }
 
 func (s *Store) getVersions() *versionIndex {
