@@ -231,6 +231,14 @@ func (t *trial) waitForCommit() (result client.Result) {
 	return result
 }
 
+// commitsWithin reports whether a new commit is acknowledged within timeout.
+func (t *trial) commitsWithin(timeout time.Duration) bool {
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
+	defer cancel()
+	_, err := t.commitProbe(ctx)
+	return err == nil
+}
+
 func (t *trial) commitProbe(ctx context.Context) (client.Result, error) {
 	var probe client.OneShot
 	probe.Add(probeKey, 1)

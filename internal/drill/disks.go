@@ -21,6 +21,7 @@ var diskScenarios = []Scenario{
 	{Name: "wipe-disk", Description: "restart a node with an empty disk, also while it is the only link to the newest commits", script: newDiskScript(wipeFault)},
 	{Name: "old-disk", Description: "the same with an old copy of its disk", script: newDiskScript(oldDiskFault)},
 	{Name: "corrupt-disk", Description: "the same with flipped bits in the synced part of its log", script: newDiskScript(corruptionFault)},
+	{Name: "stalled-all-disks", Description: "hang the log writes of every primary node, so that commits time out and then complete", script: runStalledDisks},
 	{Name: "full-disk", Description: "report low disk space on one primary node, and then on all", script: runFullDisk},
 }
 
@@ -154,13 +155,22 @@ func (t *trial) runFalseMajority(fault diskFault, damaged kv.NodeID) {
 	partitionFault.heal(t, stale)
 	t.restartDamaged(fault, damaged)
 
-	ctx, cancel := context.WithTimeout(t.ctx, t.options.FaultDuration)
-	defer cancel()
-	if _, err := t.commitProbe(ctx); err == nil {
+	if t.commitsWithin(t.options.FaultDuration) {
 		t.addViolation(checker.FaultTolerance, "nodes %d and %d committed without node %d, which alone has the newest commits", damaged, stale, current)
 	}
 	t.startNodes(current)
 	t.measureResolution(t.getTime(), current)
+}
+
+func runStalledDisks(t *trial) {
+	nodes := t.listPrimaryNodes()
+	t.setFaults(faults.Set{LogStalled: true}, nodes...)
+	if t.commitsWithin(t.options.FaultDuration) {
+		t.addViolation(checker.Durability, "a commit was acknowledged while no log could be written")
+	}
+	t.waitForMetric(t.options.FaultDuration.Seconds(), nodes[:1], "log_sync_stall_seconds")
+	t.setFaults(faults.Set{}, nodes...)
+	t.measureResolution(t.getTime(), nodes[0])
 }
 
 func runFullDisk(t *trial) {
@@ -176,10 +186,13 @@ func runFullDisk(t *trial) {
 	t.setFaults(faults.Set{}, nodes...)
 }
 
+// refusalTimeout ends the retries of a write that is expected to be refused.
+const refusalTimeout = 300 * time.Millisecond
+
 // waitForRefusal waits until a write fails with client.ErrThrottled, and a message that contains cause.
 func (t *trial) waitForRefusal(cause string) {
 	t.waitUntil("a refused write", func(ctx context.Context) error {
-		ctx, cancel := context.WithTimeout(ctx, 200*time.Millisecond)
+		ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
 		defer cancel()
 		_, err := t.commitProbe(ctx)
 		if !errors.Is(err, client.ErrThrottled) || !strings.Contains(err.Error(), cause) {

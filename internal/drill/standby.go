@@ -64,13 +64,17 @@ func (t *trial) waitUntilPinned(isExpected func(*pb.StandbyStatus) bool) {
 	t.logf("status: %s", status.Standby.PinningCause)
 }
 
-// waitPastLagLimit waits until writes are refused, and then until the lag is well
-// above the limit, so that the checker would see a write that was admitted. Reads must go on.
+// waitPastLagLimit waits until the lag is well above the limit. Writes must then be
+// refused, and reads must go on.
 func (t *trial) waitPastLagLimit() {
-	t.waitForRefusal("lag")
 	t.waitForStatus(t.listPrimaryNodes()[0], "a lag above the limit", func(status *pb.SiteStatus) bool {
 		return status.Standby.GetLagMs() > uint64((t.getLagLimit() * 5 / 4).Milliseconds())
 	})
+	if t.commitsWithin(refusalTimeout) {
+		t.addViolation(checker.BoundedLag, "a write was acknowledged at a reported lag above %v", t.getLagLimit()*5/4)
+		return
+	}
+	t.waitForRefusal("lag")
 	t.fetchTimestamp()
 	t.report.Details["peak_backlog_bytes"] = max(t.report.Details["peak_backlog_bytes"], t.fetchMetric(t.cluster.NodeIDs(), "backlog_bytes"))
 }
