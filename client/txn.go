@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // Txn is one attempt of a transaction. Reads observe one snapshot and the
@@ -247,7 +248,7 @@ func (t *Txn) buildCommitRequest() (*pb.CommitRequest, *Error) {
 	}
 	for _, scanned := range t.readRanges {
 		if !scanned.complete {
-			scanned.bounds.End = slices.Concat(scanned.lastKey, []byte{0})
+			scanned.bounds.End = kv.GetSuccessor(scanned.lastKey)
 		}
 		request.ReadRanges = append(request.ReadRanges, scanned.bounds)
 		byteCount += len(scanned.bounds.Start) + len(scanned.bounds.End)

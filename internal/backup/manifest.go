@@ -15,10 +15,12 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 )
 
 const (
@@ -77,21 +79,13 @@ func writeManifest(directory string, m *manifest) error {
 		return err
 	}
 	// The first sync makes the shard files' names durable before the manifest's.
-	if err := syncDirectory(directory); err != nil {
+	if err := fsutil.SyncDirectory(vfs.Default, directory); err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(filepath.Join(directory, manifestName), append(data, '\n'), fileMode); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(directory), syncDirectory(filepath.Dir(filepath.Clean(directory))))
-}
-
-func syncDirectory(directory string) error {
-	handle, err := os.Open(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
+	return errors.Join(fsutil.SyncDirectory(vfs.Default, directory), fsutil.SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(directory))))
 }
 
 func readManifest(directory string) (*manifest, error) {

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -14,8 +15,6 @@ import (
 const (
 	// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
 	reformEpochGap = 256 * epochRangeSize
-	// reformOrderLifetime matches the time for which the Raft hosts obey an order.
-	reformOrderLifetime = 10 * time.Second
 	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
 	emptySiteDelay = 2 * time.Second
 )
@@ -44,7 +43,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
-		a.lifecycle.orderExpiry = a.env.Now() + reformOrderLifetime
+		a.lifecycle.orderExpiry = a.env.Now() + multiraft.ReformOrderLifetime
 		a.env.Send(a.config.Self, &wire.ReformGroups{LostNodes: request.LostNodes})
 		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
 			a.createGroup()

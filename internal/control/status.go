@@ -16,7 +16,7 @@ import (
 func (a *Agent) GetStatus() *pb.SiteStatus {
 	state := a.state
 	status, isCurrent := a.getLeaderStatus()
-	status.Site, status.Role, status.Timeline = state.Site, getSiteRole(state.Mode.Role), state.Mode.Timeline
+	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.Mode.Timeline
 	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
 	status.Nodes = a.listNodeStatuses()
@@ -89,17 +89,6 @@ func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {
 	procedure = procedure.CloneVT()
 	procedure.Message = message
 	return procedure
-}
-
-func getSiteRole(role wire.Role) pb.SiteRole {
-	switch role {
-	case wire.Role_ROLE_PRIMARY:
-		return pb.SiteRole_PRIMARY
-	case wire.Role_ROLE_STANDBY:
-		return pb.SiteRole_STANDBY
-	default:
-		return pb.SiteRole_FENCED
-	}
 }
 
 func (a *Agent) listNodeStatuses() []*pb.NodeStatus {

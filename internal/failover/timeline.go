@@ -30,7 +30,7 @@ func compareHistories(local, remote []*wire.Timeline) (relation, kv.Timestamp) {
 	for commonCount < min(len(local), len(remote)) && local[commonCount].Id == remote[commonCount].Id {
 		commonCount++
 	}
-	divergence := min(findLowestFork(local[commonCount:]), findLowestFork(remote[commonCount:]))
+	divergence := min(wire.FindLowestFork(local[commonCount:]), wire.FindLowestFork(remote[commonCount:]))
 	switch {
 	case commonCount == len(local) && commonCount == len(remote):
 		return same, divergence
@@ -43,21 +43,11 @@ func compareHistories(local, remote []*wire.Timeline) (relation, kv.Timestamp) {
 	}
 }
 
-// findLowestFork considers all of timelines, because a standby that is promoted
-// while it catches up forks below the start of its own timeline.
-func findLowestFork(timelines []*wire.Timeline) kv.Timestamp {
-	lowest := kv.MaxTimestamp
-	for _, timeline := range timelines {
-		lowest = min(lowest, kv.Timestamp(timeline.ForkTimestamp))
-	}
-	return lowest
-}
-
 // IsInHistory reports whether the last of timelines contains the commit that a
 // site on the timeline with the given ID held at timestamp.
 func IsInHistory(timelines []*wire.Timeline, id uint64, timestamp kv.Timestamp) bool {
-	index := slices.IndexFunc(timelines, func(timeline *wire.Timeline) bool { return timeline.Id == id })
-	return index >= 0 && timestamp <= findLowestFork(timelines[index+1:])
+	descendants, isAncestor := wire.ListDescendants(timelines, id)
+	return isAncestor && timestamp <= wire.FindLowestFork(descendants)
 }
 
 func (t *transition) compareWithRemote() (relation, kv.Timestamp) {

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
-	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -118,12 +118,12 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 		}
 		if len(scan.rows) == scan.rowLimit || scan.byteCount >= maxPageBytes {
 			if cursor.hasMore || len(scan.nonEmpty) > 0 {
-				nextKey = getSuccessorKey(row.Key)
+				nextKey = kv.GetSuccessor(row.Key)
 			}
 			break
 		}
 		if len(cursor.rows) == 0 && cursor.hasMore {
-			rest := &pb.KeyRange{Start: getSuccessorKey(row.Key), End: scan.bounds.End}
+			rest := &pb.KeyRange{Start: kv.GetSuccessor(row.Key), End: scan.bounds.End}
 			scan.readRows(g, cursor, rest, cursor.rowLimit*refillGrowthFactor, cursor.byteLimit*refillGrowthFactor)
 			return
 		}
@@ -131,6 +131,3 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 	call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: nextKey, ReadPoint: g.newReadPoint(call)}
 	g.finishRead(call, false)
 }
-
-// getSuccessorKey returns the lowest key above key.
-func getSuccessorKey(key []byte) []byte { return append(slices.Clip(key), 0) }

@@ -131,7 +131,7 @@ func (g *Gateway) checkSite(call *Call) *pb.Error {
 	}
 	if role := g.getRole(); role != expectedRole {
 		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
-			g.site.Site, convertRole(role), convertRole(expectedRole))
+			g.site.Site, role.ToSiteRole(), expectedRole.ToSiteRole())
 	}
 	if g.isWithdrawn {
 		return g.newWithdrawnError()
@@ -145,22 +145,16 @@ func (g *Gateway) checkSite(call *Call) *pb.Error {
 	if timeline == 0 || timeline == g.getTimeline() {
 		return nil
 	}
-	descendants, isAncestor := g.listDescendants(timeline)
+	descendants, isAncestor := wire.ListDescendants(g.site.Timelines, timeline)
 	if !isAncestor {
 		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", timeline, g.site.Site)
 	}
 	_, isCommit := call.operation.(*commitOperation)
-	isLost := func(descendant *wire.Timeline) bool { return descendant.ForkTimestamp < call.readPoint.MinTimestamp }
-	if !isResolve && (isCommit || call.readPoint.Timestamp != 0 || slices.ContainsFunc(descendants, isLost)) {
+	isMinimumLost := uint64(wire.FindLowestFork(descendants)) < call.readPoint.MinTimestamp
+	if !isResolve && (isCommit || call.readPoint.Timestamp != 0 || isMinimumLost) {
 		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", timeline, g.getTimeline())
 	}
 	return nil
-}
-
-// listDescendants returns the timelines after timeline, and false if it is not in the site's history.
-func (g *Gateway) listDescendants(timeline uint64) ([]*wire.Timeline, bool) {
-	index := slices.IndexFunc(g.site.Timelines, func(candidate *wire.Timeline) bool { return candidate.Id == timeline })
-	return g.site.Timelines[index+1:], index >= 0
 }
 
 // mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.
@@ -168,6 +162,6 @@ func (g *Gateway) mayHaveLostCommits(timeline uint64) bool {
 	if timeline == 0 && len(g.site.Timelines) > 0 {
 		timeline = g.site.Timelines[0].Id
 	}
-	descendants, _ := g.listDescendants(timeline)
+	descendants, _ := wire.ListDescendants(g.site.Timelines, timeline)
 	return slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // GetEpoch returns the newest epoch that this node has seen in its timeline, or
@@ -32,7 +31,7 @@ func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
 func (g *Gateway) publishTopology() {
 	topology := &pb.GetTopologyResponse{
 		Site:         g.site.GetSite(),
-		Role:         convertRole(g.getRole()),
+		Role:         g.getRole().ToSiteRole(),
 		ShardLeaders: make([]uint32, g.config.ShardCount),
 	}
 	for _, timeline := range g.site.GetTimelines() {
@@ -49,17 +48,4 @@ func (g *Gateway) publishTopology() {
 	g.topology.Store(topology)
 	g.topologyVersion.Add(1)
 	g.isTopologyStale = false
-}
-
-func convertRole(role wire.Role) pb.SiteRole {
-	switch role {
-	case wire.Role_ROLE_PRIMARY:
-		return pb.SiteRole_PRIMARY
-	case wire.Role_ROLE_STANDBY:
-		return pb.SiteRole_STANDBY
-	case wire.Role_ROLE_UNSPECIFIED:
-		return pb.SiteRole_SITE_ROLE_UNSPECIFIED
-	default:
-		return pb.SiteRole_FENCED
-	}
 }

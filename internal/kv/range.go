@@ -14,6 +14,9 @@ func (r Range) Contains(key []byte) bool {
 	return bytes.Compare(key, r.Start) >= 0 && (len(r.End) == 0 || bytes.Compare(key, r.End) < 0)
 }
 
+// GetSuccessor returns the lowest key above key, in new memory.
+func GetSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }
+
 // PrefixRange returns the range of all keys that start with prefix.
 func PrefixRange(prefix []byte) Range {
 	for length := len(prefix); length > 0; length-- {

@@ -74,7 +74,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.ReformGroups:
-		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + reformOrderLifetime}
+		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + ReformOrderLifetime}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.receiveLogReport(message)

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	surveyInterval      = 500 * time.Millisecond
-	reformOrderLifetime = 10 * time.Second
+	surveyInterval = 500 * time.Millisecond
+	// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
+	ReformOrderLifetime = 10 * time.Second
 )
 
 // reformOrder is an operator's declaration that lostNodes will not return.

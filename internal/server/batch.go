@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 // Limits of one stream.
@@ -237,14 +238,7 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
 }
 
-func (b *batchStream) wakeSender() { notify(b.senderWakeup) }
-
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}
+func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 
 // sendResponses returns nil once the stream is finishing and every request is
 // answered. stalled runs while a send is blocked.
@@ -295,6 +289,6 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 		b.frontend.unsentBytes.Add(-int64(byteCount))
 	}
 	b.mutex.Unlock()
-	notify(b.receiverWakeup)
+	wakeup.Notify(b.receiverWakeup)
 	return count, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/node"
@@ -86,7 +87,7 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 
 func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirectory, error) {
 	d := &dataDirectory{path: self.DataDirectory}
-	if err := os.MkdirAll(d.path, 0o700); err != nil {
+	if err := fsutil.CreateDirectory(vfs.Default, d.path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
 	}
 	d.lock = flock.New(d.joinPath(lockFileName))
@@ -146,7 +147,7 @@ func (d *dataDirectory) writeIdentity(value identity) error {
 	if err := renameio.WriteFile(d.joinPath(identityFileName), append(text, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
 		return err
 	}
-	return errors.Join(syncDirectory(d.path), syncDirectory(filepath.Dir(d.path)))
+	return errors.Join(fsutil.SyncDirectory(vfs.Default, d.path), fsutil.SyncDirectory(vfs.Default, filepath.Dir(d.path)))
 }
 
 // openLog opens the write-ahead log. A damaged log is replaced by an empty one,
@@ -193,13 +194,5 @@ func replaceDirectory(source, destination string) error {
 	if err := os.Rename(source, destination); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(destination))
-}
-
-func syncDirectory(path string) error {
-	directory, err := vfs.Default.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return fsutil.SyncDirectory(vfs.Default, filepath.Dir(destination))
 }

@@ -126,17 +126,13 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 // findCommonTimestamp returns how far the base is a prefix of the site's
 // timeline. Zero makes the diff compare digests.
 func (r *replica) findCommonTimestamp() kv.Timestamp {
-	timelines := r.worker.site.Timelines
-	index := slices.IndexFunc(timelines, func(timeline *wire.Timeline) bool { return timeline.Id == r.state.Mode().Timeline })
-	if index < 0 {
+	descendants, isKnown := wire.ListDescendants(r.worker.site.Timelines, r.state.Mode().Timeline)
+	if !isKnown {
 		return 0
 	}
-	common := r.store.CheckpointTimestamp()
+	common := min(r.store.CheckpointTimestamp(), wire.FindLowestFork(descendants))
 	if staleness := r.state.GetStaleness(); staleness != nil {
 		common = min(common, staleness.ValidUpTo)
-	}
-	for _, descendant := range timelines[index+1:] {
-		common = min(common, kv.Timestamp(descendant.ForkTimestamp))
 	}
 	return common
 }
@@ -207,7 +203,7 @@ func (c *catchUp) checkMetadata(minIndex uint64) ([]storage.Meta, error) {
 	if checkpoint.Position.GetIndex() < minIndex {
 		return nil, errors.New("the source's checkpoint is not ahead of this replica")
 	}
-	isKnown := slices.ContainsFunc(c.timelines, func(timeline *wire.Timeline) bool { return timeline.Id == checkpoint.Mode.GetTimeline() })
+	_, isKnown := wire.ListDescendants(c.timelines, checkpoint.Mode.GetTimeline())
 	if !isKnown && checkpoint.Mode.GetVersion() > 0 && !c.target.GetProgress().UsesDigests {
 		return nil, errors.New("the source is on a timeline that was unknown when the diff began")
 	}

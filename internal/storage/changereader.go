@@ -42,7 +42,7 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		changes = reader.appendIfNewer(changes, row)
 	}
 	if more {
-		reader.start = getSuccessor(rows[len(rows)-1].Key)
+		reader.start = kv.GetSuccessor(rows[len(rows)-1].Key)
 	}
 	return changes, more, err
 }
@@ -68,7 +68,7 @@ func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, mor
 		} else {
 			changes = append(changes, Change{Kind: kv.Delete, Key: bytes.Clone(key), Version: reader.snapshot.Timestamp()})
 		}
-		reader.start, byteCount = getSuccessor(key), byteCount+len(key)+len(row.Value)
+		reader.start, byteCount = kv.GetSuccessor(key), byteCount+len(key)+len(row.Value)
 	}
 	return changes, true, nil
 }

@@ -70,7 +70,7 @@ func (method *changedRowsMethod) openWindow() (err error) {
 			step.End = key
 			return nil
 		}
-		step.ExtraKeys, position = append(step.ExtraKeys, key), getSuccessor(key)
+		step.ExtraKeys, position = append(step.ExtraKeys, key), kv.GetSuccessor(key)
 		byteCount += responseBytesPerKey + len(key)
 	}
 }

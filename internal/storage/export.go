@@ -172,6 +172,6 @@ func (export *Export) serveChangedRows(request *diffpb.ChangedRowsRequest, respo
 		if isExtra || !exists || row.Version > since {
 			response.addRow(kv.Row{Key: bytes.Clone(key), Value: row.Value, Version: row.Version})
 		}
-		r.Start = getSuccessor(key)
+		r.Start = kv.GetSuccessor(key)
 	}
 }

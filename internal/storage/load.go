@@ -60,7 +60,7 @@ func (load *Load) Run() error {
 func (load *Load) readAhead(key []byte) error {
 	copier := rowCopier{buffer: make([]byte, 0, readAheadBytes)}
 	load.extraKeys, load.extraRows = make([][]byte, 0, readAheadRowCount), make([]rowState, 0, readAheadRowCount)
-	return load.view.Scan(kv.Range{Start: getSuccessor(key)}, func(row kv.Row) bool {
+	return load.view.Scan(kv.Range{Start: kv.GetSuccessor(key)}, func(row kv.Row) bool {
 		if len(copier.buffer)+len(row.Key)+len(row.Value) > readAheadBytes {
 			return false
 		}

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -49,7 +48,7 @@ func (snapshot *Snapshot) Close() { snapshot.closeOnce.Do(snapshot.view.release)
 
 // Get returns the row of key, and false if there is none.
 func (snapshot *Snapshot) Get(key []byte) (kv.Row, bool, error) {
-	return snapshot.newRowReader(kv.Range{Start: key, End: getSuccessor(key)}).read(key)
+	return snapshot.newRowReader(kv.Range{Start: key, End: kv.GetSuccessor(key)}).read(key)
 }
 
 // rowReader reads ascending keys of one range from a Snapshot.
@@ -177,6 +176,3 @@ func (copier *rowCopier) copyRow(row kv.Row) kv.Row {
 	valueStart, end := keyStart+len(row.Key), len(copier.buffer)
 	return kv.Row{Key: copier.buffer[keyStart:valueStart:valueStart], Value: copier.buffer[valueStart:end:end], Version: row.Version}
 }
-
-// getSuccessor returns the lowest key above key.
-func getSuccessor(key []byte) []byte { return slices.Concat(key, []byte{0}) }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -81,7 +82,7 @@ func (c *outbound) wake() {
 	if c.lane == wire.DataLane {
 		c.transport.config.Wakeups.Signal(c.queueFilled)
 	} else {
-		notify(c.queueFilled)
+		wakeup.Notify(c.queueFilled)
 	}
 }
 

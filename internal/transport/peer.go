@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -74,15 +75,7 @@ func (p *peer) selectConnection(lane wire.Lane, message wire.Message) int {
 func (p *peer) cancelBackoff() {
 	for _, connections := range p.connections {
 		for _, connection := range connections {
-			notify(connection.peerSeen)
+			wakeup.Notify(connection.peerSeen)
 		}
-	}
-}
-
-// notify fills a channel of capacity one, unless it is full.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

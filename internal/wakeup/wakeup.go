@@ -25,7 +25,7 @@ type Coalescer struct {
 // Signal makes channel, which has capacity one, non-empty: now or when the active producers end.
 func (c *Coalescer) Signal(channel chan<- struct{}) {
 	if c == nil || !c.tryDefer(channel) {
-		send(channel)
+		Notify(channel)
 	}
 }
 
@@ -61,13 +61,14 @@ func (c *Coalescer) End() {
 func (c *Coalescer) releaseIfDue() {
 	if now := time.Now(); c.producerCount == 0 || now.Sub(c.lastRelease) > maxDelay {
 		for _, channel := range c.deferred {
-			send(channel)
+			Notify(channel)
 		}
 		c.deferred, c.lastRelease = c.deferred[:0], now
 	}
 }
 
-func send(channel chan<- struct{}) {
+// Notify makes channel, which has capacity one, non-empty. It never blocks.
+func Notify(channel chan<- struct{}) {
 	select {
 	case channel <- struct{}{}:
 	default:

@@ -34,23 +34,6 @@ func formatSegmentName(sequence uint64) string {
 
 func (d logDirectory) joinPath(name string) string { return d.fs.PathJoin(d.path, name) }
 
-// create makes the directory exist durably, together with its ancestors.
-func (d logDirectory) create() error {
-	if _, err := d.fs.Stat(d.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := logDirectory{fs: d.fs, path: d.fs.PathDir(d.path)}
-	if parent.path != d.path {
-		if err := parent.create(); err != nil {
-			return err
-		}
-	}
-	if err := d.fs.MkdirAll(d.path, 0o750); err != nil {
-		return err
-	}
-	return parent.sync()
-}
-
 func (d logDirectory) sync() error {
 	file, err := d.fs.OpenDir(d.path)
 	if err != nil {

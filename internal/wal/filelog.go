@@ -10,7 +10,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 // FileLog is the Log on disk.
@@ -77,7 +79,7 @@ func Open(fs vfs.FS, directory string, options Options) (*FileLog, error) {
 }
 
 func (l *FileLog) start() error {
-	if err := l.directory.create(); err != nil {
+	if err := fsutil.CreateDirectory(l.directory.fs, l.directory.path); err != nil {
 		return err
 	}
 	if err := l.options.applyDefaults(l.directory.sampleUsage().TotalBytes); err != nil {
@@ -118,7 +120,7 @@ func (l *FileLog) shutDown() error {
 	l.isClosed = true
 	l.queueMutex.Unlock()
 	close(l.closing)
-	sendSignal(l.writerSignal)
+	wakeup.Notify(l.writerSignal)
 	<-l.writerDone
 	<-l.maintainerDone
 	err := l.getFailure()
@@ -238,19 +240,11 @@ func (l *FileLog) fail(err error) {
 		l.failure = err
 	}
 	l.queueMutex.Unlock()
-	sendSignal(l.writerSignal)
+	wakeup.Notify(l.writerSignal)
 }
 
 func (l *FileLog) getFailure() error {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
 	return l.failure
-}
-
-// sendSignal wakes the goroutine that receives from signal, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
 }

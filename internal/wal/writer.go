@@ -3,6 +3,8 @@ package wal
 import (
 	"errors"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -159,7 +161,7 @@ func (w *writer) rotateSegment() error {
 		return err
 	}
 	body := l.encodeFirstFrame(next.sequence)
-	defer sendSignal(l.maintainerSignal)
+	defer wakeup.Notify(l.maintainerSignal)
 	return w.retryWhileDiskFull(func() error { return l.startSegment(next, body) })
 }
 
@@ -175,7 +177,7 @@ func (w *writer) retryWhileDiskFull(operation func() error) error {
 	l.isWriterBlocked.Store(true)
 	defer l.isWriterBlocked.Store(false)
 	for isDiskFull(err) {
-		sendSignal(l.maintainerSignal)
+		wakeup.Notify(l.maintainerSignal)
 		select {
 		case <-l.closing:
 			return errors.Join(ErrClosed, err)

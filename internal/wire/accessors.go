@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/jinhai-freight/plimsoll/internal/kv"
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
 
 // TxnID returns the ID of the transaction.
 func (m *Prepare) TxnID() kv.TxnID { return kv.TxnID{High: m.IdHigh, Low: m.IdLow} }
@@ -25,6 +28,20 @@ func (role Role) IsPrimary() bool {
 // IsStandby reports whether role is ROLE_STANDBY or ROLE_FENCED_STANDBY.
 func (role Role) IsStandby() bool {
 	return role == Role_ROLE_STANDBY || role == Role_ROLE_FENCED_STANDBY
+}
+
+// ToSiteRole returns the role as the public API names it.
+func (role Role) ToSiteRole() pb.SiteRole {
+	switch role {
+	case Role_ROLE_PRIMARY:
+		return pb.SiteRole_PRIMARY
+	case Role_ROLE_STANDBY:
+		return pb.SiteRole_STANDBY
+	case Role_ROLE_UNSPECIFIED:
+		return pb.SiteRole_SITE_ROLE_UNSPECIFIED
+	default:
+		return pb.SiteRole_FENCED
+	}
 }
 
 // ListLocalNodes returns the members of the state's own site.

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -77,7 +78,7 @@ func (b *base) writeState(written *batch, next *state, meta []storage.Meta) erro
 		return err
 	}
 	if hasRows || next.NextNumber > firstNumber {
-		if err := syncDirectory(b.fs, b.directory); err != nil {
+		if err := fsutil.SyncDirectory(b.fs, b.directory); err != nil {
 			return err
 		}
 	}
@@ -98,7 +99,7 @@ func (b *base) promoteNextState() error {
 	if err := b.fs.Rename(b.getPath(nextStateName), b.getPath(stateName)); err != nil {
 		return err
 	}
-	return syncDirectory(b.fs, b.directory)
+	return fsutil.SyncDirectory(b.fs, b.directory)
 }
 
 // updateMeta applies update to next, and writes a large value to its own file.

@@ -30,6 +30,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -38,7 +39,6 @@ const (
 	defaultCacheBytes      = 64 << 20
 	defaultDiffBudgetBytes = 1 << 30
 	maxOpenTableCount      = 4096
-	directoryMode          = 0o700
 	destroyedSuffix        = ".destroyed"
 )
 
@@ -102,7 +102,7 @@ func Open(directory string, options Options) (*Engine, error) {
 
 // prepareEngineDirectory creates directory and finishes interrupted deletions.
 func prepareEngineDirectory(fs vfs.FS, directory string) error {
-	if err := createDirectory(fs, directory); err != nil {
+	if err := fsutil.CreateDirectory(fs, directory); err != nil {
 		return err
 	}
 	names, err := fs.List(directory)
@@ -185,7 +185,7 @@ func (engine *Engine) DestroyBase(shard kv.ShardID) error {
 		return nil
 	}
 	if err == nil {
-		err = syncDirectory(fs, engine.directory)
+		err = fsutil.SyncDirectory(fs, engine.directory)
 	}
 	if err == nil {
 		err = fs.RemoveAll(directory + destroyedSuffix)

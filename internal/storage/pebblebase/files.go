@@ -19,31 +19,6 @@ func hasExtension(name, extension string) bool { return path.Ext(name) == extens
 
 func isNotExist(err error) bool { return errors.Is(err, fs.ErrNotExist) }
 
-// createDirectory durably creates directory and any missing parents.
-func createDirectory(fileSystem vfs.FS, directory string) error {
-	if _, err := fileSystem.Stat(directory); !isNotExist(err) {
-		return err
-	}
-	parent := fileSystem.PathDir(directory)
-	if parent != directory {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(directory, directoryMode); err != nil {
-		return err
-	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
 // writeFile syncs the contents of the file, but not its directory entry.
 func writeFile(fileSystem vfs.FS, name string, data []byte) error {
 	file, err := fileSystem.Create(name, vfs.WriteCategoryUnspecified)

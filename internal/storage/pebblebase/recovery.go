@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -18,7 +19,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 		directory: engine.getShardDirectory(shard),
 		views:     map[*view]struct{}{},
 	}
-	if err := createDirectory(b.fs, b.directory); err != nil {
+	if err := fsutil.CreateDirectory(b.fs, b.directory); err != nil {
 		return nil, err
 	}
 	// The state is read first, so that Pebble never opens a newer format.
@@ -99,5 +100,5 @@ func (b *base) adoptFiles(current *state) error {
 	current.adoptKeyLists(lists)
 	// The process may have died between a rename and its sync, and the numbers of
 	// the deleted files will be used again.
-	return syncDirectory(b.fs, b.directory)
+	return fsutil.SyncDirectory(b.fs, b.directory)
 }
