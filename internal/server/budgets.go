@@ -16,6 +16,8 @@ import (
 const (
 	minDefaultMemory      = 256 * config.MiB
 	maxDefaultWorkerCount = 16
+	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
+	diffBudgetPercent = 5
 	// Most of a large heap has no pointers and is cheap to mark, while memory that
 	// the process touches for the first time is expensive. So the heap grows by
 	// half between collections, or by minGarbageBytes if that is more.

@@ -206,7 +206,7 @@ func (s *server) openStorage(options Options) error {
 	}
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
-		CacheBytes: s.budgets.blockCacheBytes, Logger: s.logger, OnFailure: s.runtime.Abort,
+		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
 	})
 	if err != nil {
 		return err

@@ -25,6 +25,8 @@ type base struct {
 	writerOptions sstable.WriterOptions
 
 	usesLastLevelFilters atomic.Bool
+	// tableBytes is the size of the tables before the last batch with rows.
+	tableBytes atomic.Int64
 
 	// closing tells long reads to give up useMutex.
 	closing atomic.Bool
@@ -104,6 +106,17 @@ func (b *base) Close() error {
 	b.db = nil
 	b.engine.setBase(b.shard, nil)
 	return err
+}
+
+// adaptToSize updates the settings that depend on the size of the tables.
+func (b *base) adaptToSize(metrics *pebble.Metrics) {
+	b.tableBytes.Store(metrics.Total().TablesSize)
+	b.chooseFilterUse(metrics)
+}
+
+func (b *base) getKeyListBudget() int64 {
+	options := &b.engine.options
+	return max(b.engine.getShare(options.DiffBudgetBytes), b.tableBytes.Load()*options.DiffBudgetPercent/100)
 }
 
 // chooseFilterUse enables the Bloom filters of the last level if they fit in the

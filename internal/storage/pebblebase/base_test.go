@@ -157,3 +157,19 @@ func TestViewsAndBatchesFailAfterClose(t *testing.T) {
 	}
 	opened.Close()
 }
+
+func TestKeyHistoryGrowsWithTheData(t *testing.T) {
+	_, b := openTestBase(t, Options{FS: vfs.NewMem(), DiffBudgetBytes: 1, DiffBudgetPercent: 5})
+	random := rand.NewChaCha8([32]byte{})
+	var changes []storage.Change
+	for index := range 1000 {
+		value := make([]byte, 1000)
+		_, _ = random.Read(value) // Never fails.
+		changes = append(changes, newRowPut(index, value))
+	}
+	requireNoError(t, commitChanges(b, 1, changes))
+	requireNoError(t, commitChanges(b, 2, changes))
+	if lists, err := openView(t, b).OpenKeyLists(1); len(lists) != 1 || err != nil {
+		t.Fatalf("%d lists and error %v, expected the last list, which is below 5%% of the tables", len(lists), err)
+	}
+}

@@ -20,7 +20,7 @@ const stallPollInterval = 50 * time.Millisecond
 func (b *base) waitForCompactions() error {
 	for {
 		if metrics := b.db.Metrics(); metrics.Levels[0].Sublevels < stallRunCount {
-			b.chooseFilterUse(metrics)
+			b.adaptToSize(metrics)
 			return nil
 		}
 		if b.closing.Load() {
@@ -69,7 +69,7 @@ func (b *base) writeState(written *batch, next *state, meta []storage.Meta) erro
 			return err
 		}
 	}
-	next.trimKeyLists(b.engine.getShare(b.engine.options.DiffBudgetBytes))
+	next.trimKeyLists(b.getKeyListBudget())
 	data, err := next.encode()
 	if err != nil {
 		return err

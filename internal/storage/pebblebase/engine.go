@@ -48,6 +48,9 @@ type Options struct {
 	CacheBytes int64
 	// DiffBudgetBytes bounds the changed-key lists. Open shards get equal shares.
 	DiffBudgetBytes int64
+	// DiffBudgetPercent raises a shard's share to this percentage of its tables. A copy
+	// takes time in proportion to the data, and needs the keys that changed meanwhile.
+	DiffBudgetPercent int64
 	// CompactionConcurrency bounds the compactions of all shards together. The
 	// default is a quarter of GOMAXPROCS, between 1 and 4.
 	CompactionConcurrency int

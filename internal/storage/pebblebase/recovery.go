@@ -42,7 +42,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 		return nil, errors.Join(err, b.db.Close())
 	}
 	b.state.Store(current)
-	b.chooseFilterUse(b.db.Metrics())
+	b.adaptToSize(b.db.Metrics())
 	return b, nil
 }
 
