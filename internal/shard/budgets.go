@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -21,6 +22,8 @@ type budgets struct {
 
 	usedDeltaBytes int
 	isDiskSpaceLow bool
+	// pinningShards keep the shared log over its budget.
+	pinningShards []kv.ShardID
 }
 
 func newBudgets(memoryBytes int64) budgets {
@@ -51,7 +54,8 @@ func (w *Worker) measureUsage() {
 	for _, r := range w.replicas {
 		w.budgets.usedDeltaBytes += r.store.DeltaBytes()
 	}
-	w.budgets.isDiskSpaceLow = w.log.GetStats().LowSpace
+	stats := w.log.GetStats()
+	w.budgets.isDiskSpaceLow, w.budgets.pinningShards = stats.LowSpace, stats.PinningGroups
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.

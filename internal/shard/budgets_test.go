@@ -75,3 +75,13 @@ func TestLeaderWithStalledLogKeepsBoundedRequests(t *testing.T) {
 	c.inbox = nil
 	c.requireVote(c.requestVote(c.newPrepare(newPut("key", "1"))), committed, wire.Failure_FAILURE_NONE)
 }
+
+func TestIdleShardThatPinsTheLogCheckpointsEarly(t *testing.T) {
+	c := newCluster(t, 1)
+	pinning, other := c.getNode(1), c.getNode(2)
+	pinning.log.Stats.PinningGroups = []kv.ShardID{0}
+	c.advance(30 * time.Second)
+	if count, otherCount := pinning.stats.CheckpointCount.Load(), other.stats.CheckpointCount.Load(); count == 0 || otherCount != 0 {
+		t.Fatalf("the pinning replica has %d checkpoints and another %d, expected only the first to have any", count, otherCount)
+	}
+}

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -63,7 +64,7 @@ func (r *replica) getCheckpointInterval() time.Duration {
 	switch {
 	case budgets.isDiskSpaceLow || r.checkpoints.isRequested:
 		return checkpointInterval / 4
-	case r.store.DeltaBytes() < idleDeltaBytes:
+	case r.store.DeltaBytes() < idleDeltaBytes && !slices.Contains(budgets.pinningShards, r.shard):
 		return idleCheckpointInterval
 	case budgets.isUnderPressure():
 		return checkpointInterval / 4
