@@ -29,13 +29,13 @@ func billShipment(ctx context.Context, db *client.Client, requestID, shipmentID 
 	var invoice Invoice
 	err := db.Update(ctx, func(txn *client.Txn) (err error) {
 		var isRepeated bool
-		if invoice, isRepeated, err = getRecord[Invoice](txn, requestKey(requestID)); err != nil || isRepeated {
+		if invoice, isRepeated, err = getRecord[Invoice](txn, buildRequestKey(requestID)); err != nil || isRepeated {
 			return err
 		}
 		if invoice, err = createInvoice(txn, shipmentID); err != nil {
 			return err
 		}
-		txn.Put(requestKey(requestID), encodeRecord(invoice))
+		txn.Put(buildRequestKey(requestID), encodeRecord(invoice))
 		return nil
 	})
 	switch {
@@ -50,7 +50,7 @@ func billShipment(ctx context.Context, db *client.Client, requestID, shipmentID 
 }
 
 func createInvoice(txn *client.Txn, shipmentID string) (Invoice, error) {
-	shipment, _, err := getRecord[Shipment](txn, shipmentKey(shipmentID))
+	shipment, _, err := getRecord[Shipment](txn, buildShipmentKey(shipmentID))
 	if err != nil {
 		return Invoice{}, err
 	}
@@ -59,9 +59,9 @@ func createInvoice(txn *client.Txn, shipmentID string) (Invoice, error) {
 	}
 	setStatus(txn, shipment, statusBilled)
 	invoice := Invoice{ID: rand.Text()[:8], ShipmentID: shipmentID, AmountCents: shipment.PriceCents}
-	txn.Put(invoiceKey(shipmentID), encodeRecord(invoice))
+	txn.Put(buildInvoiceKey(shipmentID), encodeRecord(invoice))
 	// Adds do not conflict with each other, although every invoice touches the revenue account.
-	txn.AddBounded(accountKey(shipment.Customer), -invoice.AmountCents, -creditLimitCents, math.MaxInt64)
-	txn.Add(accountKey(revenueAccount), invoice.AmountCents)
+	txn.AddBounded(buildAccountKey(shipment.Customer), -invoice.AmountCents, -creditLimitCents, math.MaxInt64)
+	txn.Add(buildAccountKey(revenueAccount), invoice.AmountCents)
 	return invoice, nil
 }

@@ -13,9 +13,9 @@ var errAlreadyBooked = errors.New("the shipment ID is already booked")
 // one-shot transaction does it in one round trip.
 func bookShipment(ctx context.Context, db *client.Client, shipment Shipment) error {
 	var transaction client.OneShot
-	transaction.RequireAbsent(shipmentKey(shipment.ID))
-	transaction.Put(shipmentKey(shipment.ID), encodeRecord(shipment))
-	transaction.Put(indexKey(shipment), []byte(shipment.ID))
+	transaction.RequireAbsent(buildShipmentKey(shipment.ID))
+	transaction.Put(buildShipmentKey(shipment.ID), encodeRecord(shipment))
+	transaction.Put(buildIndexKey(shipment), []byte(shipment.ID))
 	_, err := db.Commit(ctx, &transaction)
 	if errors.Is(err, client.ErrConditionFailed) {
 		return errAlreadyBooked

@@ -43,7 +43,7 @@ func TestFreightExample(t *testing.T) {
 	checkError(t, err, errNotBillable)
 	_, err = billShipment(ctx, db, "third", expensive.ID)
 	checkError(t, err, errCreditLimit)
-	if balance, err := db.Get(ctx, accountKey(cheap.Customer)); err != nil || string(balance.Data) != "-700" {
+	if balance, err := db.Get(ctx, buildAccountKey(cheap.Customer)); err != nil || string(balance.Data) != "-700" {
 		t.Errorf("the balance is %q with error %v, expected -700", balance.Data, err)
 	}
 	for status, expectedID := range map[string]string{statusBilled: cheap.ID, statusBooked: expensive.ID} {

@@ -15,16 +15,16 @@ func indexPrefix(customer, status string) []byte {
 	return buildKey("shipments-by-customer", customer, "/"+status+"/")
 }
 
-func indexKey(shipment Shipment) []byte {
+func buildIndexKey(shipment Shipment) []byte {
 	return append(indexPrefix(shipment.Customer, shipment.Status), shipment.ID...)
 }
 
 // setStatus rewrites shipment and moves its index entry.
 func setStatus(txn *client.Txn, shipment Shipment, status string) {
-	txn.Delete(indexKey(shipment))
+	txn.Delete(buildIndexKey(shipment))
 	shipment.Status = status
-	txn.Put(indexKey(shipment), []byte(shipment.ID))
-	txn.Put(shipmentKey(shipment.ID), encodeRecord(shipment))
+	txn.Put(buildIndexKey(shipment), []byte(shipment.ID))
+	txn.Put(buildShipmentKey(shipment.ID), encodeRecord(shipment))
 }
 
 // listShipments reads the index and the shipments at one snapshot.
@@ -36,7 +36,7 @@ func listShipments(ctx context.Context, db *client.Client, customer, status stri
 			if err != nil {
 				return err
 			}
-			keys = append(keys, shipmentKey(string(entry.Value)))
+			keys = append(keys, buildShipmentKey(string(entry.Value)))
 		}
 		values, err := txn.GetMany(keys)
 		if err != nil {

@@ -34,10 +34,10 @@ func buildKey(table, id, suffix string) []byte {
 	return fmt.Appendf(nil, "%s/{%s}%s", table, url.PathEscape(id), suffix)
 }
 
-func shipmentKey(shipmentID string) []byte { return buildKey("shipment", shipmentID, "") }
-func invoiceKey(shipmentID string) []byte  { return buildKey("shipment", shipmentID, "/invoice") }
-func accountKey(name string) []byte        { return buildKey("account", name, "") }
-func requestKey(requestID string) []byte   { return buildKey("request", requestID, "") }
+func buildShipmentKey(shipmentID string) []byte { return buildKey("shipment", shipmentID, "") }
+func buildInvoiceKey(shipmentID string) []byte  { return buildKey("shipment", shipmentID, "/invoice") }
+func buildAccountKey(name string) []byte        { return buildKey("account", name, "") }
+func buildRequestKey(requestID string) []byte   { return buildKey("request", requestID, "") }
 
 // getRecord decodes the value of key, and reports whether there is one.
 func getRecord[Record any](txn *client.Txn, key []byte) (record Record, found bool, err error) {

@@ -26,12 +26,12 @@ this machine, takes less than a minute and removes everything afterwards.`,
 			if a.hasTarget() {
 				return errors.New("demo kills nodes and loses commits, so it runs only on a cluster of its own; omit --dir, --config and --endpoints")
 			}
-			narration := a.stdout
+			progress := a.stdout
 			if a.isJSON() {
-				narration = a.stderr
+				progress = a.stderr
 			}
 			start := time.Now()
-			report, err := demo.Run(command.Context(), demo.Options{Narration: narration})
+			report, err := demo.Run(command.Context(), demo.Options{Progress: progress})
 			if err != nil {
 				return err
 			}

@@ -191,11 +191,11 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		a.requestState(from, heartbeat.StateVersion)
 		return
 	}
-	isNews := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
+	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
 	if a.detector.recordHeartbeat(p, heartbeat) {
 		a.sendHeartbeat(p, a.getCounters())
 	}
-	if isNews {
+	if changesLiveness {
 		a.publishLiveness()
 	}
 }

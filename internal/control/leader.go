@@ -125,7 +125,7 @@ func (l *leader) updateProgress() {
 		}
 	}
 	if l.adoptProgress(progress) {
-		l.updates.hasNews, l.beacons.hasNews = true, l.state.Mode.Role.IsStandby()
+		l.updates.hasUnsentChanges, l.beacons.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
 	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
 }
@@ -135,7 +135,7 @@ func (l *leader) observe() failover.Observation {
 	if id := l.state.SiteProcedure.GetId(); id != l.procedureID {
 		l.procedureID, l.procedureSeenAt = id, now
 	}
-	remote, remoteMembers := l.link.getNews(l.state, now)
+	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
 		Shards: l.shards, Cut: kv.Timestamp(l.progress.Cut),
 		Remote: remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),

@@ -35,7 +35,7 @@ type link struct {
 }
 
 type beaconSchedule struct {
-	hasNews                            bool
+	hasUnsentChanges                   bool
 	lastSend                           time.Duration
 	nextBeacon, nextDetails, nextProbe time.Duration
 	// lostBatchCount is the total in the last details.
@@ -57,8 +57,8 @@ func (k *link) getStandbyProgress(timeline uint64) *wire.SiteProgress {
 	return nil
 }
 
-// getNews returns the other site's summary and members, unless they may be older than those in state.
-func (k *link) getNews(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
+// getCurrentSummary returns the other site's summary and members, unless they may be older than those in state.
+func (k *link) getCurrentSummary(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
 	if k.getSilence(now) >= failover.LinkTimeout || k.beacon.Summary.Version < state.Remote.GetVersion() && !k.isReset {
 		return nil, nil
 	}
@@ -112,10 +112,10 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 
 func (l *leader) maybeSendBeacon() {
 	now, schedule := l.env.Now(), &l.beacons
-	if now < schedule.nextBeacon && (!schedule.hasNews || now-schedule.lastSend < beaconInterval) {
+	if now < schedule.nextBeacon && (!schedule.hasUnsentChanges || now-schedule.lastSend < beaconInterval) {
 		return
 	}
-	schedule.hasNews, schedule.lastSend, schedule.nextBeacon = false, now, now+idleInterval
+	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now+idleInterval
 	if isRunning(l.state.SiteProcedure) || l.state.Fence != nil {
 		// A lost beacon would prolong the pause in writes.
 		schedule.nextBeacon = now + idleInterval/4

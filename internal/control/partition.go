@@ -21,7 +21,7 @@ const (
 
 // assignPartitionRoles settles the partial partitions between this node's live peers.
 //
-// Raft is content with such a partition: each end keeps its leaderships with the
+// Raft tolerates such a partition: each end keeps its leaderships with the
 // vote of a third node. But a transaction needs the leaders of all its shards,
 // and the watermark needs a report from each. So one end must withdraw, and only
 // a third node can tell this case from the death of the other end. The end that

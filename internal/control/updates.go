@@ -30,7 +30,7 @@ type leaderView struct {
 }
 
 type updateSchedule struct {
-	hasNews              bool
+	hasUnsentChanges     bool
 	lastSend, nextStatus time.Duration
 }
 
@@ -84,7 +84,7 @@ func (l *leader) broadcast(update *wire.SiteUpdate) {
 			l.env.Send(node, update)
 		}
 	}
-	l.updates.hasNews, l.updates.lastSend = false, l.env.Now()
+	l.updates.hasUnsentChanges, l.updates.lastSend = false, l.env.Now()
 }
 
 // announceState sends the state to all nodes, and its summary to the other site.
@@ -97,7 +97,7 @@ func (l *leader) announceState() {
 
 func (l *leader) maybeSendUpdates() {
 	interval := idleInterval
-	if l.updates.hasNews {
+	if l.updates.hasUnsentChanges {
 		interval = max(urgentInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
 		if isSteadyPrimary(l.state) {
 			interval = max(interval, primaryUpdateInterval)

@@ -33,8 +33,8 @@ const (
 type Options struct {
 	// Binary is the path of plimsoll. The default is the running executable.
 	Binary string
-	// Narration receives the description of each step.
-	Narration io.Writer
+	// Progress receives the description of each step.
+	Progress io.Writer
 }
 
 // Report is the outcome of the demo.
@@ -101,7 +101,7 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 		{"Verify", d.verify},
 	}
 	for index, step := range steps {
-		fmt.Fprintf(d.Narration, "[%d/%d] %s\n", index+1, len(steps), step.title)
+		fmt.Fprintf(d.Progress, "[%d/%d] %s\n", index+1, len(steps), step.title)
 		if err := cmp.Or(step.run(ctx), ctx.Err()); err != nil {
 			if errors.Is(ctx.Err(), context.Canceled) {
 				err = context.Cause(ctx)
@@ -112,8 +112,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	return d.report, nil
 }
 
-func (d *demo) narrate(format string, arguments ...any) {
-	fmt.Fprintf(d.Narration, "      %s\n", fmt.Sprintf(format, arguments...))
+func (d *demo) printDetail(format string, arguments ...any) {
+	fmt.Fprintf(d.Progress, "      %s\n", fmt.Sprintf(format, arguments...))
 }
 
 func (d *demo) cleanUp() error {

@@ -32,9 +32,9 @@ func (d *demo) startCluster(ctx context.Context) (err error) {
 	}
 	cfg := d.cluster.Config()
 	for _, site := range cfg.Sites {
-		d.narrate("%s is the %s: %d processes, %d shards, replica count %d", site.Name, site.Role, len(cfg.NodesOf(site.Name)), cfg.ShardCount, site.ReplicaCount)
+		d.printDetail("%s is the %s: %d processes, %d shards, replica count %d", site.Name, site.Role, len(cfg.NodesOf(site.Name)), cfg.ShardCount, site.ReplicaCount)
 	}
-	d.narrate("The link between them has a delay of %s each way.", formatDuration(localcluster.DefaultLinkDelay))
+	d.printDetail("The link between them has a delay of %s each way.", formatDuration(localcluster.DefaultLinkDelay))
 	if d.clientConfig, err = d.cluster.LoadClientConfig(); err != nil {
 		return err
 	}
@@ -52,12 +52,12 @@ func (d *demo) runHealthyLoad(ctx context.Context) error {
 	if err := d.session.Load(ctx); err != nil {
 		return err
 	}
-	d.narrate("Offering %s per second; 35%% of them span two to five shards.", formatCount(int(d.rate)))
+	d.printDetail("Offering %s per second; 35%% of them span two to five shards.", formatCount(int(d.rate)))
 	result := d.finishLoad(d.session.Start(ctx, bench.Stage{Rate: d.rate, WarmUp: warmUpDuration, Duration: healthyDuration}))
 	d.report.CommitsPerSecond, d.report.LatencyP50Ms, d.report.LatencyP99Ms = result.CommitsPerSecond, result.LatencyP50Ms, result.LatencyP99Ms
-	d.narrate("%s commits/s, latency p50 %.1f ms and p99 %.1f ms", formatCount(int(result.CommitsPerSecond)), result.LatencyP50Ms, result.LatencyP99Ms)
+	d.printDetail("%s commits/s, latency p50 %.1f ms and p99 %.1f ms", formatCount(int(result.CommitsPerSecond)), result.LatencyP50Ms, result.LatencyP99Ms)
 	if result.StandbyLagP50Ms != nil {
-		d.narrate("Standby lag p50 %.0f ms and p99 %.0f ms", *result.StandbyLagP50Ms, *result.StandbyLagP99Ms)
+		d.printDetail("Standby lag p50 %.0f ms and p99 %.0f ms", *result.StandbyLagP50Ms, *result.StandbyLagP99Ms)
 	}
 	return nil
 }
@@ -74,27 +74,27 @@ func (d *demo) killNode(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	victim := kv.NodeID(cmp.Or(status.GetControlLeader(), status.GetNodeId()))
+	target := kv.NodeID(cmp.Or(status.GetControlLeader(), status.GetNodeId()))
 	load := d.session.Start(ctx, bench.Stage{Rate: d.rate, WarmUp: warmUpDuration, Duration: nodeDownDuration})
 	sleep(ctx, warmUpDuration)
-	err = d.cluster.Kill(victim)
-	d.narrate("$ plimsoll local kill %d", victim)
+	err = d.cluster.Kill(target)
+	d.printDetail("$ plimsoll local kill %d", target)
 	result := d.finishLoad(load)
 	if err != nil {
 		return err
 	}
 	d.report.LongestStallMs = result.LongestStallMs
-	d.narrate("The longest stall of any shard was %.0f ms; %s commits, %d failed.", result.LongestStallMs, formatCount(int(result.CommitCount)), result.MissCount)
+	d.printDetail("The longest stall of any shard was %.0f ms; %s commits, %d failed.", result.LongestStallMs, formatCount(int(result.CommitCount)), result.MissCount)
 
-	d.narrate("$ plimsoll local restart %d", victim)
+	d.printDetail("$ plimsoll local restart %d", target)
 	start := time.Now()
-	if err := d.cluster.StartNodes(ctx, victim); err != nil {
+	if err := d.cluster.StartNodes(ctx, target); err != nil {
 		return err
 	}
 	if err := d.cluster.WaitUntilSynchronized(ctx); err != nil {
 		return err
 	}
-	d.narrate("It has caught up after %s.", formatDuration(time.Since(start)))
+	d.printDetail("It has caught up after %s.", formatDuration(time.Since(start)))
 	return nil
 }
 
@@ -107,18 +107,18 @@ func (d *demo) loseSite(ctx context.Context) error {
 	d.failoverLoad = d.session.Start(ctx, bench.Stage{Rate: d.rate})
 	sleep(ctx, warmUpDuration)
 
-	d.narrate("$ plimsoll local link --cut")
+	d.printDetail("$ plimsoll local link --cut")
 	if err := d.cluster.SetLink(ctx, localcluster.NewSymmetricLink(linkemu.Settings{Delay: localcluster.DefaultLinkDelay, IsCut: true})); err != nil {
 		return err
 	}
 	sleep(ctx, linkCutDuration)
-	d.narrate("For %s, %s acknowledged commits that %s did not receive.", formatDuration(linkCutDuration), localcluster.East, localcluster.West)
-	d.narrate("$ plimsoll local kill %s", localcluster.East)
+	d.printDetail("For %s, %s acknowledged commits that %s did not receive.", formatDuration(linkCutDuration), localcluster.East, localcluster.West)
+	d.printDetail("$ plimsoll local kill %s", localcluster.East)
 	return d.cluster.Kill(d.cluster.NodeIDsOf(localcluster.East)...)
 }
 
 func (d *demo) promoteStandby(ctx context.Context) error {
-	d.narrate("$ plimsoll promote --force")
+	d.printDetail("$ plimsoll promote --force")
 	start := time.Now()
 	procedure, err := d.runProcedure(ctx, localcluster.West, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
 	if err != nil {
@@ -130,12 +130,12 @@ func (d *demo) promoteStandby(ctx context.Context) error {
 	}
 	promotionTime := time.Since(start)
 	d.report.PromotionMs = promotionTime.Milliseconds()
-	d.narrate("The same client committed on %s after %s, without a restart.", localcluster.West, formatDuration(promotionTime))
+	d.printDetail("The same client committed on %s after %s, without a restart.", localcluster.West, formatDuration(promotionTime))
 	return nil
 }
 
 func (d *demo) rejoinSite(ctx context.Context) error {
-	d.narrate("$ plimsoll local link --heal; plimsoll local restart %s; plimsoll rejoin", localcluster.East)
+	d.printDetail("$ plimsoll local link --heal; plimsoll local restart %s; plimsoll rejoin", localcluster.East)
 	start := time.Now()
 	if err := d.cluster.SetLink(ctx, localcluster.DefaultLink()); err != nil {
 		return err
@@ -150,7 +150,7 @@ func (d *demo) rejoinSite(ctx context.Context) error {
 	if _, err := d.runProcedure(ctx, localcluster.East, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}); err != nil {
 		return err
 	}
-	d.narrate("%s fenced itself, rolled back to the fork and caught up in %s.", localcluster.East, formatDuration(time.Since(start)))
+	d.printDetail("%s fenced itself, rolled back to the fork and caught up in %s.", localcluster.East, formatDuration(time.Since(start)))
 	d.failoverLoad.Stop()
 	d.finishLoad(d.failoverLoad)
 	return nil

@@ -13,7 +13,7 @@ import (
 )
 
 func (d *demo) readReconciliationLog(ctx context.Context) error {
-	d.narrate("$ plimsoll reconcile list")
+	d.printDetail("$ plimsoll reconcile list")
 	connection, err := adminclient.ConnectToReconciliationLog(ctx, d.clientConfig, nil)
 	if err != nil {
 		return err
@@ -26,11 +26,11 @@ func (d *demo) readReconciliationLog(ctx context.Context) error {
 		d.logEntries = append(d.logEntries, page...)
 	}
 	d.report.ReconciliationEntryCount = len(d.logEntries)
-	d.narrate("%s lost transactions wait for an operator to apply or dismiss them.", formatCount(len(d.logEntries)))
+	d.printDetail("%s lost transactions wait for an operator to apply or dismiss them.", formatCount(len(d.logEntries)))
 	if len(d.logEntries) > 0 {
-		d.narrate("The first one:")
+		d.printDetail("The first one:")
 		for _, mutation := range d.logEntries[0].GetMutations() {
-			d.narrate("  %s", describeMutation(mutation))
+			d.printDetail("  %s", describeMutation(mutation))
 		}
 	}
 	return nil
@@ -58,12 +58,12 @@ func (d *demo) verify(ctx context.Context) error {
 	violations = append(violations, checkReconciliationLog(d.logEntries, verdict.LostCommits)...)
 	d.report.LostCommitCount, d.report.Violations, d.report.Verified = len(verdict.LostCommits), violations, len(violations) == 0
 	for _, violation := range violations {
-		d.narrate("VIOLATION: %s", violation)
+		d.printDetail("VIOLATION: %s", violation)
 	}
 	if d.report.Verified {
-		d.narrate("The %s acknowledged commits that the failover lost are all in the log, whole.", formatCount(d.report.LostCommitCount))
-		d.narrate("Every other one is in the data once and whole, and the accounts sum to zero.")
-		d.narrate("All %d replicas in the two sites agree on %s rows.", replicas.ReplicaCount, formatCount(int(replicas.RowCount)))
+		d.printDetail("The %s acknowledged commits that the failover lost are all in the log, whole.", formatCount(d.report.LostCommitCount))
+		d.printDetail("Every other one is in the data once and whole, and the accounts sum to zero.")
+		d.printDetail("All %d replicas in the two sites agree on %s rows.", replicas.ReplicaCount, formatCount(int(replicas.RowCount)))
 	}
 	return nil
 }

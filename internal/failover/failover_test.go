@@ -37,7 +37,7 @@ func TestSwitchoverUnderFaults(t *testing.T) {
 		}
 		for range rapid.IntRange(0, 12).Draw(t, "phaseCount") {
 			site := rapid.SampledFrom([]*testSite{east, west}).Draw(t, "site")
-			site.isDeaf, site.isShardStuck = rapid.Bool().Draw(t, "isDeaf"), rapid.Bool().Draw(t, "isShardStuck")
+			site.dropsInbound, site.isShardStuck = rapid.Bool().Draw(t, "dropsInbound"), rapid.Bool().Draw(t, "isShardStuck")
 			for range rapid.SampledFrom([]int{1, 2, 3, 50}).Draw(t, "stepCount") {
 				site.runBoth(stepTime)
 				check()
@@ -58,7 +58,7 @@ func TestSwitchoverUnderFaults(t *testing.T) {
 
 func TestSwitchoverResumesWritesIfShippingBreaks(t *testing.T) {
 	east, west := newSites(t)
-	west.isDeaf = true
+	west.dropsInbound = true
 	east.runBoth(2 * stepTime)
 	east.start(switchover)
 	east.runBoth(switchoverTimeout + stepTime)
@@ -132,7 +132,7 @@ func TestPromotionNeedsCompleteCut(t *testing.T) {
 		east.runBoth(stepTime)
 	}
 	east.requireRole(fencedPrimaryRole)
-	west.isDeaf, west.complete = true, 0
+	west.dropsInbound, west.complete = true, 0
 	east.runBoth(4 * stepTime)
 	west.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)

@@ -31,7 +31,7 @@ type testSite struct {
 	isShardStuck                   bool
 	complete, lastCommit, cut      kv.Timestamp
 	inDoubtCount                   int
-	isDeaf                         bool
+	dropsInbound                   bool
 	remote                         *wire.SiteSummary
 	silence, lag, procedureTime    time.Duration
 	timelineCount, firstTimelineID uint64
@@ -98,7 +98,7 @@ func (s *testSite) step() {
 		s.lastCommit = s.complete
 	}
 	s.silence, s.lag, s.procedureTime = s.silence+stepTime, s.lag+stepTime, s.procedureTime+stepTime
-	if !s.isDeaf {
+	if !s.dropsInbound {
 		s.receive()
 	}
 	s.commitState(Advance(s.state, s.observe()))
@@ -123,7 +123,7 @@ func (s *testSite) runBoth(duration time.Duration) {
 	}
 }
 
-func (s *testSite) setLinkCut(isCut bool) { s.isDeaf, s.other.isDeaf = isCut, isCut }
+func (s *testSite) setLinkCut(isCut bool) { s.dropsInbound, s.other.dropsInbound = isCut, isCut }
 
 func (s *testSite) hasRole(role wire.Role) bool { return s.state.Mode.Role == role }
 

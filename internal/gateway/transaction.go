@@ -192,7 +192,7 @@ func (g *Gateway) decide(t *transaction, result outcome) {
 
 func (g *Gateway) reportOutcome(t *transaction, result outcome) {
 	if t.isHeld {
-		// This transaction does not stay in doubt, so another is held in its place.
+		// This transaction does not stay in doubt, so the next one is held instead.
 		g.holdCount++
 	}
 	g.removeTransaction(t)

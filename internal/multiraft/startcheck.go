@@ -223,15 +223,15 @@ func (r *Replica) maybeAcceptReports() {
 		check.membership = r.AppliedPosition()
 	}
 	voters := check.membership.Voters
-	reportedCount, isWorthWaiting := 0, false
+	reportedCount, expectsMoreReports := 0, false
 	for _, voter := range voters {
 		if voter == r.id || slices.ContainsFunc(check.reports, func(report logReport) bool { return report.from == voter }) {
 			reportedCount++
 		} else if !r.host.IsDead(NodeOfReplica(voter)) {
-			isWorthWaiting = r.host.env.Now()-check.startedAt < logReportTimeout
+			expectsMoreReports = r.host.env.Now()-check.startedAt < logReportTimeout
 		}
 	}
-	if reportedCount < len(voters) && (check.isSuspect || isWorthWaiting || reportedCount <= len(voters)/2) {
+	if reportedCount < len(voters) && (check.isSuspect || expectsMoreReports || reportedCount <= len(voters)/2) {
 		return
 	}
 	check.hasReports = true

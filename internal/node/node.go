@@ -1,6 +1,6 @@
-// Package node assembles the actors of one node. It is the only place where they
-// are configured and connected, so the server and the simulator run the same
-// node. Like the actors, it has no goroutines, clocks or sockets.
+// Package node assembles the actors of one node. No other package configures or
+// connects them, so the server and the simulator run the same node.
+// Like the actors, it has no goroutines, clocks or sockets.
 package node
 
 import (

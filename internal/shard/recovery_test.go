@@ -118,18 +118,18 @@ func TestReplicaThatLostAcknowledgedEntriesElectsNoStaleLeader(t *testing.T) {
 	for _, fault := range []string{"wiped", "restored"} {
 		t.Run(fault, func(t *testing.T) {
 			c := newCluster(t, 1)
-			holder, victim, outsider := c.getNode(1), c.getNode(2), c.getNode(3)
-			restore := c.saveDisk(victim)
-			c.setIsolated(outsider, true)
+			holder, target, third := c.getNode(1), c.getNode(2), c.getNode(3)
+			restore := c.saveDisk(target)
+			c.setIsolated(third, true)
 			c.commit(newPut("key", "acknowledged"))
 			c.setIsolated(holder, true)
 			if fault == "wiped" {
-				c.wipe(victim)
+				c.wipe(target)
 			} else {
 				restore(true)
 			}
-			c.start(victim)
-			c.setIsolated(outsider, false)
+			c.start(target)
+			c.setIsolated(third, false)
 			c.advance(10 * time.Second)
 			if leader := c.findLeader(c.primary); leader != nil {
 				t.Fatalf("node %d leads without the acknowledged commit", leader.id)

@@ -27,7 +27,7 @@ var faultKinds = []faultKind{
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"unreliable message kind", (*simulation).degradeMessageKind},
 	{"election without epochs", (*simulation).electWithoutEpochs},
-	{"long doubt", (*simulation).prolongDoubt},
+	{"long doubt", (*simulation).blockDecisions},
 	{"connection reset", (*simulation).resetConnections},
 	{"unreliable clients", (*simulation).degradeClients},
 	{"link cut", (*simulation).cutLink},
@@ -95,11 +95,11 @@ func (s *simulation) scheduleUndo(undo func()) {
 	s.schedule(s.drawDuration(0, drawElement(s, 100*time.Millisecond, time.Second, 2*time.Second, 5*time.Second)), undo)
 }
 
-// drawVictim prefers the site that starts with most of the replicas.
-func (s *simulation) drawVictim() *machine { return s.drawMachine(drawElement(s, east, s.drawSite())) }
+// drawTarget prefers the site that starts with most of the replicas.
+func (s *simulation) drawTarget() *machine { return s.drawMachine(drawElement(s, east, s.drawSite())) }
 
 func (s *simulation) crashNode() bool {
-	m := s.drawVictim()
+	m := s.drawTarget()
 	m.crash(s.drawChance(0.5))
 	s.scheduleUndo(m.start)
 	return true
@@ -114,7 +114,7 @@ func (s *simulation) crashSite() bool {
 }
 
 func (s *simulation) restartNode() bool {
-	m := s.drawVictim()
+	m := s.drawTarget()
 	i := m.instance
 	if i == nil {
 		return false
@@ -128,7 +128,7 @@ func (s *simulation) restartNode() bool {
 }
 
 func (s *simulation) pauseNode() bool {
-	i := s.drawVictim().instance
+	i := s.drawTarget().instance
 	if i == nil {
 		return false
 	}
@@ -152,17 +152,17 @@ func (s *simulation) addNetworkFault(rule *networkRule) bool {
 
 // partitionNodes cuts one node off from one peer or from all, in one or both directions.
 func (s *simulation) partitionNodes() bool {
-	victim := s.drawVictim()
+	target := s.drawTarget()
 	var peer *machine
 	if s.drawChance(0.3) {
-		peer = s.drawMachine(victim.settings.Site)
+		peer = s.drawMachine(target.settings.Site)
 	}
 	direction := drawElement(s, "both", "both", "outbound", "inbound")
 	// With only the data lane cut, the failure detector notices nothing.
 	isDataOnly := s.drawChance(0.2)
-	victim.logger.Info("partitioning", "from_one_peer", peer != nil, "direction", direction, "data_only", isDataOnly)
+	target.logger.Info("partitioning", "from_one_peer", peer != nil, "direction", direction, "data_only", isDataOnly)
 	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
-		isOutbound, isInbound := from == victim && (peer == nil || to == peer), to == victim && (peer == nil || from == peer)
+		isOutbound, isInbound := from == target && (peer == nil || to == peer), to == target && (peer == nil || from == peer)
 		return (isOutbound && direction != "inbound" || isInbound && direction != "outbound") &&
 			(!isDataOnly || wire.GetLane(message) != wire.ControlLane)
 	}})
@@ -188,11 +188,11 @@ func (s *simulation) degradeMessageKind() bool {
 	kind := drawElement[wire.Message](s,
 		&wire.Prepare{}, &wire.Prepare{}, &wire.Vote{}, &wire.Decide{}, &wire.Decide{}, &wire.Query{}, &wire.Read{}, &wire.Raft{},
 		&wire.EpochResponse{}, &wire.Leaders{}, &wire.ChangeBatch{}, &wire.Beacon{}, &wire.SiteUpdate{}, &wire.NodeReports{}).Kind()
-	victim, affectsAll := s.drawVictim(), s.drawChance(0.5)
-	victim.logger.Info("selecting messages", "kind", kind, "affects_all_nodes", affectsAll)
+	target, affectsAll := s.drawTarget(), s.drawChance(0.5)
+	target.logger.Info("selecting messages", "kind", kind, "affects_all_nodes", affectsAll)
 	rule := s.drawUnreliableRule(0, 0, 0.5, 1)
 	rule.matches = func(_, to *machine, message wire.Message) bool {
-		return message.Kind() == kind && (affectsAll || to == victim)
+		return message.Kind() == kind && (affectsAll || to == target)
 	}
 	return s.addNetworkFault(rule)
 }
@@ -200,7 +200,7 @@ func (s *simulation) degradeMessageKind() bool {
 // electWithoutEpochs changes leaders while only one gateway gets epochs, so
 // that its reads are far above the closed timestamps (T2).
 func (s *simulation) electWithoutEpochs() bool {
-	reader := s.drawVictim()
+	reader := s.drawTarget()
 	s.addNetworkFault(&networkRule{lossChance: 1, matches: func(_, to *machine, message wire.Message) bool {
 		_, isEpoch := message.(*wire.EpochResponse)
 		return isEpoch && to != reader
@@ -209,8 +209,8 @@ func (s *simulation) electWithoutEpochs() bool {
 	return true
 }
 
-// prolongDoubt keeps one shard's prepares undecided while the outcome retention passes (C4).
-func (s *simulation) prolongDoubt() bool {
+// blockDecisions keeps one shard's prepares undecided while the outcome retention passes (C4).
+func (s *simulation) blockDecisions() bool {
 	shard := kv.ShardID(s.random.IntN(s.scenario.deployment.ShardCount))
 	s.addNetworkFault(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
 		_, isDecision := message.(*wire.Decide)
@@ -232,7 +232,7 @@ func (s *simulation) scheduleFault(inject func(*simulation) bool) {
 }
 
 func (s *simulation) resetConnections() bool {
-	s.closeConnections(s.drawVictim())
+	s.closeConnections(s.drawTarget())
 	return true
 }
 

@@ -30,24 +30,24 @@ func newDistribution(rowCount uint64, exponent float64, seed uint64) distributio
 	d := distribution{rowCount: rowCount, exponent: exponent, seed: seed}
 	d.lowerIntegral = d.integrate(1.5) - 1
 	d.upperIntegral = d.integrate(float64(rowCount) + 0.5)
-	d.squeeze = 2 - d.invertIntegral(d.integrate(2.5)-d.weigh(2))
+	d.squeeze = 2 - d.invertIntegral(d.integrate(2.5)-d.computeWeight(2))
 	// A stride near the golden section puts consecutive ranks far apart.
 	d.stride = uint64(float64(rowCount) / math.Phi)
-	for greatestCommonDivisor(d.stride, rowCount) != 1 {
+	for computeGreatestCommonDivisor(d.stride, rowCount) != 1 {
 		d.stride++
 	}
 	return d
 }
 
-func greatestCommonDivisor(left, right uint64) uint64 {
+func computeGreatestCommonDivisor(left, right uint64) uint64 {
 	for right != 0 {
 		left, right = right, left%right
 	}
 	return left
 }
 
-// weigh returns the relative probability of rank, which starts at 1.
-func (d *distribution) weigh(rank float64) float64 { return math.Pow(rank, -d.exponent) }
+// computeWeight returns the relative probability of rank, which starts at 1.
+func (d *distribution) computeWeight(rank float64) float64 { return math.Pow(rank, -d.exponent) }
 
 func (d *distribution) integrate(rank float64) float64 {
 	return math.Expm1((1-d.exponent)*math.Log(rank)) / (1 - d.exponent)
@@ -63,7 +63,7 @@ func (d *distribution) drawRank(source *random) uint64 {
 		integral := d.upperIntegral + source.nextFloat()*(d.lowerIntegral-d.upperIntegral)
 		position := d.invertIntegral(integral)
 		rank := min(max(math.Floor(position+0.5), 1), float64(d.rowCount))
-		if rank-position <= d.squeeze || integral >= d.integrate(rank+0.5)-d.weigh(rank) {
+		if rank-position <= d.squeeze || integral >= d.integrate(rank+0.5)-d.computeWeight(rank) {
 			return uint64(rank)
 		}
 	}
@@ -121,7 +121,7 @@ func (s *accountSampler) drawInShard(source *random, phase Phase, shard kv.Shard
 func (s *accountSampler) computeWeights(phase Phase) [][]float32 {
 	weights := make([]float64, s.count())
 	for rank := uint64(1); rank <= s.count(); rank++ {
-		weights[s.scrambleRank(rank, phase)] = s.weigh(float64(rank))
+		weights[s.scrambleRank(rank, phase)] = s.computeWeight(float64(rank))
 	}
 	cumulative := make([][]float32, len(s.accountsByShard))
 	for shard, accounts := range s.accountsByShard {
