@@ -115,10 +115,9 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 	c.sources, c.assignedAt = nil, c.env.Now()
 	for _, assigned := range assignment.Sources {
 		s := known[assigned.ID()]
-		if s == nil {
+		if s == nil || s.Leader != assigned.Leader {
+			// Replicas that had checkpointed past the fork number their batches differently.
 			s = &source{}
-		} else if s.Leader != assigned.Leader {
-			s.nextStep = 0
 		}
 		s.LostSource, c.sources = assigned, append(c.sources, s)
 		progress.Sources = append(progress.Sources, &wire.LostSource{Shard: s.Shard, Remote: s.Remote, BatchCount: s.mergedCount})
