@@ -111,9 +111,10 @@ func (r *Replica) IsSynchronized(replicaID uint64) bool {
 }
 
 // maybeTransferLeadership hands over to the most preferred follower that has
-// kept up, if it is preferred to this replica or this node is draining.
+// kept up, if it is preferred to this replica, this node is draining, or this
+// replica has lost its state.
 func (r *Replica) maybeTransferLeadership() {
-	now, isDraining := r.host.env.Now(), !r.host.canLead(r.host.self)
+	now, isDraining := r.host.env.Now(), !r.host.canLead(r.host.self) || r.lacksState
 	if r.status.LeadTransferee != raft.None || !isDraining && now-r.host.lastRebalance < rebalanceInterval {
 		return
 	}

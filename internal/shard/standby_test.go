@@ -206,3 +206,27 @@ func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	c.requireEqualReplicas(3, 4, 1, 2, 3)
 	c.requireLostKeys(c.standby, "tail", "deleted", "inserted", "overwritten")
 }
+
+func TestLeaderPastForkHandsOverToReplicaWithWholeTransactions(t *testing.T) {
+	const rowCount = 2000
+	c := newCluster(t, 1)
+	c.restartWithMemory(c.getNode(1), 4<<20)
+	c.waitUntil("node 1 leads", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(1) })
+	c.crash(c.getNode(4))
+	c.liftLimit()
+	// Only node 1 is short of memory, and checkpoints past the cut.
+	c.writeRowsOverTime(rowCount)
+	c.isCutFrozen = true
+	c.start(c.getNode(4))
+	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
+	c.failOver()
+	c.advance(30 * time.Second)
+	c.requireEqualReplicas(0, 4, 1, 2, 3)
+	if c.getNode(1).stats.CatchUpBytes.Load() == 0 {
+		t.Fatal("node 1 fetched no row diff, expected its base to be past the fork")
+	}
+	c.requireCatchUpBytes(c.getNode(2), 0)
+	if keyCount := len(c.listLostKeys(c.standby)); keyCount != rowCount {
+		t.Fatalf("the lost batches have %d keys, expected %d", keyCount, rowCount)
+	}
+}
