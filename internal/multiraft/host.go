@@ -42,6 +42,7 @@ type Host struct {
 	updates []wal.Update
 	writers []*Replica
 
+	loads         loadQueue
 	reform        reformOrder
 	lastRebalance time.Duration
 	electionCount uint64
@@ -109,6 +110,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
+	h.tickLoads()
 	for _, r := range h.replicas {
 		r.tickCheck()
 		if r.isRaftLeader() {

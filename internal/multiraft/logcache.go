@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"errors"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -35,7 +34,8 @@ type logCache struct {
 	loaded []*raftpb.Entry
 	// missedIndex is the start of the last request that found nothing, or zero.
 	missedIndex uint64
-	isLoading   bool
+	// isLoading is set while the replica is in its host's loadQueue, or reading.
+	isLoading bool
 }
 
 // loadLogCache reads the entries after applied from disk.
@@ -159,34 +159,4 @@ func (c *logCache) LastIndex() (uint64, error) { return c.last, nil }
 // Snapshot implements raft.Storage. Snapshots do not go through the library.
 func (c *logCache) Snapshot() (*raftpb.Snapshot, error) {
 	return nil, raft.ErrSnapshotTemporarilyUnavailable
-}
-
-// maybeLoadEntries reads the entries that a lagging follower needs next.
-func (r *Replica) maybeLoadEntries() {
-	cache := r.log
-	if cache.missedIndex == 0 || cache.isLoading {
-		return
-	}
-	first, last := cache.missedIndex, cache.getRecentStart()-1
-	cache.isLoading = true
-	var entries []wal.Entry
-	var err error
-	r.host.env.Go(func() {
-		entries, err = r.host.log.ReadEntries(r.group, first, last, maxInflightBytes)
-	}, func() {
-		cache.isLoading, cache.missedIndex = false, 0
-		switch {
-		case r.isClosed:
-		case errors.Is(err, wal.ErrCompacted):
-			state, _ := r.host.log.GetGroup(r.group)
-			cache.first = max(cache.first, min(state.FirstIndex, cache.getRecentStart()))
-		case err != nil:
-			// These entries are applied. The follower gets a snapshot instead.
-			r.host.env.Logger().Error("cannot read applied log entries", "group", r.group, "first_index", first, "error", err)
-			cache.first = cache.getRecentStart()
-		default:
-			cache.loaded = newRaftEntries(entries)
-			r.resumeFollowersAt(first)
-		}
-	})
 }

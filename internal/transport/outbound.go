@@ -40,8 +40,23 @@ type outbound struct {
 	peerSeen chan struct{}
 
 	mutex sync.Mutex
-	// queue is a concatenation of frames.
-	queue []byte
+	queue frameQueue
+}
+
+// frameQueue holds frames in chunks of about maxRetainedBufferBytes. Growing one
+// large buffer would copy it many times, while the mutex blocks every sending actor.
+type frameQueue struct {
+	// Each chunk is a concatenation of frames. last follows full.
+	full      [][]byte
+	last      []byte
+	byteCount int
+}
+
+func (q *frameQueue) addFrame(frame []byte) {
+	if len(q.last) > 0 && len(q.last)+len(frame) > maxRetainedBufferBytes {
+		q.full, q.last = append(q.full, q.last), nil
+	}
+	q.last, q.byteCount = append(q.last, frame...), q.byteCount+len(frame)
 }
 
 func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
@@ -64,9 +79,9 @@ func (c *outbound) enqueue(frame []byte) {
 	}
 	finishFrame(frame)
 	c.mutex.Lock()
-	queuedBytes := len(c.queue)
+	queuedBytes := c.queue.byteCount
 	if queuedBytes < c.peer.profile.queueBytes[c.lane] {
-		c.queue = append(c.queue, frame...)
+		c.queue.addFrame(frame)
 	} else {
 		c.stats.DroppedBytes.Add(uint64(len(frame)))
 	}
@@ -86,12 +101,12 @@ func (c *outbound) wake() {
 	}
 }
 
-// swapQueue returns the queued frames and makes empty the new queue.
-func (c *outbound) swapQueue(empty []byte) []byte {
+// swapQueue returns the queued frames and starts a new queue in the buffer empty.
+func (c *outbound) swapQueue(empty []byte) frameQueue {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	frames := c.queue
-	c.queue = empty
+	c.queue = frameQueue{last: empty}
 	return frames
 }
 
@@ -107,7 +122,7 @@ func (c *outbound) run() {
 			return
 		}
 		established, err := c.dialAndSend()
-		c.stats.DroppedBytes.Add(uint64(len(c.swapQueue(nil))))
+		c.stats.DroppedBytes.Add(uint64(c.swapQueue(nil).byteCount))
 		if established || errors.Is(err, syscall.ECONNREFUSED) {
 			c.transport.reportConnectionLost(c.peer.node, c.lane)
 		}
@@ -194,7 +209,7 @@ func (c *outbound) performHandshake(socket net.Conn) (io.Writer, error) {
 	return stream, socket.SetDeadline(time.Time{})
 }
 
-// sendFrames writes everything that is queued with one call, so writes grow with the load.
+// sendFrames writes a whole chunk with one call, so writes grow with the load.
 func (c *outbound) sendFrames(socket net.Conn, stream io.Writer) error {
 	// The peer sends nothing after the handshake, so this read ends when the socket does.
 	closed := make(chan error, 1)
@@ -206,9 +221,9 @@ func (c *outbound) sendFrames(socket net.Conn, stream io.Writer) error {
 		closed <- err
 		socket.Close()
 	}()
-	var frames []byte
+	var frames frameQueue
 	for {
-		if frames = c.swapQueue(frames[:0]); len(frames) == 0 {
+		if frames = c.swapQueue(frames.last[:0]); frames.byteCount == 0 {
 			select {
 			case <-c.queueFilled:
 				continue
@@ -216,14 +231,28 @@ func (c *outbound) sendFrames(socket net.Conn, stream io.Writer) error {
 				return err
 			}
 		}
-		if _, err := stream.Write(frames); err != nil {
-			c.stats.DroppedBytes.Add(uint64(len(frames)))
+		if err := c.writeFrames(stream, frames); err != nil {
 			return err
 		}
-		c.stats.WriteCount.Add(1)
-		c.stats.SentBytes.Add(uint64(len(frames)))
-		if cap(frames) > maxRetainedBufferBytes {
-			frames = nil
+		if cap(frames.last) > maxRetainedBufferBytes {
+			frames.last = nil
 		}
 	}
+}
+
+func (c *outbound) writeFrames(stream io.Writer, frames frameQueue) error {
+	for index := range len(frames.full) + 1 {
+		chunk := frames.last
+		if index < len(frames.full) {
+			chunk = frames.full[index]
+		}
+		if _, err := stream.Write(chunk); err != nil {
+			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
+			return err
+		}
+		frames.byteCount -= len(chunk)
+		c.stats.WriteCount.Add(1)
+		c.stats.SentBytes.Add(uint64(len(chunk)))
+	}
+	return nil
 }

@@ -66,7 +66,7 @@ func TestBlockedReceiverDropsDataButNotControlMessages(t *testing.T) {
 	for range 100 {
 		sender.sendMessages(2, message)
 		connection.mutex.Lock()
-		queuedBytes := len(connection.queue)
+		queuedBytes := connection.queue.byteCount
 		connection.mutex.Unlock()
 		if limit := crossSiteProfile.queueBytes[wire.DataLane] + 2<<20; queuedBytes > limit {
 			t.Fatalf("the queue holds %d bytes, expected at most %d", queuedBytes, limit)
