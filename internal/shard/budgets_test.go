@@ -85,3 +85,32 @@ func TestIdleShardThatPinsTheLogCheckpointsEarly(t *testing.T) {
 		t.Fatalf("the pinning replica has %d checkpoints and another %d, expected only the first to have any", count, otherCount)
 	}
 }
+
+func TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		c := newCluster(t, 1)
+		lagging := c.getNode(3)
+		c.writeRows(0, 10)
+		c.crash(lagging)
+		c.writeRows(10, 20)
+		c.truncateLogs()
+		c.drops = func(_ *testNode, message wire.Message) bool {
+			_, isDiff := message.(*wire.DiffResponse)
+			return isDiff
+		}
+		c.start(lagging)
+		lagging.log.Stats.LowSpace = true
+		c.advance(3 * time.Second)
+		lagging.log.Compact()
+		if group, _ := lagging.log.GetGroup(0); group.FirstIndex <= group.HardState.Commit {
+			t.Fatalf("the log starts at %d, expected it to start above the commit index %d", group.FirstIndex, group.HardState.Commit)
+		}
+		c.drops, lagging.log.Stats.LowSpace = nil, false
+		if restarts {
+			c.crash(lagging)
+			c.start(lagging)
+		}
+		c.waitForVoters(c.primary, 1, 2, 3)
+		c.requireEqualReplicas(20, 1, 2, 3)
+	}
+}

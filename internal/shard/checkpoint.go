@@ -43,7 +43,7 @@ func (r *replica) maybeCheckpoint() {
 		schedule.nextMark = now + markInterval
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
-		r.raft.ReleaseLog(schedule.replayIndex)
+		r.raft.ReleaseLog(r.getReleasableIndex())
 	}
 	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
 	if !found || schedule.isRunning || r.catchUp != nil || now-schedule.last < r.getCheckpointInterval() {
@@ -57,6 +57,16 @@ func (r *replica) maybeCheckpoint() {
 		schedule.replayIndex = replayIndex
 		w.config.Stats.CheckpointCount.Add(1)
 	})
+}
+
+// getReleasableIndex returns how much of the log the replica can do without. One
+// that waits for a row diff cannot checkpoint, and pins the log of all shards. It
+// gives up its entries before the disk fills; a restart then makes it a learner.
+func (r *replica) getReleasableIndex() uint64 {
+	if _, needsDiff := r.raft.GetSnapshotSource(); needsDiff && r.worker.budgets.isDiskSpaceLow && !r.state.IsStale() {
+		return r.raft.AppliedPosition().Index
+	}
+	return r.checkpoints.replayIndex
 }
 
 func (r *replica) getCheckpointInterval() time.Duration {
