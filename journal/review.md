@@ -1,0 +1,78 @@
+# Review of the safety-critical code
+
+The protocol packages, the storage, the log, the transport, the server and the client were read line by line
+against P1-P10 and against the known traps of the Raft and Pebble libraries. The reviewer, a model, had written
+none of that code. The question for each function was how it could give a wrong answer, lose or repeat a commit,
+grow without bound or stall for good.
+
+The commit path, the timestamp rules and the storage gave no wrong answer for a client that follows the API.
+Nearly every bug was in a rare state that lasts long: a lifted lag limit, a refill, a stalled log. The
+simulator heals its faults after seconds and writes little data, so it had passed with all of them.
+
+## Bugs fixed
+
+Each has a test that failed before the fix, unless noted.
+
+| Bug | Effect | Fix | Test |
+|---|---|---|---|
+| A standby checkpointed only up to the visible cut, which stands still from a refill's install until every shard has reached the floor. | Once the deltas were full, applying paused, the floor was never reached, and the standby stalled for good. | The standby has a watermark that advances meanwhile. | `TestStandbyWithoutVisibleCutAppliesMoreThanItsMemory` |
+| The sender reported truncation only through an open window. | A shard with a full backlog counted as needing no refill, so the others gave up the old cut before it had fetched anything. | Truncation ignores the window. | `TestStandbyWithFullBacklogLearnsThatItNeedsRefill` |
+| Lost rows were found by scanning the base. | Deletions past the fork were not exported (P8), the cost followed the data size (P9), and nothing kept the entry below the frame limit. | Follow the changed-key lists, and wait for the log. | `TestBasePastForkIsExportedAsRowsAndRestored`; none for the wait |
+| A leader with a stale base kept leading. | It blocked its valid followers' checkpoints, then refilled all of them and exported single rows, although they had the whole transactions. | It hands over. | `TestLeaderPastForkHandsOverToReplicaWithWholeTransactions` |
+| The collector kept its sequence number across a leader change. | Replicas that checkpointed past the fork number their batches differently, so lost commits could be skipped (P8). | Start over; merging is idempotent. | `TestCollectorStartsOverWithNewLeader` |
+| Only leaders checked the memory budget. | A follower applied the whole retained log: 16.9 MB of delta with a budget of 2 MiB. | Over budget, it takes committed entries once in 2 s. | `TestFollowerCatchesUpFromLogWithinItsMemory` |
+| An overloaded leader refuses through its log. | With the log stalled and the limit lifted, each retry retained its request, without bound. | Refusals drop the request, and new requests are dropped at 100,000. | `TestLeaderWithStalledLogKeepsBoundedRequests` |
+| A shard trusted any commit timestamp. | An API caller that reused a committed ID with other keys made a shard commit below its closed timestamp, where the standby never sees it. | A commit below the vote aborts. | `TestCommitBelowVoteFromReusedIDAborts` |
+| A replica that waits for a row diff cannot checkpoint. | Its entries pinned the shared log until the disk was full. | With low space it releases them; a restart then makes it a learner. | `TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow` |
+| The log named the groups that pin it, but nothing used the list. | One idle shard kept 60 s of all entries. | Such a shard checkpoints at the normal interval. | `TestIdleShardThatPinsTheLogCheckpointsEarly` |
+| The changed-key lists had a fixed 1 GiB. | By estimate, that is minutes at peak load. A standby whose copy takes longer would compare all rows again and again. | They may take 5% of the data. | `TestKeyHistoryGrowsWithTheData`, of the new option only |
+| Every read range was compared with every recent mutation, and each expiring advisory lock with all others of its owner. | Quadratic time on a worker's loop. Not measured. | Merged ranges and binary search; removal from the front. | `TestMergedRangesContainTheSameKeys`, for correctness only |
+
+The follower's limit took three designs. Pausing while a checkpoint is pending can deadlock: marks keep
+arriving at the paused position, and a mark becomes eligible only through a later close record. Pausing
+only while one runs leaves the 5 s before it unbounded. A slow trickle cannot deadlock, and applies only to
+entries that are committed and that the replica's own checkpoint can free.
+
+## Missed
+
+A restored replica with an uncommitted tail as long as the one that its leader remembers committed that tail on
+a heartbeat. The startup check compared only lengths. The review read those lines and accepted them, having
+pictured a rollback only as a shorter log. See [old-disks.md](old-disks.md).
+
+## Left as they are
+
+- A pinned snapshot retains the delta of its creation, and lost commits stay in memory until both sites hold
+  them. Both are stated in `docs/guarantees.md`.
+- `reconcile apply` cannot see that a key was deleted since the fork. That would need tombstones in the base.
+- After `node recover`, the standby can keep commits that the primary has lost. The runbook now says to verify.
+- While the cut stands still, close records grow the log, and their wall times take about 26 MB of memory per
+  shard and day (24 bytes every 80 ms). While the watermark stands still with the limit lifted, refusals are
+  not forgotten. Both need an outage of hours to matter.
+- Reads that wait for one in-doubt key count toward their shard's 50,000 waiters, so a long outage of one shard
+  can make a healthy one refuse requests.
+
+## Wrong suspicions
+
+| Suspicion | Why it does not happen |
+|---|---|
+| With asynchronous writes, a candidate can win before its own term is durable, crash, and win that term again. | The startup check moves it past every term that a majority reports. |
+| A deposed leader confirms a read with an outdated list of voters. | Changes are single steps, so the first later leader's majority overlaps its own. |
+| `ErrCompacted` for entries that are only on disk makes the library send a snapshot. | `Snapshot` always answers "temporarily unavailable", and the library then skips the follower. |
+| A participant aborts on "forgotten" after another has committed. | The horizon stays below the watermark, which an undecided participant holds back. |
+| Replicas that forget outcomes at different moments diverge. | A vote at or below the horizon is rejected with or without a record. |
+| The row cache counts an `Add` twice while a checkpoint runs. | A cached row carries its version, and only later operands are folded. |
+| An ingestion without a WAL is lost in a crash. | That needs an overlap with the memtable, which stays empty. |
+| A provisional read from a deposed leader passes validation with a stale value. | It reads at a timestamp of the applied log, and every later vote is above that. |
+
+The loss window ended too early if a standby was promoted while it was still applying after a restart. That
+was real, but was found and fixed independently before the review got to it.
+
+## Style
+
+- `duplicates` finds no copied logic in hand-written code. Comparing function names across packages did: four
+  copies each of a channel signal and a directory sync or creation, three of the key successor and of the
+  search in the timeline history, and two of the public role. Each now exists once.
+- `deadcode` finds nothing outside test support. It cannot see unused fields, such as the pinning groups above.
+- No protocol package imports a package of the process or of the commands, except `control`, which reads the
+  configuration for the initial state. No file exceeds 500 lines.
+- An execution trace of 26 MB had been committed by accident, and was removed.
