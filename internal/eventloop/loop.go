@@ -14,6 +14,9 @@ import (
 // maxBatchEvents bounds how long a backlog delays the output of its first events.
 const maxBatchEvents = 2048
 
+// slowBatchDuration is the duration above which a batch is logged for debugging.
+const slowBatchDuration = 15 * time.Millisecond
+
 // Stats counts the work of one loop since it started.
 type Stats struct {
 	BatchCount, EventCount, BusyNanoseconds atomic.Uint64
@@ -80,7 +83,11 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.sendOutput()
 	l.Stats.BatchCount.Add(1)
 	l.Stats.EventCount.Add(uint64(len(events)))
-	l.Stats.BusyNanoseconds.Add(uint64(l.runtime.Now() - l.now))
+	duration := l.runtime.Now() - l.now
+	l.Stats.BusyNanoseconds.Add(uint64(duration))
+	if duration > slowBatchDuration {
+		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
+	}
 }
 
 func (l *Loop) sendOutput() {

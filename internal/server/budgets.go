@@ -3,10 +3,7 @@ package server
 import (
 	"context"
 	"net"
-	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -18,11 +15,6 @@ const (
 	maxDefaultWorkerCount = 16
 	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
 	diffBudgetPercent = 5
-	// Most of a large heap has no pointers and is cheap to mark, while memory that
-	// the process touches for the first time is expensive. So the heap grows by
-	// half between collections, or by minGarbageBytes if that is more.
-	minGarbagePercent = 50
-	minGarbageBytes   = 512 * config.MiB
 )
 
 // budgets divides a node's resources among its parts.
@@ -61,28 +53,6 @@ func countNodesOnHost(nodes []config.Node, self config.Node) int {
 		}
 	}
 	return count
-}
-
-// tuneGarbageCollector trades memory within the budget for fewer collections,
-// until ctx ends. The GOGC and GOMEMLIMIT environment variables turn it off.
-func tuneGarbageCollector(ctx context.Context, limits budgets) {
-	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
-	}
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	currentLimit := int64(0)
-	runPeriodically(ctx, time.Second/4, func() {
-		metrics.Read(liveHeap)
-		liveBytes := max(int64(liveHeap[0].Value.Uint64()), int64(16*config.MiB))
-		debug.SetGCPercent(int(max(minGarbagePercent, 100*int64(min(minGarbageBytes, limits.Memory/8))/liveBytes)))
-		// A limit close to the live heap would make the collector run continuously,
-		// and turn an exceeded budget into an outage.
-		limit := max(int64(limits.Memory)-limits.blockCacheBytes, liveBytes*3/2+int64(64*config.MiB))
-		if limit != currentLimit {
-			debug.SetMemoryLimit(limit)
-			currentLimit = limit
-		}
-	})
 }
 
 // runPeriodically calls task at once and then every interval, until ctx ends.

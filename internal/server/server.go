@@ -27,6 +27,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/heap"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/machine"
 	"github.com/jinhai-freight/plimsoll/internal/node"
@@ -114,8 +115,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.createRuntime()
-	machine.UseHugePages(min(int64(s.budgets.Memory), machine.GetMemoryBytes()/2))
-	go tuneGarbageCollector(s.runtime.Context(), s.budgets)
+	heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory)-s.budgets.blockCacheBytes, machine.GetMemoryBytes()))
 	if err := s.openStorage(options); err != nil {
 		s.runtime.Abort(err)
 		return err

@@ -7,6 +7,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
+// slowWriteDuration is the duration above which a write is logged for debugging.
+const slowWriteDuration = 15 * time.Millisecond
+
 const (
 	// maxFrameBytes limits how many queued batches share a frame, so that the first
 	// of them does not wait for a whole backlog. One batch may be larger.
@@ -50,8 +53,12 @@ func (w *writer) writeUntilClosed() error {
 		case err != nil:
 			return err
 		case len(w.requests) > 0:
+			start := time.Now()
 			if err := w.commitRequests(); err != nil {
 				return err
+			}
+			if duration := time.Since(start); duration > slowWriteDuration {
+				w.log.options.Logger.Debug("slow log write", "duration", duration, "bytes", len(w.body))
 			}
 		case isClosed:
 			return nil
