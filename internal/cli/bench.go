@@ -13,7 +13,9 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/internal/bench"
+	"github.com/jinhai-freight/plimsoll/internal/heap"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/machine"
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
@@ -51,7 +53,10 @@ standby lag of at most 1 s. The exit code is non-zero if verification fails.`,
 		Example: `  plimsoll bench --rate 2000 --duration 10s --scale 0.01
   plimsoll bench --workload freight --rate 0 --output json`,
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return a.runBench(command.Context(), &flags) },
+		RunE: func(command *cobra.Command, _ []string) error {
+			heap.Start(command.Context(), machine.GetMemoryBytes()/4)
+			return a.runBench(command.Context(), &flags)
+		},
 	}
 	flags.register(command.Flags())
 	return command

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"strconv"
 	"strings"
 	"time"
@@ -80,6 +81,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "number of shards")
 	flags.DurationVar(&options.LagLimit, "lag-limit", config.DefaultLagLimit, "standby lag before which writes are refused")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
+	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")
 	flags.Var(&options.Budgets.Memory, "memory", "memory budget of each node (default: an equal share of half the machine)")
 	flags.BoolVar(&options.Debug.Profiling, "profiling", false, "serve Go profiles on each node's HTTP address")
 	flags.BoolVar(&options.Debug.FaultControls, "fault-controls", false, "serve the fault injection endpoint on each node's HTTP address")

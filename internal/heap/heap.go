@@ -2,9 +2,9 @@
 //
 // A first touch of memory can take milliseconds on a virtual machine, and it
 // stalls every thread when the garbage collector waits for the one that faults.
-// So the heap gets a stable size that follows the allocation rate, and a
-// background goroutine touches its pages before they are used. The measurements
-// are in journal/performance.md.
+// So the heap gets a small, stable size that follows the allocation rate, which
+// keeps the runtime from returning pages and touching them again. The
+// measurements are in journal/performance.md.
 package heap
 
 import (
@@ -18,13 +18,11 @@ import (
 const (
 	adjustInterval = 100 * time.Millisecond
 	// collectionInterval is the time between collections that the budget is spent on.
-	collectionInterval = 6 * time.Second
+	collectionInterval = 2 * time.Second
 	minGarbageBytes    = 32 << 20
 	// The target size changes by at most these amounts per adjustInterval, unless live data needs more.
-	maxGrowthBytes = 24 << 20
-	maxShrinkBytes = 2 << 20
-	// prefaultBytes is how far the touched pages run ahead of the used ones.
-	prefaultBytes = 384 << 20
+	maxGrowthBytes = 8 << 20
+	maxShrinkBytes = 1 << 20
 )
 
 // Start manages the process's heap within budgetBytes until ctx ends. Call it
@@ -33,10 +31,11 @@ func Start(ctx context.Context, budgetBytes int64) {
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
 		return
 	}
-	go manage(ctx, reserveRegion(budgetBytes), sizer{budgetBytes: budgetBytes})
+	useHugePages(budgetBytes)
+	go manage(ctx, sizer{budgetBytes: budgetBytes})
 }
 
-func manage(ctx context.Context, heapRegion region, s sizer) {
+func manage(ctx context.Context, s sizer) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
 	for {
@@ -44,10 +43,6 @@ func manage(ctx context.Context, heapRegion region, s sizer) {
 		// Setting the percentage stops the world, so small deviations are left alone.
 		if target := s.update(current); current.goalBytes < target*15/16 || current.goalBytes > target*17/16 {
 			debug.SetGCPercent(int(100 * (target - current.liveBytes) / current.liveBytes))
-		}
-		if s.garbageBytes > 2*minGarbageBytes {
-			end := min(s.targetBytes*9/8, current.residentBytes+prefaultBytes)
-			heapRegion.prefault(max(end-2*prefaultBytes, 0), end)
 		}
 		select {
 		case <-ticker.C:
@@ -57,18 +52,17 @@ func manage(ctx context.Context, heapRegion region, s sizer) {
 	}
 }
 
-type usage struct{ liveBytes, goalBytes, allocatedBytes, residentBytes int64 }
+type usage struct{ liveBytes, goalBytes, allocatedBytes int64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
 	// The runtime scales the percentage by at least this much.
 	const minLiveBytes = 4 << 20
-	return usage{liveBytes: max(get(0), minLiveBytes), goalBytes: get(1), allocatedBytes: get(2), residentBytes: get(3) + get(4) + get(5)}
+	return usage{liveBytes: max(get(0), minLiveBytes), goalBytes: get(1), allocatedBytes: get(2)}
 }
 
 // sizer chooses the heap size at which the collector runs.

@@ -10,12 +10,12 @@ func TestTargetFollowsAllocationRateWithinBudget(t *testing.T) {
 		liveMiB, mibPerInterval, lowMiB, highMiB int64
 	}{
 		{"idle", 10, 0, 42, 42},
-		{"busy", 1000, 20, 2150, 2200},
+		{"busy", 1000, 20, 1390, 1400},
 		{"at the budget", 1000, 200, 4096, 4096},
 		{"live data over the budget", 8000, 20, 10_000, 10_000},
 		{"idle again", 10, 0, 42, 42},
 	} {
-		for range 6000 {
+		for range 12_000 {
 			current.liveBytes, current.allocatedBytes = step.liveMiB*mebibyte, current.allocatedBytes+step.mibPerInterval*mebibyte
 			s.update(current)
 		}
