@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,8 +33,35 @@ type checkpointSchedule struct {
 	isRequested bool
 }
 
-// maybeCheckpoint takes a mark, and folds the delta into the base when that is due.
-func (r *replica) maybeCheckpoint() {
+// scheduleCheckpoints starts the checkpoints that are due, the longest waiting
+// first. It spaces them evenly: shards that fill together would otherwise write
+// together, and the log would wait behind them for the disk.
+func (w *Worker) scheduleCheckpoints() {
+	type candidate struct {
+		replica   *replica
+		timestamp kv.Timestamp
+	}
+	var due []candidate
+	for _, r := range w.replicas {
+		if timestamp, isDue := r.findDueCheckpoint(); isDue {
+			due = append(due, candidate{r, timestamp})
+		}
+	}
+	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(a.replica.checkpoints.last, b.replica.checkpoints.last) })
+	now := w.env.Now()
+	for _, c := range due {
+		if w.nextCheckpoint > now {
+			return
+		}
+		// The spacing leaves a quarter of the interval as slack.
+		spacing := min(c.replica.getCheckpointInterval(), checkpointInterval) * 3 / 4 / time.Duration(len(w.replicas))
+		c.replica.startCheckpoint(c.timestamp)
+		w.nextCheckpoint = max(w.nextCheckpoint, now-maintenanceInterval) + spacing
+	}
+}
+
+// findDueCheckpoint takes a mark if one is due, and returns the timestamp of a checkpoint that is.
+func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 	w, now, schedule := r.worker, r.worker.env.Now(), &r.checkpoints
 	if !schedule.isStarted {
 		// A random phase spreads the checkpoints of all replicas over the interval.
@@ -46,9 +74,12 @@ func (r *replica) maybeCheckpoint() {
 		r.raft.ReleaseLog(r.getReleasableIndex())
 	}
 	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
-	if !found || schedule.isRunning || r.catchUp != nil || now-schedule.last < r.getCheckpointInterval() {
-		return
-	}
+	return timestamp, found && !schedule.isRunning && r.catchUp == nil && now-schedule.last >= r.getCheckpointInterval()
+}
+
+// startCheckpoint folds the delta up to timestamp into the base.
+func (r *replica) startCheckpoint(timestamp kv.Timestamp) {
+	w, now, schedule := r.worker, r.worker.env.Now(), &r.checkpoints
 	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
 	schedule.isRunning, schedule.isRequested, schedule.last = true, false, now
 	r.runJob(checkpoint.Run, func() {
@@ -76,8 +107,10 @@ func (r *replica) getCheckpointInterval() time.Duration {
 		return checkpointInterval / 4
 	case r.store.DeltaBytes() < idleDeltaBytes && !slices.Contains(budgets.pinningShards, r.shard):
 		return idleCheckpointInterval
-	case budgets.isUnderPressure():
+	case budgets.isNearlyFull():
 		return checkpointInterval / 4
+	case budgets.isUnderPressure():
+		return checkpointInterval * 3 / 4
 	}
 	return checkpointInterval
 }

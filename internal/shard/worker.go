@@ -58,12 +58,14 @@ type Worker struct {
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
 
-	epochs      epochRequests
-	reporting   reportingState
-	published   publishedStats
-	budgets     budgets
-	diffPacer   rowdiff.Pacer
-	maintenance time.Duration // when it is next due
+	epochs    epochRequests
+	reporting reportingState
+	published publishedStats
+	budgets   budgets
+	diffPacer rowdiff.Pacer
+	// nextCheckpoint is the earliest start of any replica's next checkpoint.
+	nextCheckpoint time.Duration
+	maintenance    time.Duration // when it is next due
 }
 
 // Bootstrap returns the log batch that creates self's shard replicas in a new site.
@@ -210,12 +212,12 @@ func (w *Worker) runMaintenance() {
 	for _, r := range w.replicas {
 		r.expirePins()
 		r.tickCatchUp()
-		r.maybeCheckpoint()
 		if r.leader != nil {
 			r.leader.sweepInDoubt()
 			r.leader.maybeRaiseHorizon()
 		}
 	}
+	w.scheduleCheckpoints()
 	w.deleteRemovedReplicas()
 	w.reformLostGroups()
 	w.publishStats()
