@@ -42,9 +42,8 @@ func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point
 	result.Timeline = idPoint.Timeline
 	result.TransactionID = newTransactionID(idPoint.Timestamp)
 	request.TransactionId = slices.Clone(result.TransactionID[:])
-	request.ReadPoint = &pb.ReadPoint{
-		Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline), Provisional: provisional.isSet, FetchToken: provisional.fetchToken,
-	}
+	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline)}
+	provisional.fillReadPoint(request.ReadPoint)
 	request.Priority = c.priority
 
 	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Commit: request})

@@ -11,14 +11,25 @@ import (
 
 // provisionalState tells whether a read point may be stale. A commit validates
 // the reads at such a point; every other use of them needs a confirmation, which
-// is a strict read that finds the same versions.
+// is a strict read that finds the same values.
 type provisionalState struct {
 	isSet      bool
 	fetchToken uint64
+	dependency *pb.LogDependency
 }
 
 func newProvisionalState(point *pb.ReadPoint) provisionalState {
-	return provisionalState{isSet: point.GetProvisional(), fetchToken: point.GetFetchToken()}
+	return provisionalState{isSet: point.GetProvisional(), fetchToken: point.GetFetchToken(), dependency: point.GetDependency()}
+}
+
+func (state provisionalState) fillReadPoint(point *pb.ReadPoint) {
+	point.Provisional, point.FetchToken, point.Dependency = state.isSet, state.fetchToken, state.dependency
+}
+
+// isEqual compares the data too: after a leader change or a failover, another
+// write may have the version of one that a provisional read has returned.
+func (v Value) isEqual(other Value) bool {
+	return v.Version == other.Version && bytes.Equal(v.Data, other.Data)
 }
 
 // maxPredictorScore is about twice the number of attempts after which a
@@ -67,7 +78,8 @@ func (t *Txn) readValues(keys [][]byte, lockOwner uint64) ([]Value, error) {
 	if t.reader.provisional.isSet {
 		for index, value := range values {
 			t.provisionalKeys = append(t.provisionalKeys, t.writes.arena.copy(keys[index]))
-			t.provisionalVersions = append(t.provisionalVersions, value.Version)
+			value.Data = t.writes.arena.copy(value.Data)
+			t.provisionalValues = append(t.provisionalValues, value)
 		}
 	}
 	return values, err
@@ -82,7 +94,7 @@ func (t *Txn) confirmReads() *Error {
 }
 
 // readAndConfirm reads keys at a new, strict read point, which the transaction
-// adopts if the keys of its provisional read have the same versions there.
+// adopts if the keys of its provisional read have the same values there.
 func (t *Txn) readAndConfirm(keys [][]byte, lockOwner uint64) ([]Value, error) {
 	for _, key := range keys {
 		if failure := checkKey(key); failure != nil {
@@ -101,7 +113,7 @@ func (t *Txn) readAndConfirm(keys [][]byte, lockOwner uint64) ([]Value, error) {
 		values = append(values, current...)
 	}
 	if err == nil {
-		err = t.compareVersions(values[len(keys):], strict.point.Timeline)
+		err = t.compareValues(values[len(keys):])
 	}
 	if err != nil {
 		t.confirmationFailure, _ = errors.AsType[*Error](err)
@@ -111,10 +123,9 @@ func (t *Txn) readAndConfirm(keys [][]byte, lockOwner uint64) ([]Value, error) {
 	return values[:len(keys):len(keys)], nil
 }
 
-// compareVersions also compares timelines, because two timelines may assign the same version.
-func (t *Txn) compareVersions(current []Value, timeline TimelineID) error {
+func (t *Txn) compareValues(current []Value) error {
 	for index, value := range current {
-		if value.Version != t.provisionalVersions[index] || timeline != t.reader.point.Timeline {
+		if !value.isEqual(t.provisionalValues[index]) {
 			return newStaleReadError(t.provisionalKeys[index])
 		}
 	}

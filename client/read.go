@@ -110,7 +110,8 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 }
 
 func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
-	point.Standby, point.Provisional, point.FetchToken = r.standby, r.provisional.isSet, r.provisional.fetchToken
+	point.Standby = r.standby
+	r.provisional.fillReadPoint(point)
 	if r.point.Timestamp != 0 {
 		point.Timestamp, point.Timeline = uint64(r.point.Timestamp), uint64(r.point.Timeline)
 		point.Pinned, point.PinId = r.pinned, r.pinID

@@ -74,9 +74,9 @@ type submission struct {
 	result Result
 	// isCommitting tells whether call is the commit or the read.
 	isCommitting bool
-	// provisional describes the read, and readVersion is the version that it found.
+	// provisional describes the read, and readValue is its result.
 	provisional provisionalState
-	readVersion Timestamp
+	readValue   Value
 	// isConfirming is set while a strict read confirms the provisional one, before finalError is reported.
 	isConfirming bool
 	finalError   error
@@ -147,9 +147,8 @@ func (s *submission) sendCommit(value Value) {
 	}
 	s.isCommitting, s.result.Timeline, s.result.TransactionID = true, idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	s.retainKeys(writes)
-	scratch.point = pb.ReadPoint{
-		Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline), Provisional: s.provisional.isSet, FetchToken: s.provisional.fetchToken,
-	}
+	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline)}
+	s.provisional.fillReadPoint(&scratch.point)
 	scratch.commit.TransactionId, scratch.commit.Priority = s.result.TransactionID[:], uint64(idPoint.Timestamp)
 	scratch.request = pb.Request{Commit: &scratch.commit}
 	s.send(selected.conn, &scratch.request)
@@ -177,19 +176,19 @@ func (s *submission) handleResponse(response *pb.Response) {
 	}
 }
 
-func (s *submission) handleRead(point *pb.ReadPoint, value *pb.Value) {
-	version, timeline := Timestamp(value.Version), TimelineID(point.GetTimeline())
-	if s.isConfirming && (version != s.readVersion || timeline != s.result.Timeline) {
+func (s *submission) handleRead(point *pb.ReadPoint, stored *pb.Value) {
+	value := Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)}
+	if s.isConfirming && !value.isEqual(s.readValue) {
 		go s.continueBlocking(newStaleReadError(s.readKey))
 		return
 	}
-	s.result.ReadTimestamp, s.result.Timeline = Timestamp(point.GetTimestamp()), timeline
+	s.result.ReadTimestamp, s.result.Timeline = Timestamp(point.GetTimestamp()), TimelineID(point.GetTimeline())
 	if s.isConfirming {
 		s.finish(s.finalError)
 		return
 	}
-	s.provisional, s.readVersion = newProvisionalState(point), version
-	s.sendCommit(Value{Data: slices.Clip(value.Value), Found: value.Found, Version: version})
+	s.provisional, s.readValue = newProvisionalState(point), value
+	s.sendCommit(value)
 }
 
 // confirmAndFinish reports err, the result of an attempt that wrote nothing, unless its read was stale.

@@ -35,9 +35,9 @@ type Txn struct {
 	mayBeProvisional bool
 	// readCount is the number of reads and scans that have reached the cluster.
 	readCount int
-	// provisionalKeys and provisionalVersions are the result of a provisional read.
-	provisionalKeys     [][]byte
-	provisionalVersions []Timestamp
+	// provisionalKeys and provisionalValues are the result of a provisional read.
+	provisionalKeys   [][]byte
+	provisionalValues []Value
 	// confirmationFailure ends the attempt, whatever its function returns.
 	confirmationFailure *Error
 }

@@ -11,8 +11,9 @@ import (
 // nothing is written and Update returns that error. A transaction should take
 // less than 5 seconds from its first read.
 //
-// The first read of an attempt may be provisional: consistent, but stale. Such an
-// attempt is always retried, so neither its writes nor its error take effect.
+// The first read of an attempt may be provisional: consistent, but possibly stale
+// or ahead of a commit in progress. Unless its values prove to be committed and
+// current, the attempt is retried, and neither its writes nor its error take effect.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 	_, err := c.UpdateWithResult(ctx, fn)
 	return err

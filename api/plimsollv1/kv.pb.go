@@ -124,7 +124,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{10, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11, 0}
 }
 
 type Condition_Kind int32
@@ -180,7 +180,7 @@ func (x Condition_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Kind.Descriptor instead.
 func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // For Commit, every code except OUTCOME_UNKNOWN means that nothing was
@@ -262,7 +262,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22, 0}
 }
 
 // ReadPoint selects the snapshot that a read observes. An absent or empty
@@ -284,13 +284,16 @@ type ReadPoint struct {
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With pinned: tells apart the snapshots that share a timestamp.
 	PinId uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
-	// In a Get without a timestamp: accept a snapshot that may be stale, which
-	// saves two round trips inside the site. The server may decline. If the
-	// response sets it, use the values only in a Commit that passes this ReadPoint
-	// and lists the keys in read_keys: its success proves that they were current.
+	// In a Get without a timestamp: accept a snapshot that may be stale or include
+	// commits in progress, which saves two round trips inside the site. The server
+	// may decline. If the response sets it, use the values only in a Commit that
+	// passes this ReadPoint and lists the keys in read_keys: its success proves
+	// that they were committed and current.
 	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
 	// With provisional: an opaque value that saves the Commit a round trip.
-	FetchToken    uint64 `protobuf:"fixed64,9,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
+	FetchToken uint64 `protobuf:"fixed64,9,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
+	// With provisional: set if the snapshot includes commits in progress.
+	Dependency    *LogDependency `protobuf:"bytes,10,opt,name=dependency,proto3" json:"dependency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +391,67 @@ func (x *ReadPoint) GetFetchToken() uint64 {
 	return 0
 }
 
+func (x *ReadPoint) GetDependency() *LogDependency {
+	if x != nil {
+		return x.Dependency
+	}
+	return nil
+}
+
+// LogDependency names the shard leader whose log has the commits in progress
+// that a read has observed. Under any other leader, the Commit is a CONFLICT.
+type LogDependency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	LeaderToken   uint64                 `protobuf:"fixed64,2,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LogDependency) Reset() {
+	*x = LogDependency{}
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LogDependency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LogDependency) ProtoMessage() {}
+
+func (x *LogDependency) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LogDependency.ProtoReflect.Descriptor instead.
+func (*LogDependency) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *LogDependency) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *LogDependency) GetLeaderToken() uint64 {
+	if x != nil {
+		return x.LeaderToken
+	}
+	return 0
+}
+
 type BeginRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ReadPoint     *ReadPoint             `protobuf:"bytes,1,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
@@ -397,7 +461,7 @@ type BeginRequest struct {
 
 func (x *BeginRequest) Reset() {
 	*x = BeginRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -409,7 +473,7 @@ func (x *BeginRequest) String() string {
 func (*BeginRequest) ProtoMessage() {}
 
 func (x *BeginRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +486,7 @@ func (x *BeginRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRequest.ProtoReflect.Descriptor instead.
 func (*BeginRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{1}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BeginRequest) GetReadPoint() *ReadPoint {
@@ -443,7 +507,7 @@ type BeginResponse struct {
 
 func (x *BeginResponse) Reset() {
 	*x = BeginResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +519,7 @@ func (x *BeginResponse) String() string {
 func (*BeginResponse) ProtoMessage() {}
 
 func (x *BeginResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +532,7 @@ func (x *BeginResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginResponse.ProtoReflect.Descriptor instead.
 func (*BeginResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{2}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BeginResponse) GetReadPoint() *ReadPoint {
@@ -501,7 +565,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +577,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +590,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{3}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GetRequest) GetKeys() [][]byte {
@@ -569,7 +633,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -581,7 +645,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -594,7 +658,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Value) GetFound() bool {
@@ -630,7 +694,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +706,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +719,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetResponse) GetValues() []*Value {
@@ -685,7 +749,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +761,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +774,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -746,7 +810,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -758,7 +822,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -771,7 +835,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -806,7 +870,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +882,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +895,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Row) GetKey() []byte {
@@ -867,7 +931,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +943,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +956,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -931,7 +995,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -943,7 +1007,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -956,7 +1020,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1014,7 +1078,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1026,7 +1090,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1039,7 +1103,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Condition) GetKind() Condition_Kind {
@@ -1095,7 +1159,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1107,7 +1171,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1120,7 +1184,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CommitRequest) GetTransactionId() []byte {
@@ -1188,7 +1252,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1200,7 +1264,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1213,7 +1277,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CommitResponse) GetCommitTimestamp() uint64 {
@@ -1234,7 +1298,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1310,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1323,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ResolveRequest) GetRequest() *CommitRequest {
@@ -1280,7 +1344,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1356,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1369,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ResolveResponse) GetCommitted() bool {
@@ -1334,7 +1398,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1410,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1423,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PinSnapshotRequest) GetReadPoint() *ReadPoint {
@@ -1385,7 +1449,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1461,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1474,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PinSnapshotResponse) GetReadPoint() *ReadPoint {
@@ -1428,7 +1492,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1504,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1517,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 type NodeAddress struct {
@@ -1467,7 +1531,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1543,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1556,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1535,7 +1599,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1611,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1624,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetTopologyResponse) GetDeploymentId() string {
@@ -1633,7 +1697,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1709,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1722,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1707,7 +1771,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1783,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1796,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1809,7 +1873,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1821,7 +1885,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1834,7 +1898,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1909,7 +1973,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +1985,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +1998,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BatchRequest) GetRequests() []*Request {
@@ -1957,7 +2021,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1969,7 +2033,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1982,7 +2046,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BatchResponse) GetResponses() []*Response {
@@ -2010,7 +2074,7 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\x8d\x02\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xc9\x02\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
@@ -2021,7 +2085,14 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x12 \n" +
 	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x1f\n" +
 	"\vfetch_token\x18\t \x01(\x06R\n" +
-	"fetchToken\"E\n" +
+	"fetchToken\x12:\n" +
+	"\n" +
+	"dependency\x18\n" +
+	" \x01(\v2\x1a.plimsoll.v1.LogDependencyR\n" +
+	"dependency\"H\n" +
+	"\rLogDependency\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
+	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\"E\n" +
 	"\fBeginRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"m\n" +
@@ -2208,99 +2279,101 @@ func file_api_plimsollv1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(SiteRole)(0),               // 0: plimsoll.v1.SiteRole
 	(Mutation_Kind)(0),          // 1: plimsoll.v1.Mutation.Kind
 	(Condition_Kind)(0),         // 2: plimsoll.v1.Condition.Kind
 	(Error_Code)(0),             // 3: plimsoll.v1.Error.Code
 	(*ReadPoint)(nil),           // 4: plimsoll.v1.ReadPoint
-	(*BeginRequest)(nil),        // 5: plimsoll.v1.BeginRequest
-	(*BeginResponse)(nil),       // 6: plimsoll.v1.BeginResponse
-	(*GetRequest)(nil),          // 7: plimsoll.v1.GetRequest
-	(*Value)(nil),               // 8: plimsoll.v1.Value
-	(*GetResponse)(nil),         // 9: plimsoll.v1.GetResponse
-	(*KeyRange)(nil),            // 10: plimsoll.v1.KeyRange
-	(*ScanRequest)(nil),         // 11: plimsoll.v1.ScanRequest
-	(*Row)(nil),                 // 12: plimsoll.v1.Row
-	(*ScanResponse)(nil),        // 13: plimsoll.v1.ScanResponse
-	(*Mutation)(nil),            // 14: plimsoll.v1.Mutation
-	(*Condition)(nil),           // 15: plimsoll.v1.Condition
-	(*CommitRequest)(nil),       // 16: plimsoll.v1.CommitRequest
-	(*CommitResponse)(nil),      // 17: plimsoll.v1.CommitResponse
-	(*ResolveRequest)(nil),      // 18: plimsoll.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 19: plimsoll.v1.ResolveResponse
-	(*PinSnapshotRequest)(nil),  // 20: plimsoll.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil), // 21: plimsoll.v1.PinSnapshotResponse
-	(*GetTopologyRequest)(nil),  // 22: plimsoll.v1.GetTopologyRequest
-	(*NodeAddress)(nil),         // 23: plimsoll.v1.NodeAddress
-	(*GetTopologyResponse)(nil), // 24: plimsoll.v1.GetTopologyResponse
-	(*Error)(nil),               // 25: plimsoll.v1.Error
-	(*Request)(nil),             // 26: plimsoll.v1.Request
-	(*Response)(nil),            // 27: plimsoll.v1.Response
-	(*BatchRequest)(nil),        // 28: plimsoll.v1.BatchRequest
-	(*BatchResponse)(nil),       // 29: plimsoll.v1.BatchResponse
+	(*LogDependency)(nil),       // 5: plimsoll.v1.LogDependency
+	(*BeginRequest)(nil),        // 6: plimsoll.v1.BeginRequest
+	(*BeginResponse)(nil),       // 7: plimsoll.v1.BeginResponse
+	(*GetRequest)(nil),          // 8: plimsoll.v1.GetRequest
+	(*Value)(nil),               // 9: plimsoll.v1.Value
+	(*GetResponse)(nil),         // 10: plimsoll.v1.GetResponse
+	(*KeyRange)(nil),            // 11: plimsoll.v1.KeyRange
+	(*ScanRequest)(nil),         // 12: plimsoll.v1.ScanRequest
+	(*Row)(nil),                 // 13: plimsoll.v1.Row
+	(*ScanResponse)(nil),        // 14: plimsoll.v1.ScanResponse
+	(*Mutation)(nil),            // 15: plimsoll.v1.Mutation
+	(*Condition)(nil),           // 16: plimsoll.v1.Condition
+	(*CommitRequest)(nil),       // 17: plimsoll.v1.CommitRequest
+	(*CommitResponse)(nil),      // 18: plimsoll.v1.CommitResponse
+	(*ResolveRequest)(nil),      // 19: plimsoll.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 20: plimsoll.v1.ResolveResponse
+	(*PinSnapshotRequest)(nil),  // 21: plimsoll.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil), // 22: plimsoll.v1.PinSnapshotResponse
+	(*GetTopologyRequest)(nil),  // 23: plimsoll.v1.GetTopologyRequest
+	(*NodeAddress)(nil),         // 24: plimsoll.v1.NodeAddress
+	(*GetTopologyResponse)(nil), // 25: plimsoll.v1.GetTopologyResponse
+	(*Error)(nil),               // 26: plimsoll.v1.Error
+	(*Request)(nil),             // 27: plimsoll.v1.Request
+	(*Response)(nil),            // 28: plimsoll.v1.Response
+	(*BatchRequest)(nil),        // 29: plimsoll.v1.BatchRequest
+	(*BatchResponse)(nil),       // 30: plimsoll.v1.BatchResponse
 }
 var file_api_plimsollv1_kv_proto_depIdxs = []int32{
-	4,  // 0: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 1: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 2: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	8,  // 3: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
-	4,  // 4: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	10, // 5: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
-	4,  // 6: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	12, // 7: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
-	4,  // 8: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	1,  // 9: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	2,  // 10: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 11: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	10, // 12: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	15, // 13: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	14, // 14: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	16, // 15: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 16: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 17: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 18: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	23, // 19: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 20: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	5,  // 21: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	7,  // 22: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	11, // 23: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	16, // 24: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	18, // 25: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	20, // 26: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	22, // 27: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	6,  // 28: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	9,  // 29: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	13, // 30: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	17, // 31: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	19, // 32: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	21, // 33: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	24, // 34: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	25, // 35: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	26, // 36: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	27, // 37: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	5,  // 38: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	7,  // 39: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	11, // 40: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	16, // 41: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	18, // 42: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	20, // 43: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	22, // 44: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	28, // 45: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	6,  // 46: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	9,  // 47: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	13, // 48: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	17, // 49: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	19, // 50: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	21, // 51: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	24, // 52: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	29, // 53: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	46, // [46:54] is the sub-list for method output_type
-	38, // [38:46] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	5,  // 0: plimsoll.v1.ReadPoint.dependency:type_name -> plimsoll.v1.LogDependency
+	4,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	9,  // 4: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
+	4,  // 5: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 6: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
+	4,  // 7: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	13, // 8: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
+	4,  // 9: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	1,  // 10: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
+	2,  // 11: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	4,  // 12: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 13: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	16, // 14: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	15, // 15: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	17, // 16: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	4,  // 17: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 18: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	0,  // 19: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	24, // 20: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	3,  // 21: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	6,  // 22: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	8,  // 23: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	12, // 24: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	17, // 25: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	19, // 26: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	21, // 27: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	23, // 28: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	7,  // 29: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	10, // 30: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	14, // 31: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	18, // 32: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	20, // 33: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	22, // 34: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	25, // 35: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	26, // 36: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	27, // 37: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	28, // 38: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	6,  // 39: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 40: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	12, // 41: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	17, // 42: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	19, // 43: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	21, // 44: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	23, // 45: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	29, // 46: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 47: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	10, // 48: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	14, // 49: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	18, // 50: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	20, // 51: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	22, // 52: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	25, // 53: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	30, // 54: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	47, // [47:55] is the sub-list for method output_type
+	39, // [39:47] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }
@@ -2308,15 +2381,15 @@ func file_api_plimsollv1_kv_proto_init() {
 	if File_api_plimsollv1_kv_proto != nil {
 		return
 	}
-	file_api_plimsollv1_kv_proto_msgTypes[6].OneofWrappers = []any{}
-	file_api_plimsollv1_kv_proto_msgTypes[10].OneofWrappers = []any{}
+	file_api_plimsollv1_kv_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_plimsollv1_kv_proto_msgTypes[11].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_kv_proto_rawDesc), len(file_api_plimsollv1_kv_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -108,6 +108,9 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		if isProvisional(call.readPoint) {
 			prepare.VoteFloor = uint64(g.epochs.newest.Timestamp())
 		}
+		if dependency := call.readPoint.GetDependency(); dependency.GetShard() == prepare.Shard {
+			prepare.LeaderToken = dependency.GetLeaderToken()
+		}
 		g.router.startExchange(&t.participants[index].exchange, prepare)
 	}
 }

@@ -27,6 +27,7 @@ type getOperation struct {
 	// isProvisional lets the leader of the only part choose the timestamp (T5).
 	isProvisional bool
 	fetchToken    uint64
+	dependency    *pb.LogDependency
 	// values holds the answered prefix of the requested keys, and byteCount its size.
 	values    []*pb.Value
 	byteCount int
@@ -81,10 +82,9 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 }
 
 func (get *getOperation) start(g *Gateway, call *Call) {
-	if get.isProvisional {
-		get.fetchToken = g.epochs.requestFetch()
-	}
 	switch {
+	case get.isProvisional:
+		get.startProvisionalRead(g, call)
 	case get.isUnlock:
 		// A lost unlock costs only the lock's expiry time, so it is sent once.
 		for index, part := range get.parts {
@@ -96,23 +96,27 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 	case get.lockOwner != 0:
 		get.lockNextPart(g, call)
 	default:
-		get.startReading(g, call)
-	}
-}
-
-func (get *getOperation) startReading(g *Gateway, call *Call) {
-	if get.isProvisional {
-		g.startRead(&call.requests[0], &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, Provisional: true})
-	} else {
 		g.acquireTimestamp(call)
 	}
 }
 
-// lockNextPart requests the locks of the next part or, after the last part, starts reading.
+// startProvisionalRead locks and reads in one exchange, and meanwhile fetches the epoch for the commit.
+func (get *getOperation) startProvisionalRead(g *Gateway, call *Call) {
+	get.fetchToken, get.lockedCount = g.epochs.requestFetch(), 1
+	request, read := &call.requests[0], &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, Provisional: true}
+	if get.lockOwner == 0 {
+		g.startRead(request, read)
+		return
+	}
+	g.registerRead(request, read)
+	g.router.startExchange(&request.exchange, &wire.Lock{Shard: read.Shard, RequestId: read.RequestId, Owner: get.lockOwner, Keys: read.Keys, Read: read})
+}
+
+// lockNextPart requests the locks of the next part or, after the last part, the timestamp.
 func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
 	index := get.lockedCount
 	if index == len(get.parts) {
-		get.startReading(g, call)
+		g.acquireTimestamp(call)
 		return
 	}
 	request := &call.requests[index]
@@ -148,6 +152,9 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
+		if result.LeaderToken != 0 {
+			get.dependency = &pb.LogDependency{Shard: result.Shard, LeaderToken: result.LeaderToken}
+		}
 	}
 	if len(result.Values) == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
@@ -177,7 +184,7 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	}
 	point := g.newReadPoint(call)
 	if get.isProvisional {
-		point.Provisional, point.FetchToken = true, get.fetchToken
+		point.Provisional, point.FetchToken, point.Dependency = true, get.fetchToken, get.dependency
 	}
 	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point}
 	g.finishRead(call, get.lockOwner == 0 && call.readPoint.GetMinTimestamp() == 0)

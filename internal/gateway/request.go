@@ -48,11 +48,16 @@ func (g *Gateway) cancelRequest(request *shardRequest) {
 
 // startRead completes read with its call's read point and sends it.
 func (g *Gateway) startRead(request *shardRequest, read *wire.Read) {
+	g.registerRead(request, read)
+	g.router.startExchange(&request.exchange, read)
+}
+
+// registerRead completes read with its call's read point and a request ID.
+func (g *Gateway) registerRead(request *shardRequest, read *wire.Read) {
 	call := request.call
 	read.Shard, read.RequestId = uint32(request.shard), g.registerRequest(request)
 	read.Timestamp, read.Timeline = uint64(call.timestamp), g.getTimeline()
 	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
-	g.router.startExchange(&request.exchange, read)
 }
 
 func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {

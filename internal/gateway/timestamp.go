@@ -72,7 +72,7 @@ func (g *Gateway) newReadPoint(call *Call) *pb.ReadPoint {
 		PinId:     call.readPoint.GetPinId(),
 	}
 	if isProvisional(call.readPoint) {
-		point.Provisional, point.FetchToken = true, call.readPoint.FetchToken
+		point.Provisional, point.FetchToken, point.Dependency = true, call.readPoint.FetchToken, call.readPoint.Dependency
 	}
 	if wallTime := g.progress.GetVisibleWallTime(); point.Standby && wallTime != 0 {
 		age := max(0, g.env.WallTime().Sub(time.Unix(0, wallTime)))

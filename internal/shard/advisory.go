@@ -71,6 +71,10 @@ func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [
 		})
 		return
 	}
+	if request.Read != nil {
+		l.receiveRead(from, request.Read)
+		return
+	}
 	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 

@@ -63,6 +63,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 // closingState remembers the records that a leader has appended last.
 type closingState struct {
 	closed      kv.Timestamp
+	horizon     kv.Timestamp
 	nextHorizon time.Duration
 	// appendTime is when the newest close record was appended.
 	appendTime time.Duration
@@ -106,6 +107,7 @@ func (l *leader) maybeRaiseHorizon() {
 	limit := r.getProgress().GetWatermark()
 	// Strictly below: a transaction may have its commit timestamp at the limit.
 	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
+		l.closing.horizon = max(l.closing.horizon, horizon)
 		l.appendRecords().AddHorizon(horizon)
 	}
 }

@@ -39,6 +39,9 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)
+			if commitTimestamp != 0 {
+				l.publishPendingWrites(t, commitTimestamp)
+			}
 		}
 	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN && !l.isLogSaturated():
 		l.forceVote(id)

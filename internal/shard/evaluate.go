@@ -11,8 +11,11 @@ import (
 )
 
 // validateReads checks that nothing t read has a version above its start timestamp.
-func validateReads(store *storage.Store, t *transaction) (failure wire.Failure, key []byte) {
-	start := kv.Timestamp(t.request.StartTimestamp)
+func (l *leader) validateReads(t *transaction) (failure wire.Failure, key []byte) {
+	store, start := l.replica.store, kv.Timestamp(t.request.StartTimestamp)
+	if token := t.request.LeaderToken; token != 0 && token != l.token {
+		return wire.Failure_FAILURE_CONFLICT, nil
+	}
 	if len(t.request.ReadKeys)+len(t.claim.ReadRanges) > 0 && start < store.CheckpointTimestamp() {
 		return wire.Failure_FAILURE_EXPIRED, nil
 	}
@@ -37,7 +40,7 @@ type evaluation struct {
 	key     []byte
 }
 
-// evaluate checks t against the latest committed rows. No lock may conflict with t.
+// evaluate checks t against the latest committed rows. No other transaction may hold a conflicting lock on them.
 func (l *leader) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
 	for _, condition := range t.request.Conditions {

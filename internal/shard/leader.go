@@ -29,6 +29,8 @@ const (
 type leader struct {
 	replica *replica
 	env     actor.Env
+	// token is random, and tells this leader from every other (C6).
+	token uint64
 
 	// entry has the records that are not proposed yet. Their order is final.
 	entry shardstate.EntryBuilder
@@ -70,7 +72,7 @@ type leader struct {
 func newLeader(r *replica) *leader {
 	w, mode := r.worker, r.state.Mode()
 	l := &leader{
-		replica: r, env: w.env, mode: mode,
+		replica: r, env: w.env, token: w.env.Random() | 1, mode: mode,
 		maxTimestamp:  max(r.state.Closed(), r.state.LastCommit()),
 		transactions:  map[kv.TxnID]*transaction{},
 		locks:         locks.NewTable[*transaction](),

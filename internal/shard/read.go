@@ -89,6 +89,9 @@ func (rd *read) get(loaded *storage.Load) {
 		key := rd.request.Keys[len(rd.result.Values)]
 		if rd.leader != nil {
 			if writer, found := rd.leader.locks.FindWriter(key, at); found {
+				if rd.addPendingValue(writer, key) {
+					continue
+				}
 				rd.leader.waitForRelease(writer, rd.run)
 				return
 			}

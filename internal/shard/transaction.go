@@ -34,6 +34,8 @@ type transaction struct {
 	claim   locks.Claim
 	// vote is not zero exactly while the transaction holds locks.
 	vote kv.Timestamp
+	// commitTimestamp is set once the leader has appended a record whose application commits the transaction.
+	commitTimestamp kv.Timestamp
 
 	// coordinator and inquirers are sent the next applied status.
 	coordinator kv.NodeID
@@ -47,7 +49,7 @@ type transaction struct {
 	// resolveAt is when a prepared transaction is next reported as in doubt.
 	resolveAt  time.Duration
 	isReported bool
-	// waiters are resumed when the locks are released.
+	// waiters are resumed when commitTimestamp is set, and when the locks are released.
 	waiters []func()
 }
 
@@ -94,7 +96,7 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 		t.inquirers = nil
 	}
 	if status.State != wire.TxnState_TXN_STATE_PREPARED {
-		l.finish(t, status)
+		l.finish(t)
 	} else if t.phase == phaseVoting {
 		t.phase, t.resolveAt = phasePrepared, l.env.Now()+getResolutionDelay(t.request)
 	}
@@ -105,18 +107,19 @@ func (l *leader) newVote(id kv.TxnID, status shardstate.Status) *wire.Vote {
 }
 
 // finish releases the locks of a transaction whose outcome is applied.
-func (l *leader) finish(t *transaction, status shardstate.Status) {
+func (l *leader) finish(t *transaction) {
 	t.phase = phaseFinished
 	delete(l.transactions, t.id)
 	if t.vote == 0 {
 		return
 	}
 	l.locks.Release(t)
+	l.scheduleWaiters(t)
+}
+
+func (l *leader) scheduleWaiters(t *transaction) {
 	l.resumable = append(l.resumable, t.waiters...)
 	t.waiters = nil
-	if owner := t.request.GetLockOwner(); owner != 0 && t.isCrossShard() && status.State == wire.TxnState_TXN_STATE_COMMITTED {
-		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
-	}
 }
 
 // waitForRelease calls resume after holder has released its locks or, if holder

@@ -74,12 +74,11 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 		l.refuse(t, failure, nil)
 		return
 	}
-	if failure, key := validateReads(l.replica.store, t); failure != wire.Failure_FAILURE_NONE {
+	if failure, key := l.validateReads(t); failure != wire.Failure_FAILURE_NONE {
 		l.refuse(t, failure, key)
 		return
 	}
-	if holder, key, found := l.locks.FindConflict(&t.claim); found {
-		l.waitOrDie(t, holder, key)
+	if l.waitForLocks(t) {
 		return
 	}
 	if l.waitForAdvisoryLocks(t) {
@@ -124,9 +123,9 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 		return
 	}
 	l.appendRecords().AddCommit(t.id, vote, t.claim.Mutations)
-	// The vote is the commit timestamp, so the next owner's read waits for it.
-	if owner := t.request.LockOwner; owner != 0 {
-		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
+	// A horizon record ahead in the log is all that can override this vote (C4).
+	if t.id.Epoch().Timestamp() > max(l.closing.horizon, l.replica.state.Horizon()) {
+		l.publishPendingWrites(t, vote)
 	}
 }
 

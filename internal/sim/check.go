@@ -107,7 +107,9 @@ func (s *simulation) replayTimeline(line *timeline) {
 		m.applyMutations(t.request, t.commitTimestamp)
 	}
 	for _, c := range s.history.reads {
-		if _, point := c.getReadPoints(); point.Timeline == line.getID() {
+		// A read of pending writes promises nothing unless its transaction commits.
+		requested, point := c.getReadPoints()
+		if hasPendingWrites := point.Dependency != nil && requested.Timestamp == 0; point.Timeline == line.getID() && !hasPendingWrites {
 			s.checkRead(m, c, point)
 		}
 	}
@@ -128,6 +130,10 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 	if read := s.history.provisionalReads[request.ReadPoint]; read != nil {
 		s.counts["commit after a provisional read"]++
 		completed = max(begin, read.getProgress(t.timeline).completed)
+		if request.ReadPoint.Dependency != nil {
+			s.counts["commit after a read of pending writes"]++
+			s.checkRead(m, read, request.ReadPoint)
+		}
 	}
 	if t.commitTimestamp <= completed {
 		s.fail("P4 real-time order", "transaction %v committed at %v, but began after a call at %v had finished", t.id, t.commitTimestamp, completed)

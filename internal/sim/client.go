@@ -137,10 +137,7 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 		}
 		epoch, request.ReadPoint = kv.Epoch(topology.Epoch), &pb.ReadPoint{Timeline: topology.Timelines[len(topology.Timelines)-1]}
 	}
-	id := kv.NewTxnID(epoch, 0, c.sim.random.Uint64())
-	request.TransactionId = id.Append(nil)
-	addMarkers(request, id)
-	c.commits = append(c.commits, request)
+	c.assignID(request, epoch)
 	response := c.callPrimary(&pb.Request{Commit: request})
 	if response != nil && response.Error.GetCode() != pb.Error_OUTCOME_UNKNOWN {
 		return response.Error == nil
@@ -151,6 +148,13 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 		}
 	}
 	return false
+}
+
+func (c *client) assignID(request *pb.CommitRequest, epoch kv.Epoch) {
+	id := kv.NewTxnID(epoch, 0, c.sim.random.Uint64())
+	request.TransactionId = id.Append(nil)
+	addMarkers(request, id)
+	c.commits = append(c.commits, request)
 }
 
 func (c *client) resolve(request *pb.CommitRequest) *pb.ResolveResponse {

@@ -26,6 +26,7 @@ const (
 // clientOperations is drawn from uniformly, so repeats are weights.
 var clientOperations = []func(*client){
 	(*client).appendToLists, (*client).appendToLists, (*client).appendToLists,
+	(*client).appendToHotList,
 	(*client).transferAmount, (*client).transferAmount, (*client).transferAmount,
 	(*client).updateFlag, (*client).updateFlag,
 	(*client).updateRange,
@@ -55,11 +56,27 @@ func (c *client) drawValue() []byte { return fmt.Appendf(nil, "%04x,", c.sim.ran
 
 // appendToLists reads lists and appends to some of them, which would allow write skew without validation.
 func (c *client) appendToLists() {
-	s := c.sim
-	get := &pb.GetRequest{Keys: c.drawKeys(listPrefix, 3)}
-	if s.drawChance(0.6) {
-		get.Keys, get.ReadPoint = c.drawKeys(listPrefix, 1), &pb.ReadPoint{Provisional: true}
+	c.readAndAppend(&pb.GetRequest{Keys: c.drawKeys(listPrefix, 3), ReadPoint: &pb.ReadPoint{Provisional: c.sim.drawChance(0.5)}})
+}
+
+// appendToHotList runs two transactions on one list at once, so that the second often reads a pending write.
+func (c *client) appendToHotList() {
+	s, key := c.sim, formatKey(listPrefix, 0)
+	newGet := func() *pb.GetRequest {
+		return &pb.GetRequest{Keys: [][]byte{key}, ReadPoint: &pb.ReadPoint{Provisional: true}}
 	}
+	if read := c.callPrimary(&pb.Request{Get: newGet()}).GetGet(); read != nil {
+		first := &pb.CommitRequest{ReadPoint: read.ReadPoint, ReadKeys: [][]byte{key}}
+		first.Mutations = []*pb.Mutation{drawElement(s, newPut(key, c.drawValue()), &pb.Mutation{Kind: pb.Mutation_DELETE, Key: key})}
+		c.assignID(first, kv.Timestamp(read.ReadPoint.Timestamp).Epoch())
+		s.submit(c.lastMachine, &pb.Request{Commit: first}, func(*pb.Response) {})
+		c.process.sleep(s.drawDuration(0, 2*time.Millisecond))
+		c.readAndAppend(newGet())
+	}
+}
+
+func (c *client) readAndAppend(get *pb.GetRequest) {
+	s := c.sim
 	if s.drawChance(0.2) {
 		get.LockOwner = s.random.Uint64()
 	}

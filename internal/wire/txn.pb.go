@@ -295,7 +295,9 @@ type ReadResult struct {
 	Rows   []*plimsollv1.Row   `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	More   bool                `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
 	// The timestamp that the leader chose for a provisional Read.
-	Timestamp     uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// Not zero if that snapshot includes writes that this leader has not applied yet.
+	LeaderToken   uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -379,15 +381,24 @@ func (x *ReadResult) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetLeaderToken() uint64 {
+	if x != nil {
+		return x.LeaderToken
+	}
+	return 0
+}
+
 // Lock queues for the advisory locks on keys, or releases them. The leader
 // answers with an empty ReadResult on the grant, or after a bounded wait.
 type Lock struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Owner         uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
-	Unlock        bool                   `protobuf:"varint,5,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Owner     uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	Keys      [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
+	Unlock    bool                   `protobuf:"varint,5,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	// If set, the grant starts this read, whose result is the answer.
+	Read          *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -455,6 +466,13 @@ func (x *Lock) GetUnlock() bool {
 		return x.Unlock
 	}
 	return false
+}
+
+func (x *Lock) GetRead() *Read {
+	if x != nil {
+		return x.Read
+	}
+	return nil
 }
 
 // Pin creates, extends or releases a pinned snapshot. It goes to every replica
@@ -707,7 +725,9 @@ type Prepare struct {
 	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	// If start_timestamp is provisional: the vote must be above this timestamp,
 	// which is at or above an epoch fetched after the transaction began (T1).
-	VoteFloor     uint64 `protobuf:"varint,14,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
+	VoteFloor uint64 `protobuf:"varint,14,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
+	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (C6).
+	LeaderToken   uint64 `protobuf:"fixed64,15,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +856,13 @@ func (x *Prepare) GetHold() bool {
 func (x *Prepare) GetVoteFloor() uint64 {
 	if x != nil {
 		return x.VoteFloor
+	}
+	return 0
+}
+
+func (x *Prepare) GetLeaderToken() uint64 {
+	if x != nil {
+		return x.LeaderToken
 	}
 	return 0
 }
@@ -1352,7 +1379,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"byte_limit\x18\n" +
 	" \x01(\rR\tbyteLimit\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\xf7\x01\n" +
+	"\vprovisional\x18\v \x01(\bR\vprovisional\"\x9a\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1362,14 +1389,16 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06values\x18\x04 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x12$\n" +
 	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"}\n" +
+	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
+	"\fleader_token\x18\b \x01(\x06R\vleaderToken\"\xa6\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06unlock\x18\x05 \x01(\bR\x06unlock\"\xa2\x01\n" +
+	"\x06unlock\x18\x05 \x01(\bR\x06unlock\x12'\n" +
+	"\x04read\x18\x06 \x01(\v2\x13.plimsoll.wire.ReadR\x04read\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1389,7 +1418,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xd1\x03\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xf4\x03\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1410,7 +1439,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
 	"\x04hold\x18\r \x01(\bR\x04hold\x12\x1d\n" +
 	"\n" +
-	"vote_floor\x18\x0e \x01(\x04R\tvoteFloor\"i\n" +
+	"vote_floor\x18\x0e \x01(\x04R\tvoteFloor\x12!\n" +
+	"\fleader_token\x18\x0f \x01(\x06R\vleaderToken\"i\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1508,16 +1538,17 @@ var file_internal_wire_txn_proto_depIdxs = []int32{
 	0,  // 1: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
 	17, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
 	18, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
-	0,  // 4: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	16, // 5: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	19, // 6: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
-	1,  // 7: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
-	0,  // 8: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
+	0,  // 5: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
+	16, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	19, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	1,  // 8: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
+	0,  // 9: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }
