@@ -40,3 +40,14 @@ the log files, `--restored`, or a leader that remembers more than the log holds)
 outside the library was the first idea. The library, however, treats `ErrCompacted` followed by
 `ErrSnapshotTemporarilyUnavailable` as "try this follower later", so the cache reports a miss that way, loads
 the entries in the background and nudges the library. That is about 40 lines and keeps its flow control.
+
+## An old tail that is long enough
+
+The first check compared only lengths: a log shorter than the leader remembers. The simulator found a disk that
+was copied while it held an uncommitted entry 95 of term 2, and restored after the replica had acknowledged
+entry 95 of term 3. The lengths matched, the next heartbeat said "commit 95", and the replica applied the wrong
+entry. It showed only as a follower that never synchronized again, in 1 of 600 seeds.
+
+A follower now ignores a heartbeat's commit index until its last entry has the leader's term; appends carry the
+index too, and they compare terms. An append that contradicts an acknowledged entry marks the disk as suspect
+and ends the term, like a short log.

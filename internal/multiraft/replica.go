@@ -48,6 +48,9 @@ type Replica struct {
 	applied *wire.LogPosition
 	// lastIndex and lastTerm include entries that are not durable yet.
 	lastIndex, lastTerm uint64
+	// acknowledged has the term and commit index of the latest heartbeat. That
+	// term's leader counts the entries up to the index as acknowledged.
+	acknowledged logEnd
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite

@@ -124,9 +124,32 @@ func (r *Replica) admitMessage(message *wire.Raft) bool {
 		if r.MayAnswer() && message.Term >= r.Term() && message.Commit > r.lastIndex {
 			r.suspectDisk(message.Commit)
 		}
+		if message.Term >= r.acknowledged.term {
+			r.acknowledged = logEnd{message.Term, message.Commit}
+		}
+		// A rolled-back disk may hold entries that this leader has overwritten. Only
+		// an entry of the leader's own term proves that the log is a prefix of its log.
+		if r.lastTerm != message.Term {
+			message.Commit = 0
+		}
+	case raftpb.MsgApp:
+		if r.MayAnswer() && r.contradictsAcknowledgment(message) {
+			r.suspectDisk(r.acknowledged.index)
+			r.check.mustEndTerm = message.Term
+		}
 	default:
 	}
 	return r.MayAnswer()
+}
+
+// contradictsAcknowledgment reports whether the entry before those of message is
+// one that the leader counts as acknowledged, and has another term in this log.
+func (r *Replica) contradictsAcknowledgment(message *wire.Raft) bool {
+	if message.Term != r.Term() || message.Term != r.acknowledged.term || message.Index > r.acknowledged.index {
+		return false
+	}
+	term, err := r.log.Term(message.Index)
+	return err == nil && term != message.LogTerm
 }
 
 func (r *Replica) tickCheck() {

@@ -157,6 +157,30 @@ func TestUndeclaredRollbackIsNoticedByReachablePeer(t *testing.T) {
 	c.requireEqualReplicas(1, 1, 2, 3, 4)
 }
 
+func TestRestoredDiskCommitsNoOverwrittenEntry(t *testing.T) {
+	for _, isDeclared := range []bool{true, false} {
+		c := newCluster(t, 1)
+		c.commit(newPut("key", "committed"))
+		// Without close records, the new leader's log is as long as the saved one.
+		c.isSequencerDown = true
+		deposed := c.waitForLeader(c.primary)
+		c.setIsolated(deposed, true)
+		c.send(deposed, c.newPrepare(newPut("key", "overwritten")))
+		restore := c.saveDisk(deposed)
+		c.advance(500 * time.Millisecond)
+		c.setIsolated(deposed, false)
+		c.advance(500 * time.Millisecond)
+		restore(isDeclared)
+		c.start(deposed)
+		c.advance(time.Second)
+		c.isSequencerDown = false
+		c.advance(time.Second)
+		c.waitForVoters(c.primary, 1, 2, 3)
+		c.requireEqualReplicas(1, 1, 2, 3, 4)
+		c.requireValue("key", "committed")
+	}
+}
+
 func TestRestartNeedsOnlyMajority(t *testing.T) {
 	c := newCluster(t, 1)
 	c.commit(newPut("key", "1"))
