@@ -27,6 +27,7 @@ var faultKinds = []faultKind{
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"unreliable message kind", (*simulation).degradeMessageKind},
 	{"election without epochs", (*simulation).electWithoutEpochs},
+	{"deposed leader", (*simulation).isolateFromShardGroups},
 	{"long doubt", (*simulation).blockDecisions},
 	{"connection reset", (*simulation).resetConnections},
 	{"unreliable clients", (*simulation).degradeClients},
@@ -207,6 +208,22 @@ func (s *simulation) electWithoutEpochs() bool {
 	}})
 	s.scheduleFault(drawElement(s, (*simulation).crashNode, (*simulation).restartNode, (*simulation).partitionNodes))
 	return true
+}
+
+// isolateFromShardGroups deposes a node's shard leaders without their knowledge. The
+// node keeps its epochs and clients, and its pending writes are lost (T5, C6).
+func (s *simulation) isolateFromShardGroups() bool {
+	victim := s.drawVictim()
+	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
+		switch message.(type) {
+		case *wire.Heartbeat:
+			return from == victim
+		case *wire.Raft, *wire.TermQuery, *wire.TermConfirmation:
+			return (from == victim || to == victim) && wire.GetShard(message) != kv.ControlGroup
+		default:
+			return false
+		}
+	}})
 }
 
 // blockDecisions keeps one shard's prepares undecided while the outcome retention passes (C4).

@@ -84,6 +84,11 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 	if read == nil {
 		return
 	}
+	if read.ReadPoint.Dependency != nil && s.drawChance(0.2) {
+		// The commit may then reach a leader that lacks the pending write.
+		c.process.sleep(s.drawDuration(0, 600*time.Millisecond))
+		c.lastMachine = s.drawMachine(c.primarySite)
+	}
 	c.maybeDelay()
 	request := &pb.CommitRequest{ReadPoint: read.ReadPoint, ReadKeys: get.Keys, LockOwner: get.LockOwner}
 	for index, key := range get.Keys[:1+s.random.IntN(len(get.Keys))] {
