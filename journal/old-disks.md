@@ -51,3 +51,7 @@ entry. It showed only as a follower that never synchronized again, in 1 of 600 s
 A follower now ignores a heartbeat's commit index until its last entry has the leader's term; appends carry the
 index too, and they compare terms. An append that contradicts an acknowledged entry marks the disk as suspect
 and ends the term, like a short log.
+
+Another seed showed that ending the term cannot be left to the leader's answer to the check: the check can
+complete without that answer, and the replica then suspected its disk at every heartbeat. The message that
+gives the proof now names the term to end.

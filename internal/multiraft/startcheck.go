@@ -80,15 +80,15 @@ func (r *Replica) startCheck() {
 	}
 }
 
-// suspectDisk reacts to proof that this replica has forgotten entries.
-func (r *Replica) suspectDisk(acknowledgedIndex uint64) {
+// suspectDisk reacts to proof, from the leader of leaderTerm, that this replica has forgotten entries.
+func (r *Replica) suspectDisk(leaderTerm, acknowledgedIndex uint64) {
 	r.host.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
 		"group", r.group, "last_index", r.lastIndex, "acknowledged_index", acknowledgedIndex)
 	r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group), Value: []byte{1}}}}, nil)
 	if r.check == nil || r.check.hasReports {
 		r.startCheck()
 	}
-	r.check.isSuspect = true
+	r.check.isSuspect, r.check.mustEndTerm = true, max(r.check.mustEndTerm, leaderTerm)
 }
 
 // MayAnswer reports whether the replica may vouch for its term.
@@ -122,7 +122,7 @@ func (r *Replica) admitMessage(message *wire.Raft) bool {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index is at most what this replica acknowledged.
 		if r.MayAnswer() && message.Term >= r.Term() && message.Commit > r.lastIndex {
-			r.suspectDisk(message.Commit)
+			r.suspectDisk(message.Term, message.Commit)
 		}
 		if message.Term >= r.acknowledged.term {
 			r.acknowledged = logEnd{message.Term, message.Commit}
@@ -134,8 +134,7 @@ func (r *Replica) admitMessage(message *wire.Raft) bool {
 		}
 	case raftpb.MsgApp:
 		if r.MayAnswer() && r.contradictsAcknowledgment(message) {
-			r.suspectDisk(r.acknowledged.index)
-			r.check.mustEndTerm = message.Term
+			r.suspectDisk(message.Term, r.acknowledged.index)
 		}
 	default:
 	}
@@ -229,7 +228,7 @@ func (r *Replica) receiveLogReport(report *wire.LogReport) {
 	}
 	if report.AcknowledgedIndex > r.lastIndex && report.Term >= r.Term() {
 		if !check.isSuspect {
-			r.suspectDisk(report.AcknowledgedIndex)
+			r.suspectDisk(report.Term, report.AcknowledgedIndex)
 		}
 		// A leader never lowers its record of a follower, so its term has to end.
 		check.mustEndTerm = max(check.mustEndTerm, report.Term)
