@@ -213,7 +213,7 @@ func (s *simulation) electWithoutEpochs() bool {
 // isolateFromShardGroups deposes a node's shard leaders without their knowledge. The
 // node keeps its epochs and clients, and its pending writes are lost (T5, C6).
 func (s *simulation) isolateFromShardGroups() bool {
-	victim := s.drawVictim()
+	victim := s.drawTarget()
 	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
 		switch message.(type) {
 		case *wire.Heartbeat:
