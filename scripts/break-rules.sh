@@ -44,6 +44,8 @@ break_rule "T2 a new leader votes without a fresh epoch" shard/vote.go \
 	'!ok || !l.hasFreshEpoch' '!ok'
 break_rule "T2 reads do not confirm the leadership" shard/read.go \
 	'rd.round = l.requestConfirmation(at)' ''
+break_rule "T5 a provisional transaction votes without a fresh epoch" gateway/commit.go \
+	'prepare.VoteFloor = uint64(g.epochs.newest.Timestamp())' ''
 break_rule "C1 a timeout aborts" gateway/transaction.go \
 	'g.preparing.popExpired(now) {' 'g.preparing.popExpired(now) { g.decide(t, outcome{err: convertFailure(0, nil)}); continue'
 break_rule "C1 a no vote is not replicated" shard/vote.go \

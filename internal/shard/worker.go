@@ -159,6 +159,11 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.Digest:
 		w.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.DiffRequest:
+		// A voter that has lost its replica must not be waited for as a source.
+		if !w.changing[kv.ShardID(shard)] {
+			w.env.Send(from, &wire.DiffResponse{Shard: shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
+		}
 	}
 }
 

@@ -155,6 +155,7 @@ func (s *simulation) checkExportFinished(p *process) error {
 	if len(s.monitor.timelineOrder) == 1 {
 		return nil
 	}
+	s.waitForRoles(p)
 	for range pollCount {
 		for _, site := range s.scenario.deployment.Sites {
 			if status := s.listMembers(site.Name)[0].instance.node.Agent.GetStatus(); status.LostBatchCount > 0 {

@@ -49,6 +49,9 @@ var faultKinds = []faultKind{
 type faultState struct {
 	// undos end the faults. Each has an effect only the first time.
 	undos []func()
+	// rollbacks replace a disk by an old copy that is not marked as such. Only
+	// peers that are reachable can notice that, so they run after healing.
+	rollbacks []func()
 	// healTime is when the last fault was healed, or zero before that.
 	healTime time.Duration
 	// clientLossChance is the probability that a client's request or reply is lost or late.
@@ -290,7 +293,7 @@ func (s *simulation) loseDisk() bool {
 		return false
 	}
 	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, site.Name)
-	backup, kind := m.disk.clone(), drawElement(s, "wiped", "log lost", "restored")
+	backup, kind := m.disk.clone(), drawElement(s, "wiped", "log lost", "restored", "rolled back")
 	s.counts["disk "+kind]++
 	replaceDisk := func() {
 		m.logger.Info("replacing the disk", "kind", kind)
@@ -300,17 +303,23 @@ func (s *simulation) loseDisk() bool {
 			m.disk = newDisk(s)
 		case "log lost":
 			m.disk.Log = memlog.New()
-		default:
+		case "restored":
 			backup.appendDurably(multiraft.MarkRestored(backup))
+			m.disk = backup
+		default:
 			m.disk = backup
 		}
 	}
-	if kind == "restored" {
-		s.scheduleUndo(func() {
-			replaceDisk()
-			m.start()
-		})
-	} else {
+	restart := func() {
+		replaceDisk()
+		m.start()
+	}
+	switch kind {
+	case "restored":
+		s.scheduleUndo(restart)
+	case "rolled back":
+		s.faults.rollbacks = append(s.faults.rollbacks, restart)
+	default:
 		replaceDisk()
 		s.scheduleUndo(m.start)
 	}

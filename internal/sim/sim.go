@@ -94,6 +94,11 @@ func (s *simulation) runPhases(p *process) {
 	s.injectFaults(p)
 	s.healFaults()
 	s.waitForRoles(p)
+	for _, rollBack := range s.faults.rollbacks {
+		p.sleep(time.Second)
+		rollBack()
+		s.faults.healTime = s.now
+	}
 	// The clients go on for a moment, so that the recovered sites are checked too.
 	p.sleep(300 * time.Millisecond)
 	for _, client := range clients {
