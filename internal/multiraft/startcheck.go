@@ -245,6 +245,10 @@ func (r *Replica) maybeAcceptReports() {
 		check.membership = r.AppliedPosition()
 	}
 	voters := check.membership.Voters
+	if len(voters) == 0 {
+		// An empty log may be the old disk of a replica that has become a voter since.
+		return
+	}
 	reportedCount, expectsMoreReports := 0, false
 	for _, voter := range voters {
 		if voter == r.id || slices.ContainsFunc(check.reports, func(report logReport) bool { return report.from == voter }) {
