@@ -37,7 +37,7 @@ entries that are committed and that the replica's own checkpoint can free.
 
 A restored replica with an uncommitted tail as long as the one that its leader remembers committed that tail on
 a heartbeat. The startup check compared only lengths. The review read those lines and accepted them, having
-pictured a rollback only as a shorter log. See [old-disks.md](old-disks.md).
+pictured a rollback only as a shorter log. It was found and fixed by others.
 
 ## Left as they are
 
@@ -63,6 +63,7 @@ pictured a rollback only as a shorter log. See [old-disks.md](old-disks.md).
 | The row cache counts an `Add` twice while a checkpoint runs. | A cached row carries its version, and only later operands are folded. |
 | An ingestion without a WAL is lost in a crash. | That needs an overlap with the memtable, which stays empty. |
 | A provisional read from a deposed leader passes validation with a stale value. | It reads at a timestamp of the applied log, and every later vote is above that. |
+| With pending writes (C6), a transaction passes a range lock or an undecided lock behind the newest holder of a key. | That holder passed only pending writes itself, and a transaction with ranges passes nothing. |
 
 The loss window ended too early if a standby was promoted while it was still applying after a restart. That
 was real, but was found and fixed independently before the review got to it.
