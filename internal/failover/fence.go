@@ -36,7 +36,7 @@ func (t *transition) reactToRemote() {
 	case t.getRole() != wire.Role_ROLE_STANDBY || t.isRunning(pb.ProcedureKind_PROMOTE):
 	case relation == same:
 		t.maybeAcceptHandover()
-	case isRemoteAhead && t.state.Remote.Role == wire.Role_ROLE_PRIMARY:
+	case isRemoteAhead && (t.state.Remote.Role == wire.Role_ROLE_PRIMARY || t.state.Remote.Fence.GetCause() == wire.Fence_SIBLING):
 		// A standby has acknowledged nothing, so it follows without an operator.
 		t.beginProcedure(pb.ProcedureKind_REJOIN, "the standby follows the new timeline")
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)

@@ -21,6 +21,7 @@ const (
 type joiningState struct {
 	nextRequest time.Duration
 	isRemoved   bool
+	hasDiverged bool
 }
 
 // CreateReplica replaces whatever the log holds for group by an empty replica
@@ -56,8 +57,10 @@ func newDeletion(group kv.ShardID) wal.Batch {
 }
 
 // IsRemoved reports whether both the group and the placement have dropped this
-// replica, so that its owner should delete it.
-func (r *Replica) IsRemoved() bool { return r.joining.isRemoved && !r.isPlaced(r.id) }
+// replica, or its state has diverged, so that its owner should delete it.
+func (r *Replica) IsRemoved() bool {
+	return r.joining.hasDiverged || r.joining.isRemoved && !r.isPlaced(r.id)
+}
 
 func (r *Replica) isPlaced(replicaID uint64) bool {
 	return slices.Contains(r.placement, uint32(NodeOfReplica(replicaID)))
@@ -91,7 +94,7 @@ func (r *Replica) maybeRequestJoin() {
 		return
 	}
 	r.joining.nextRequest = now + joinRequestInterval
-	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id}
+	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id, AppliedIndex: r.applied.Index, AppliedTerm: r.applied.Term}
 	for _, node := range r.listPeerNodes(r.applied.Voters, !r.isMember(r.id)) {
 		r.host.env.Send(node, request)
 	}
@@ -100,6 +103,8 @@ func (r *Replica) maybeRequestJoin() {
 func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	switch {
 	case !r.IsLeading() || r.isMember(request.From) || len(r.placement) == 0:
+	case r.hasDiverged(request):
+		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term(), Diverged: true})
 	case r.isPlaced(request.From):
 		r.leader.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
@@ -107,7 +112,19 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	}
 }
 
+// hasDiverged reports whether an applicant has applied an entry that this leader's
+// log contradicts, which is possible only after the group was re-formed. Raft
+// would never overwrite that entry. A snapshot replaces what precedes the log.
+func (r *Replica) hasDiverged(request *wire.JoinRequest) bool {
+	if request.AppliedTerm >= r.Term() {
+		return false
+	}
+	term, err := r.log.Term(request.AppliedIndex)
+	return request.AppliedIndex > r.lastIndex || err == nil && term != request.AppliedTerm
+}
+
 func (r *Replica) receiveRemoval(removal *wire.Removal) {
+	r.joining.hasDiverged = r.joining.hasDiverged || removal.Diverged
 	r.joining.isRemoved = removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.placement) > 0 && !r.isPlaced(r.id)
 }
 

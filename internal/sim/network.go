@@ -11,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
+// maxEventCount is far above the messages in flight during any fault.
+const maxEventCount = 50_000
+
 // network carries encoded messages between nodes. Without a rule, each lane of a
 // node pair delivers once and in order, as a TCP connection does.
 type network struct {
@@ -61,6 +64,9 @@ func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Mes
 	if to == from {
 		from.instance.deliver(toID, message)
 		return
+	}
+	if len(s.events) > maxEventCount {
+		s.fail("message amplification", "%d events are pending while node %d sends a %T", len(s.events), from.settings.ID, message)
 	}
 	frame := wire.AppendMessage(nil, message)
 	s.network.digest = (s.network.digest+uint64(s.now))*31 + xxhash.Sum64(frame)

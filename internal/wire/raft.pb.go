@@ -614,9 +614,12 @@ func (x *LogReport) GetIsUnchecked() bool {
 // JoinRequest is sent by a replica that hears from no leader. The leader adds it
 // as a learner if the placement lists its node, and otherwise sends a Removal.
 type JoinRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	// The last entry that the replica has applied.
+	AppliedIndex  uint64 `protobuf:"varint,3,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	AppliedTerm   uint64 `protobuf:"varint,4,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,12 +668,28 @@ func (x *JoinRequest) GetFrom() uint64 {
 	return 0
 }
 
+func (x *JoinRequest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
 // Removal tells a replica that it is not a member of its group.
 type Removal struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	To            uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	To    uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The replica has applied entries that the group lost when it was re-formed.
+	Diverged      bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -724,6 +743,13 @@ func (x *Removal) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *Removal) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
 }
 
 // LogTruncated tells a follower that the leader's log starts at first_index,
@@ -906,14 +932,17 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x12acknowledged_index\x18\b \x01(\x04R\x11acknowledgedIndex\x12\x1b\n" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x12!\n" +
 	"\fis_unchecked\x18\n" +
-	" \x01(\bR\visUnchecked\"7\n" +
+	" \x01(\bR\visUnchecked\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
-	"\x04from\x18\x02 \x01(\x06R\x04from\"C\n" +
+	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
+	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"_\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"}\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
+	"\bdiverged\x18\x04 \x01(\bR\bdiverged\"}\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
