@@ -6,8 +6,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
 
-// loadBytesPerTick limits a host's catch-up from the log to about 50 MB/s.
-const loadBytesPerTick = 512 << 10
+// A host reads its log for lagging followers at about 13 MB/s, plus a multiple of
+// what it proposes, so that they gain on it at any write rate.
+const (
+	loadBytesPerTick         = 128 << 10
+	loadBytesPerProposedByte = 2
+)
 
 // loadQueue paces the disk reads for lagging followers. A returning node lags in
 // every group, and serving all of them at once would stall the commits of this node.
@@ -15,7 +19,7 @@ type loadQueue struct {
 	// waiting is served in turn, so that every group keeps its hold on the log.
 	waiting   []*Replica
 	isRunning bool
-	// usedBytes is what has been read beyond the allowance of earlier ticks.
+	// usedBytes is what has been read in advance of that rate.
 	usedBytes int
 }
 
@@ -27,14 +31,16 @@ func (r *Replica) maybeLoadEntries() {
 	}
 }
 
+func (q *loadQueue) addAllowance(byteCount int) { q.usedBytes = max(q.usedBytes-byteCount, 0) }
+
 func (h *Host) tickLoads() {
-	h.loads.usedBytes = max(h.loads.usedBytes-loadBytesPerTick, 0)
+	h.loads.addAllowance(loadBytesPerTick)
 	h.maybeStartLoad()
 }
 
 func (h *Host) maybeStartLoad() {
 	q := &h.loads
-	for !q.isRunning && q.usedBytes < loadBytesPerTick && len(q.waiting) > 0 {
+	for !q.isRunning && q.usedBytes < maxMessageBytes && len(q.waiting) > 0 {
 		r := q.waiting[0]
 		q.waiting[0], q.waiting = nil, q.waiting[1:]
 		if !r.isClosed {

@@ -186,6 +186,7 @@ func (r *Replica) SetPlacement(nodes []uint32) { r.placement = nodes }
 // Propose appends data to the log. It returns false if nothing was appended,
 // because the replica is not leading or is handing over. True promises nothing.
 func (r *Replica) Propose(data []byte) bool {
+	r.host.loads.addAllowance(loadBytesPerProposedByte * len(data))
 	if !r.CanPropose() || r.raft.Propose(data) != nil {
 		return false
 	}
