@@ -103,7 +103,7 @@ func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
 
 // GetMany reads the latest values of keys at one read point, in the order of keys.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
-	return (&reader{client: c}).get(ctx, keys, 0)
+	return (&reader{client: c}).get(ctx, keys, lockRequest{})
 }
 
 // Scan iterates over keyRange in ascending key order at one read point. An error

@@ -15,7 +15,7 @@ const (
 	maxContendedKeyCount    = 16
 )
 
-// advisoryLocks tracks the GetForUpdate locks of one Update across its attempts.
+// advisoryLocks tracks the GetForUpdate locks of an attempt, and the contended keys of its Update.
 // They only order the writers of a key: safety rests on validation at commit.
 type advisoryLocks struct {
 	// owner is zero until the first lock is requested.
@@ -28,15 +28,34 @@ type advisoryLocks struct {
 	conflictCount int
 }
 
-// recordRequest returns the token under which to lock keys.
-func (locks *advisoryLocks) recordRequest(keys [][]byte) uint64 {
+// lockRequest asks a read to lock its first keyCount keys. The zero value locks nothing.
+type lockRequest struct {
+	owner    uint64
+	keyCount int
+	// holdsLocks bounds the wait.
+	holdsLocks bool
+}
+
+// recordRequest returns the request that locks keys, or none if they are the escalated keys and already locked.
+func (locks *advisoryLocks) recordRequest(keys [][]byte) lockRequest {
+	holdsLocks, escalated := len(locks.held) > 0, locks.getEscalatedKeys()
+	if holdsLocks && !slices.ContainsFunc(keys, func(key []byte) bool { return !containsKey(escalated, key) }) {
+		return lockRequest{}
+	}
 	if locks.owner == 0 {
 		locks.owner = rand.Uint64() | 1
 	}
 	for _, key := range keys {
 		locks.held = append(locks.held, bytes.Clone(key))
 	}
-	return locks.owner
+	// An Update that cannot escalate further must wait, or it would starve.
+	return lockRequest{owner: locks.owner, keyCount: len(keys), holdsLocks: holdsLocks && len(locks.contended) < maxContendedKeyCount}
+}
+
+// recordRefusal makes the next attempt start by locking key, which was too contended to wait for.
+func (locks *advisoryLocks) recordRefusal(key []byte) {
+	locks.conflictCount = max(locks.conflictCount, escalationConflictCount)
+	locks.contended = sortUniqueKeys(append(locks.contended, bytes.Clone(key)))
 }
 
 // recordConflict notes the conflicting key or, if the server named none, the keys read.
@@ -59,13 +78,11 @@ func (locks *advisoryLocks) getEscalatedKeys() [][]byte {
 
 // recordCommit forgets the locks that a commit with sortedReadKeys has released.
 func (locks *advisoryLocks) recordCommit(sortedReadKeys [][]byte) {
-	locks.held = slices.DeleteFunc(locks.held, func(key []byte) bool {
-		_, found := slices.BinarySearchFunc(sortedReadKeys, key, bytes.Compare)
-		return found
-	})
+	locks.held = slices.DeleteFunc(locks.held, func(key []byte) bool { return containsKey(sortedReadKeys, key) })
 }
 
-// release unlocks the remaining keys without waiting. If that fails, the locks expire.
+// release unlocks the remaining keys without waiting. If that fails, the locks
+// expire. Later locks get a new owner, because they may overtake the release.
 func (locks *advisoryLocks) release(c *Client) {
 	for keys := sortUniqueKeys(locks.held); len(keys) > 0; {
 		chunk := takeKeyChunk(keys)
@@ -74,9 +91,15 @@ func (locks *advisoryLocks) release(c *Client) {
 			_ = selected.conn.enqueue(&pb.Request{Get: &pb.GetRequest{Keys: chunk, LockOwner: locks.owner, Unlock: true}}, nil)
 		}
 	}
+	locks.owner, locks.held = 0, nil
 }
 
 func sortUniqueKeys(keys [][]byte) [][]byte {
 	slices.SortFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+func containsKey(sortedKeys [][]byte, key []byte) bool {
+	_, found := slices.BinarySearchFunc(sortedKeys, key, bytes.Compare)
+	return found
 }

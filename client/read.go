@@ -102,6 +102,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			// Only a new read point can help.
 			return nil, failure
 		}
+		if failure.is(ErrConflict) && request.Get.GetHoldsLocks() {
+			return nil, failure
+		}
 		target.exclude(selected.conn, failure)
 		if failure = retries.waitForRetry(ctx, failure); failure != nil {
 			return nil, failure
@@ -138,9 +141,8 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 	}
 }
 
-// get reads keys. With a lockOwner it first queues for their advisory locks.
-// A non-nil error is an *Error.
-func (r *reader) get(ctx context.Context, keys [][]byte, lockOwner uint64) ([]Value, error) {
+// get reads keys, after queueing for the advisory locks in lock. A non-nil error is an *Error.
+func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Value, error) {
 	for _, key := range keys {
 		if failure := checkKey(key); failure != nil {
 			return nil, failure
@@ -149,7 +151,10 @@ func (r *reader) get(ctx context.Context, keys [][]byte, lockOwner uint64) ([]Va
 	values := make([]Value, 0, len(keys))
 	for len(values) < len(keys) {
 		chunk := takeKeyChunk(keys[len(values):])
-		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}, LockOwner: lockOwner}
+		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}, LockOwner: lock.owner, HoldsLocks: lock.holdsLocks}
+		if lock.owner != 0 {
+			request.UnlockedKeyCount = uint32(min(len(chunk), max(0, len(values)+len(chunk)-lock.keyCount)))
+		}
 		response, failure := r.send(ctx, r.client.ShardOfKey(chunk[0]), &pb.Request{Get: request}, request.ReadPoint)
 		if failure != nil {
 			return nil, failure

@@ -102,7 +102,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) 
 	if s.closed.Load() {
 		return nil, newSnapshotClosedError()
 	}
-	return s.reader.get(ctx, keys, 0)
+	return s.reader.get(ctx, keys, lockRequest{})
 }
 
 // Scan iterates over keyRange in ascending key order. An error is the last element.

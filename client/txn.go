@@ -35,9 +35,7 @@ type Txn struct {
 	mayBeProvisional bool
 	// readCount is the number of reads and scans that have reached the cluster.
 	readCount int
-	// provisionalKeys and provisionalValues are the result of a provisional read.
-	provisionalKeys   [][]byte
-	provisionalValues []Value
+	observed  observations
 	// confirmationFailure ends the attempt, whatever its function returns.
 	confirmationFailure *Error
 }
@@ -88,7 +86,7 @@ func (t *Txn) fail(err error) error {
 }
 
 // ReadPoint returns the snapshot of the transaction's reads. It is zero before the
-// first read. In an Update, the second read may advance it.
+// first read. In an Update, a later read may advance it.
 func (t *Txn) ReadPoint() ReadPoint { return t.reader.point }
 
 // Get reads key.
@@ -98,8 +96,9 @@ func (t *Txn) Get(key []byte) (Value, error) { return firstValue(t.get([][]byte{
 func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false) }
 
 // GetForUpdate is Get after queueing for an advisory lock on key, so that the
-// writers of a hot row take turns instead of conflicting. It works best as the
-// first read, whose snapshot is taken after the lock is granted.
+// writers of a hot row take turns instead of conflicting. The transaction's
+// snapshot moves to after the grant, unless it has scanned or read more than 64
+// keys. If it already holds a lock and key is contended, it is retried with key locked first.
 func (t *Txn) GetForUpdate(key []byte) (Value, error) {
 	if t.locks == nil {
 		return Value{}, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate"))
@@ -158,11 +157,11 @@ func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
 	} else if err := t.lockEscalatedKeys(); err != nil {
 		return nil, err
 	}
-	var lockOwner uint64
+	var request lockRequest
 	if lock {
-		lockOwner = t.locks.recordRequest(keys)
+		request = t.locks.recordRequest(keys)
 	}
-	values, err := t.readValues(keys, lockOwner)
+	values, err := t.readValues(keys, request)
 	if err != nil {
 		return nil, t.fail(err)
 	}
@@ -222,7 +221,7 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 }
 
 func (t *Txn) prepareScan() error {
-	t.readCount++
+	t.readCount, t.observed.isIncomplete = t.readCount+1, true
 	if failure := t.confirmReads(); failure != nil {
 		return t.fail(failure)
 	}

@@ -132,14 +132,14 @@ func TestConflictsEscalateToAdvisoryLocks(t *testing.T) {
 	})
 	requireNoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 4)
-	owner := cluster.listRequests(isCommit)[3].Commit.LockOwner
+	escalatedCommits := cluster.listRequests(isCommit)[2:]
 	lockingReads := cluster.listRequests(func(request *pb.Request) bool {
-		return request.Get.GetLockOwner() != 0 && request.Get.ReadPoint.GetTimestamp() == 0
+		return request.Get.GetLockOwner() != 0 && !request.Get.Unlock && request.Get.ReadPoint.GetTimestamp() == 0
 	})
 	requireEqual(t, "count of locking reads without a timestamp", len(lockingReads), 2)
-	for _, read := range lockingReads {
+	for index, read := range lockingReads {
 		requireEqual(t, "locked keys", read.Get.Keys, [][]byte{[]byte("hot")})
-		requireEqual(t, "lock owner", read.Get.LockOwner, owner)
+		requireEqual(t, "lock owner", read.Get.LockOwner, escalatedCommits[index].Commit.LockOwner)
 	}
 }
 

@@ -56,6 +56,8 @@ func (state *updateState) prepareRetry(ctx context.Context, failure *Error, read
 	if failure.is(ErrConflict) {
 		state.locks.recordConflict(failure.Key, readKeys)
 	}
+	// A lock that is kept would idle its row during the backoff, and break the next attempt's lock order.
+	state.locks.release(state.client)
 	return state.waitForRetry(ctx, failure)
 }
 

@@ -558,7 +558,13 @@ type GetRequest struct {
 	// expires. If the read point has no timestamp, one is chosen after the grant.
 	LockOwner uint64 `protobuf:"fixed64,3,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// With lock_owner: release the advisory locks on keys and read nothing.
-	Unlock        bool `protobuf:"varint,4,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	Unlock bool `protobuf:"varint,4,opt,name=unlock,proto3" json:"unlock,omitempty"`
+	// With lock_owner: this many keys at the end are read without being locked.
+	UnlockedKeyCount uint32 `protobuf:"varint,5,opt,name=unlocked_key_count,json=unlockedKeyCount,proto3" json:"unlocked_key_count,omitempty"`
+	// The lock_owner holds locks from an earlier request, so it must not wait for
+	// long: a contended key fails the request with CONFLICT. Release the locks, and
+	// start again by locking the contended keys in one request.
+	HoldsLocks    bool `protobuf:"varint,6,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +623,20 @@ func (x *GetRequest) GetLockOwner() uint64 {
 func (x *GetRequest) GetUnlock() bool {
 	if x != nil {
 		return x.Unlock
+	}
+	return false
+}
+
+func (x *GetRequest) GetUnlockedKeyCount() uint32 {
+	if x != nil {
+		return x.UnlockedKeyCount
+	}
+	return 0
+}
+
+func (x *GetRequest) GetHoldsLocks() bool {
+	if x != nil {
+		return x.HoldsLocks
 	}
 	return false
 }
@@ -2099,7 +2119,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\x8e\x01\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xdd\x01\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2107,7 +2127,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"read_point\x18\x02 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x1d\n" +
 	"\n" +
 	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12\x16\n" +
-	"\x06unlock\x18\x04 \x01(\bR\x06unlock\"M\n" +
+	"\x06unlock\x18\x04 \x01(\bR\x06unlock\x12,\n" +
+	"\x12unlocked_key_count\x18\x05 \x01(\rR\x10unlockedKeyCount\x12\x1f\n" +
+	"\vholds_locks\x18\x06 \x01(\bR\n" +
+	"holdsLocks\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

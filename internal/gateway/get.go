@@ -19,9 +19,10 @@ type getOperation struct {
 	// parts is parallel to Call.requests.
 	parts []getPart
 	// partOfKey has an index into parts for each requested key.
-	partOfKey []uint16
-	lockOwner uint64
-	isUnlock  bool
+	partOfKey  []uint16
+	lockOwner  uint64
+	isUnlock   bool
+	holdsLocks bool
 	// lockedCount is the number of parts whose locks have been granted.
 	lockedCount int
 	// isProvisional lets the leader of the only part choose the timestamp (T5).
@@ -38,6 +39,12 @@ type getPart struct {
 	// keys have not been read yet. values have been read, and not yet moved to the response.
 	keys   [][]byte
 	values []*pb.Value
+	// unlockedKeyCount is the number of keys at the end that need no lock.
+	unlockedKeyCount int
+}
+
+func (part *getPart) listLockedKeys() [][]byte {
+	return part.keys[:len(part.keys)-part.unlockedKeyCount]
 }
 
 func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
@@ -54,10 +61,13 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.Unlock && request.LockOwner == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "unlock is set without lock_owner")
 	}
+	if int64(request.UnlockedKeyCount) > int64(len(request.Keys)) {
+		return newError(pb.Error_INVALID_ARGUMENT, "unlocked_key_count is %d, and the request has %d keys", request.UnlockedKeyCount, len(request.Keys))
+	}
 	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
-	get := &getOperation{lockOwner: request.LockOwner, isUnlock: request.Unlock, partOfKey: make([]uint16, len(request.Keys))}
+	get := &getOperation{lockOwner: request.LockOwner, isUnlock: request.Unlock, holdsLocks: request.HoldsLocks, partOfKey: make([]uint16, len(request.Keys))}
 	shards := make(shardSet, 0, 8)
 	for _, key := range request.Keys {
 		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
@@ -73,10 +83,15 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 			get.partOfKey[keyIndex], get.parts[index].keys = uint16(index), append(get.parts[index].keys, key)
 		}
 	}
+	for _, index := range get.partOfKey[len(request.Keys)-int(request.UnlockedKeyCount):] {
+		get.parts[index].unlockedKeyCount++
+	}
 	call.allocateRequests(shards)
 	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
 	if request.Unlock {
 		call.priority = recoveryWork
+	} else if request.UnlockedKeyCount > 0 {
+		call.priority = continuingWork
 	}
 	return nil
 }
@@ -109,11 +124,14 @@ func (get *getOperation) startProvisionalRead(g *Gateway, call *Call) {
 		return
 	}
 	g.registerRead(request, read)
-	g.router.startExchange(&request.exchange, &wire.Lock{Shard: read.Shard, RequestId: read.RequestId, Owner: get.lockOwner, Keys: read.Keys, Read: read})
+	g.router.startExchange(&request.exchange, &wire.Lock{Shard: read.Shard, RequestId: read.RequestId, Owner: get.lockOwner, Keys: get.parts[0].listLockedKeys(), Read: read, HoldsLocks: get.holdsLocks})
 }
 
 // lockNextPart requests the locks of the next part or, after the last part, the timestamp.
 func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
+	for get.lockedCount < len(get.parts) && len(get.parts[get.lockedCount].listLockedKeys()) == 0 {
+		get.lockedCount++
+	}
 	index := get.lockedCount
 	if index == len(get.parts) {
 		g.acquireTimestamp(call)
@@ -121,7 +139,8 @@ func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
 	}
 	request := &call.requests[index]
 	g.router.startExchange(&request.exchange, &wire.Lock{
-		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Owner: get.lockOwner, Keys: get.parts[index].keys,
+		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Owner: get.lockOwner, Keys: get.parts[index].listLockedKeys(),
+		HoldsLocks: get.holdsLocks, HasPriority: index > 0 && len(get.parts[index-1].listLockedKeys()) > 0,
 	})
 }
 

@@ -34,7 +34,9 @@ type Waiter struct {
 	// Deadline is when the waiter's turn is given up: it is then resumed without the lock.
 	// It may be changed while the waiter is queued.
 	Deadline time.Duration
-	Resume   func()
+	// HasPriority queues the waiter ahead of all that lack it.
+	HasPriority bool
+	Resume      func()
 }
 
 // NewAdvisory returns a table whose locks expire ttl after their last grant.
@@ -76,8 +78,17 @@ func (a *Advisory) grant(key string, owner uint64, now time.Duration) {
 // Enqueue adds waiter to the queue of key, which must be locked.
 func (a *Advisory) Enqueue(key []byte, waiter *Waiter) {
 	lock := a.keys[string(key)]
-	lock.waiters = append(lock.waiters, waiter)
+	index := len(lock.waiters)
+	if waiter.HasPriority {
+		for index = 0; index < len(lock.waiters) && lock.waiters[index].HasPriority; {
+			index++
+		}
+	}
+	lock.waiters = slices.Insert(lock.waiters, index, waiter)
 }
+
+// CountWaiters returns the length of the queue of key, which must be locked.
+func (a *Advisory) CountWaiters(key []byte) int { return len(a.keys[string(key)].waiters) }
 
 // Release frees all locks of owner.
 func (a *Advisory) Release(owner uint64, now time.Duration) {

@@ -15,7 +15,18 @@ const (
 	advisoryLockTTL = 500 * time.Millisecond
 	// advisoryWaitTimeout drops a waiter whose gateway has given up.
 	advisoryWaitTimeout = 5 * time.Second
+
+	// An owner that waits while it holds locks makes their rows as slow as the one
+	// that it waits for, and may deadlock. It therefore joins only a short queue,
+	// for a bounded time. See journal/provisional-reads.md.
+	maxBoundedQueueLength = 4
+	boundedWaitTimeout    = 50 * time.Millisecond
 )
+
+type boundedWait struct {
+	wait     *advisoryWait
+	deadline time.Duration
+}
 
 // advisoryWait is an owner's queued Lock. An owner has at most one: a second one
 // would be granted after the owner has finished, and idle the row for advisoryLockTTL.
@@ -56,12 +67,32 @@ func (l *leader) cancelAdvisoryWait(wait *advisoryWait) {
 	l.replica.worker.reject(wait.from, wait.request, wire.Failure_FAILURE_CONFLICT)
 }
 
+func (l *leader) expireBoundedWaits() {
+	for len(l.boundedWaits) > 0 && l.boundedWaits[0].deadline <= l.env.Now() {
+		wait := l.boundedWaits[0].wait
+		l.boundedWaits[0] = boundedWait{}
+		l.boundedWaits = l.boundedWaits[1:]
+		if l.advisoryWaits[wait.Owner] == wait {
+			l.cancelAdvisoryWait(wait)
+		}
+	}
+}
+
 func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [][]byte) {
 	for i, key := range keys {
 		if l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
 			continue
 		}
-		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner}, from: from, request: request}
+		// Within one Get all owners lock in the same order, so priority cannot deadlock.
+		hasPriority := request.HasPriority || len(keys)-i < len(request.Keys)
+		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner, HasPriority: hasPriority}, from: from, request: request}
+		if request.HoldsLocks {
+			if l.advisory.CountWaiters(key) >= maxBoundedQueueLength {
+				l.replica.worker.reject(from, request, wire.Failure_FAILURE_CONFLICT)
+				return
+			}
+			l.boundedWaits = append(l.boundedWaits, boundedWait{wait, l.env.Now() + boundedWaitTimeout})
+		}
 		l.advisoryWaits[request.Owner] = wait
 		l.enqueueAdvisory(key, &wait.Waiter, func() {
 			if l.advisoryWaits[request.Owner] == wait {

@@ -52,6 +52,8 @@ type leader struct {
 	advisory     *locks.Advisory
 	// advisoryWaits is keyed by owner.
 	advisoryWaits map[uint64]*advisoryWait
+	// boundedWaits has the advisory waits of owners that hold other locks, in deadline order.
+	boundedWaits []boundedWait
 	// lockWaits is in deadline order.
 	lockWaits []lockWait
 	// resumable has the waiters of released locks. They run after the entry is applied.
@@ -128,6 +130,7 @@ func (l *leader) receive(from kv.NodeID, message wire.Message) {
 
 func (l *leader) tick() {
 	l.advisory.Expire(l.env.Now())
+	l.expireBoundedWaits()
 	l.expireLockWaits()
 	l.tickStreams()
 	// A handover that failed leaves records unproposed.

@@ -398,7 +398,11 @@ type Lock struct {
 	Keys      [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	Unlock    bool                   `protobuf:"varint,5,opt,name=unlock,proto3" json:"unlock,omitempty"`
 	// If set, the grant starts this read, whose result is the answer.
-	Read          *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
+	Read *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
+	// As in GetRequest. The answer is FAILURE_CONFLICT if a key is contended.
+	HoldsLocks bool `protobuf:"varint,7,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
+	// The same Get holds locks on a lower shard, so this one goes ahead of owners that hold none.
+	HasPriority   bool `protobuf:"varint,8,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +477,20 @@ func (x *Lock) GetRead() *Read {
 		return x.Read
 	}
 	return nil
+}
+
+func (x *Lock) GetHoldsLocks() bool {
+	if x != nil {
+		return x.HoldsLocks
+	}
+	return false
+}
+
+func (x *Lock) GetHasPriority() bool {
+	if x != nil {
+		return x.HasPriority
+	}
+	return false
 }
 
 // Pin creates, extends or releases a pinned snapshot. It goes to every replica
@@ -1390,7 +1408,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
-	"\fleader_token\x18\b \x01(\x06R\vleaderToken\"\xa6\x01\n" +
+	"\fleader_token\x18\b \x01(\x06R\vleaderToken\"\xea\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1398,7 +1416,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x12\n" +
 	"\x04keys\x18\x04 \x03(\fR\x04keys\x12\x16\n" +
 	"\x06unlock\x18\x05 \x01(\bR\x06unlock\x12'\n" +
-	"\x04read\x18\x06 \x01(\v2\x13.plimsoll.wire.ReadR\x04read\"\xa2\x01\n" +
+	"\x04read\x18\x06 \x01(\v2\x13.plimsoll.wire.ReadR\x04read\x12\x1f\n" +
+	"\vholds_locks\x18\a \x01(\bR\n" +
+	"holdsLocks\x12!\n" +
+	"\fhas_priority\x18\b \x01(\bR\vhasPriority\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
