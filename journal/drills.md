@@ -1,0 +1,119 @@
+# Drills: checking real processes from the client's side
+
+All runs shared one 32-core virtual machine with other work (load average 20 to 100), so times are upper
+bounds and single runs unless a count is given.
+
+## A checker that needs no timestamps
+
+A history checker that sorts by the server's commit timestamps trusts the thing under test. Options:
+
+| Option | Why not, or why |
+|---|---|
+| Porcupine on the whole history | Exponential in the concurrency, and transactions over several keys cannot be partitioned by key. |
+| List appends with inferred version orders, as in Elle | Covers read-modify-write, but not `Add`, deletes or scans. |
+| **Every object is a set of writer IDs** | Each read then orders itself against every write of the object: observed means before, otherwise after. One rule covers all operations. |
+
+The work is in the encodings. A transfer adds 4^slot, so a balance lists its transfers and a double
+application shows as the digit 2. A delete leaves a row that names its victim, so a lost delete shows as a
+repeated writer. An object takes at most 30 writes, which keeps the edge count linear; a quarter of the
+writes go to old objects, or nothing would touch rows on disk. Real-time order is a chain of one vertex per
+completion. The graph grows in three steps (primary, standby reads, one vertex per fork), and the step that
+closes a cycle names the promise.
+
+Porcupine checks each group of objects again. A property test compares the two on random histories. It found
+that the first Porcupine model accepted a read of half a transaction: one bit stood for both keys.
+
+The Go client avoids sick nodes so well that it never asks a deposed one. So one session per node uses the
+plain gRPC API. This also gives `split-brain` its stale clients.
+
+## Can the drills fail?
+
+One rule was broken at a time, in 8 shards at 1,000 commits/s.
+
+| Change | Drill | Caught by |
+|---|---|---|
+| T1: reuse the newest epoch | `kill-node` | P4, a two-step cycle with a real-time edge. `freight` saw nothing. |
+| T2: a read does not raise `max_ts` | `kill-node` | P4 cycle, P2 partial final state |
+| T3: commit at the first vote, not the highest | `kill-node` | `freight`: lost write, standby audit |
+| A read does not wait for undecided writes | `kill-node` | P1, P2, P4 |
+| Ranges are not validated | `kill-node` | P2, a row consumed twice |
+| C1: a timeout aborts | `stalled-disk` | **Nothing.** The handover comes before the timeout. |
+| The same | `stalled-all-disks`, added for this | `freight`: double application |
+| No lag limit | `cut-link` | At first only a script timeout; now P6 |
+| The cut follows shard 0 only | `forced-failover` | No promise: the rejoin timed out, which fails the drill |
+| A fork drops every third lost batch | `forced-failover` | P8, incomplete entry |
+| No leadership confirmation for reads | `pause-node`, `partial-partition` | **Nothing.** It needs a gateway with a fresh epoch that still routes to a deposed leader. `TestDeposedLeaderServesNoRead` covers the rule. |
+
+`TestRollbackOfAllDisksIsDetected` keeps one such case in the test suite.
+
+## Bugs found
+
+No drill found a wrong answer or a lost commit in the unmodified code. All of these cost availability.
+
+**1. A partial partition stopped the site for as long as it lasted.** Nodes 1 and 2 lost each other, and both
+reached node 3. Each kept its leaderships with node 3's vote, so no election happened, but no gateway reached
+all leaders and the control leader got no reports from node 2. Commits fell to 25% and, at the lag limit, to
+zero. The simulator and `random` both injected this fault and passed, because they healed it before they
+required progress. Now a node that reaches both ends tells one to withdraw: resolution 740-880 ms and no
+failed transaction in six trials. Relaying through the third node would also cover one-replica shards, but
+needs a second routing layer. `random` now requires progress during a single fault.
+
+That lesson, faults that last, led to the next three.
+
+**2. Removing a dead standby node never finished.** The removal waited for its one-replica shards to move, and
+the new replicas waited to re-form until the silent node had left the site. A dead node that is being removed
+now counts as lost, on a standby only. The refill then took 3.3 s.
+
+**3. One node without the link would have stopped all writes**, because its leaders pin the cut. **4. One node
+with a full disk would have refused the writes of a third of the shards.** Both were found by reading the
+detector after bug 1, and were fixed before their drills first ran. Such a node now drains. The streams
+resume 2.3 s after the cut, with the rate unchanged.
+
+**5. A returning node hurt more than its death.** At 50,000 commits/s a kill cost about 200 ms, but the restart
+stalled the site for 440-730 ms and failed 15,000-25,000 transactions, in six of six runs. First guess: its
+writes saturate the shared disk. Wrong: the same happened on tmpfs. A profile of a healthy leader showed 20%
+in `growslice` under the send queue's mutex, as 32 shards each read and queued 4 MB at once.
+
+| Change | Longest stall | Failed transactions |
+|---|---|---|
+| None | 440-730 ms | 15,000-25,000 |
+| Chunked send queue, and one 1 MB read at a time at 50 MB/s per worker (not measured apart) | 147-174 ms | 0 |
+| The same, for a wiped node | | 18,000 |
+| 13 MB/s per worker plus twice its write rate, for a wiped node | | 0 |
+
+A fixed low rate would never catch up under large writes, hence the second term.
+
+**6. A switchover failed about 1,000 transactions at 3,000 per second.** The new primary refused writes until
+its first lag measurement, some 400 ms, and the refusals emptied the client's retry budget. Commits now wait
+for that measurement: none fails at 50,000 per second.
+
+**7. Every leader change added about 400 ms of lag.** The standby noticed the silence after 200 ms, and then
+needed a round trip to subscribe again. Followers now keep a copy of the last acknowledgment, and a new leader
+resumes at once. Highest lag in `kill-node`: 594, 602 and 597 ms before; 288, 592, 674, 296, 448 and 239 ms
+after. The three high values came with stalls above 250 ms on the overloaded machine.
+
+**8. A standby node with a corrupt log refused to start**, to protect the "only copy" of a shard that the
+primary could refill. Found by random bit flips, in 4 of 8 seeds. The decision now waits for the site's role.
+
+**9. A small `log_retention` was not honoured**, because segments grew to 64 MiB regardless.
+
+## Mistakes in the drills themselves
+
+- `corrupt-disk` flipped a bit in an old segment that nobody read. The check that the fault was noticed
+  caught it.
+- `orphaned-prepares` could not reach its count on a slow machine: the first held transaction pins the cut,
+  and lag control, correctly, throttled the rest.
+- `crash-during-rejoin` counted link bytes only from the last restart, and reported 0.08 bytes per missed
+  byte. Counted from the promotion it is 0.72.
+- The checker took the reads of failed attempts as committed state. Provisional reads, added later, may
+  return a write that never commits, so only committed operations count now.
+
+## Open
+
+- At 50,000 commits/s with 9 s of backlog, the first two trials took 1.7 and 2.0 s to promote. In the one
+  with logs, 1.6 s passed before the site started the procedure, and the procedure took 13 ms. Later trials
+  with tracing did not repeat it. The command shares a process with some 60,000 waiting transactions, which is
+  the suspect; it is not proven.
+- A disk that takes 200 ms per write is below the stall threshold. Its node keeps its shards, and the median
+  latency is 230 ms.
+- After an outage of seconds, the backlog of an open-loop client is partly refused as overload.
