@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"testing"
@@ -91,6 +92,7 @@ func BenchmarkOperations(b *testing.B) {
 			return err
 		})
 	})
+	measure("submitted_add/count", 20_000, func(size int) error { return submitAdds(ctx, db, size) })
 	measure("snapshot/count", 1, func(size int) error {
 		return runConcurrently(size, func(int) error {
 			snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{})
@@ -100,6 +102,31 @@ func BenchmarkOperations(b *testing.B) {
 			return snapshot.Close()
 		})
 	})
+}
+
+// addHandler adds 1 to one counter, and sends each result to its channel.
+type addHandler chan error
+
+func (addHandler) Build(_ client.Value, writes *client.OneShot) error {
+	writes.Add([]byte("counter"), 1)
+	return nil
+}
+
+func (results addHandler) Finish(_ client.Result, err error) { results <- err }
+
+// submitAdds commits count Adds to one key, with a bounded number in flight.
+func submitAdds(ctx context.Context, db *client.Client, count int) error {
+	const maxInFlightCount = 4096
+	results := make(addHandler, maxInFlightCount)
+	for submittedCount, finishedCount := 0, 0; finishedCount < count; finishedCount++ {
+		for ; submittedCount < min(count, finishedCount+maxInFlightCount); submittedCount++ {
+			db.Submit(ctx, nil, results)
+		}
+		if err := <-results; err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func loadBenchmarkRows(b *testing.B, db *client.Client, random []byte) {

@@ -19,8 +19,8 @@ const (
 	// An owner that waits while it holds locks makes their rows as slow as the one
 	// that it waits for, and may deadlock. It therefore joins only a short queue,
 	// for a bounded time. See journal/provisional-reads.md.
-	maxBoundedQueueLength = 4
-	boundedWaitTimeout    = 50 * time.Millisecond
+	maxBoundedQueueLength = 16
+	boundedWaitTimeout    = 100 * time.Millisecond
 )
 
 type boundedWait struct {

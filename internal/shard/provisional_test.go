@@ -108,15 +108,15 @@ func TestOwnerOfOtherLocksWaitsForBoundedTimeOrHasPriority(t *testing.T) {
 	requireAnswer(1, noFailure)
 	lock(&wire.Lock{Owner: 2, HoldsLocks: true})
 	c.requireNoResult()
-	c.advance(100 * time.Millisecond)
+	c.advance(150 * time.Millisecond)
 	requireAnswer(2, conflict)
-	for owner := uint64(3); owner < 7; owner++ {
+	for owner := uint64(3); owner < 19; owner++ {
 		lock(&wire.Lock{Owner: owner})
 	}
-	lock(&wire.Lock{Owner: 7, HoldsLocks: true})
-	requireAnswer(7, conflict)
-	lock(&wire.Lock{Owner: 8, HasPriority: true})
+	lock(&wire.Lock{Owner: 19, HoldsLocks: true})
+	requireAnswer(19, conflict)
+	lock(&wire.Lock{Owner: 20, HasPriority: true})
 	c.send(leader, &wire.Lock{Owner: 1, Unlock: true})
 	requireAnswer(0, noFailure)
-	requireAnswer(8, noFailure)
+	requireAnswer(20, noFailure)
 }
