@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -35,7 +36,7 @@ type catchUp struct {
 
 // repairState tracks the search of a replica with a stale base for a valid one.
 type repairState struct {
-	// staleIndex is the entry that made the base stale.
+	// staleIndex is the first entry that made the base stale.
 	staleIndex uint64
 	// stalePeers have answered that their bases are stale too.
 	stalePeers   []kv.NodeID
@@ -45,7 +46,8 @@ type repairState struct {
 
 // invalidateBase is called when the entry at index makes the base stale.
 func (r *replica) invalidateBase(index uint64) {
-	r.repair = repairState{staleIndex: index}
+	// A checkpoint after the first such entry will do, because the later ones are replayed on it.
+	r.repair = repairState{staleIndex: cmp.Or(r.repair.staleIndex, index)}
 	r.raft.MarkStateLost()
 	r.worker.reporting.isDue = true
 	if c := r.catchUp; c != nil && c.refill != nil {

@@ -136,7 +136,10 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 		return nil
 	})
 	for _, site := range s.scenario.deployment.Sites {
-		s.waitUntil(p, "progress of replicas", func() error { return s.checkReplicas(site.Name) })
+		s.waitUntil(p, "progress of replicas", func() error {
+			s.waitForRoles(p)
+			return s.checkReplicas(site.Name)
+		})
 	}
 	// A request that is still on its way would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
