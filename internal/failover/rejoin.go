@@ -26,7 +26,12 @@ func (t *transition) startRejoin(*pb.ProcedureRequest) (*pb.Procedure, error) {
 	procedure.ForkTimestamp = uint64(divergence)
 	switch t.getRole() {
 	case wire.Role_ROLE_PRIMARY:
-		t.fence(wire.Fence_SUPERSEDED)
+		if relation == sibling {
+			// This cause ends by itself if the other site rejoins first.
+			t.fence(wire.Fence_SIBLING)
+		} else {
+			t.fence(wire.Fence_SUPERSEDED)
+		}
 	case wire.Role_ROLE_STANDBY:
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}

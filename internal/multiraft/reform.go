@@ -120,13 +120,23 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 			return false
 		}
 	}
-	survivorCount := 0
-	for _, voter := range membership.Voters {
-		if mayVote[voter] {
-			survivorCount++
+	hasMajority := func(voters []uint64) bool {
+		count := 0
+		for _, voter := range voters {
+			if mayVote[voter] || slices.Contains(silentNodes, NodeOfReplica(voter)) {
+				count++
+			}
 		}
+		return count > len(voters)/2
 	}
-	return len(r.host.nodes) > 0 && survivorCount <= len(membership.Voters)/2
+	// A candidate counts votes by its own membership, which an old disk can make obsolete.
+	isElectable := func(id uint64, own *wire.LogPosition) bool {
+		return slices.Contains(own.GetVoters(), id) && hasMajority(own.GetVoters())
+	}
+	hasCandidate := isElectable(r.id, r.applied) || slices.ContainsFunc(r.host.nodes, func(node kv.NodeID) bool {
+		return isElectable(r.survey.reports[node].GetFrom(), r.survey.reports[node].GetApplied())
+	})
+	return len(r.host.nodes) > 0 && (!hasMajority(membership.Voters) || !hasCandidate)
 }
 
 // Reform makes closed, a replica for which ShouldReform was true, the only voter

@@ -32,7 +32,7 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
-		if err := s.fork(forkTimestamp); err != nil {
+		if err := s.fork(forkTimestamp, mode.Role); err != nil {
 			return err
 		}
 		if mode.Role.IsPrimary() && s.complete < forkTimestamp {
@@ -46,7 +46,7 @@ func (s *State) applyMode(mode *wire.Mode) error {
 
 // fork moves the commits above forkTimestamp into lost batches, and resets the
 // timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
-func (s *State) fork(forkTimestamp kv.Timestamp) error {
+func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 	if len(s.prepares) > 0 {
 		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, len(s.prepares))
 	}
@@ -66,8 +66,11 @@ func (s *State) fork(forkTimestamp kv.Timestamp) error {
 		}
 	}
 
-	if checkpoint > forkTimestamp || s.staleness != nil {
-		hasLostRows := checkpoint > forkTimestamp && s.mode.Role.IsPrimary()
+	// A fenced primary goes on closing timestamps, so its checkpoint can pass the fork
+	// of its own promotion. It has no commit there, and nobody could refill it.
+	keepsEveryCommit := s.mode.Role.IsPrimary() && nextRole.IsPrimary() && s.lastCommit <= forkTimestamp
+	if isPastFork := checkpoint > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
+		hasLostRows := isPastFork && s.mode.Role.IsPrimary()
 		if s.markStale(forkTimestamp); hasLostRows {
 			s.staleness.LostTimeline = s.mode.Timeline
 		}

@@ -28,6 +28,8 @@ type client struct {
 	primarySite string
 	// lastMachine got the latest request for the primary.
 	lastMachine *machine
+	// knowsMembers keeps the client away from nodes that have left their site or never joined it.
+	knowsMembers bool
 	// standbyPoint is the newest that a standby read returned.
 	standbyPoint *pb.ReadPoint
 	// commits holds earlier requests, to be repeated or resolved much later.
@@ -90,7 +92,11 @@ func (c *client) callPrimary(request *pb.Request) *pb.Response {
 	s := c.sim
 	// A fetch token is valid only at the gateway that issued it.
 	if !request.Commit.GetReadPoint().GetProvisional() || s.drawChance(0.2) {
-		c.lastMachine = s.drawMachine(c.primarySite)
+		machines := s.listMachines(c.primarySite)
+		if c.knowsMembers {
+			machines = s.listMembers(c.primarySite)
+		}
+		c.lastMachine = drawElement(s, machines...)
 	}
 	response := c.callMachine(c.lastMachine, request)
 	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE

@@ -33,6 +33,7 @@ func (s *simulation) waitUntil(p *process, check string, findObstacle func() err
 			s.logStatuses()
 			s.fail(check, "%v after all faults were healed: %v", recoveryTimeout, err)
 		}
+		s.logger.Debug("waiting", "check", check, "obstacle", err)
 		p.sleep(pollInterval)
 	}
 }
@@ -123,7 +124,7 @@ func (s *simulation) checkReplicas(site string) error {
 
 // readFinalState requires a commit on every shard, and then equal digests on all replicas of both sites.
 func (s *simulation) readFinalState(p *process) (final finalState) {
-	c := &client{sim: s, process: p}
+	c := &client{sim: s, process: p, knowsMembers: true}
 	s.waitUntil(p, "progress of commits", func() error {
 		c.primarySite = s.waitForRoles(p)
 		request := &pb.CommitRequest{}

@@ -34,6 +34,8 @@ type instance struct {
 	node      *node.Node
 	loops     []*loop
 	startTime time.Duration
+	// gatewayState is the newest state that the gateway has processed.
+	gatewayState *wire.SiteState
 	// pauseCount is the number of faults that pause the process.
 	pauseCount int
 }
@@ -148,9 +150,12 @@ func (l *loop) runBatch() {
 	for _, event := range events {
 		if event.posted != nil {
 			event.posted()
-		} else {
-			l.actor.Receive(event.from, event.message)
+			continue
 		}
+		if state, isState := event.message.(*wire.SiteState); isState && l == l.instance.loops[actor.Gateway] {
+			l.instance.gatewayState = state
+		}
+		l.actor.Receive(event.from, event.message)
 	}
 	if l.isTickDue {
 		l.isTickDue = false

@@ -162,7 +162,7 @@ func (s *simulation) observeInDoubt(id kv.TxnID) {
 
 // checkLag runs when m acknowledges a commit of t.
 func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timestamp) {
-	state := s.monitor.nodeStates[m.settings.ID]
+	state := m.instance.gatewayState
 	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() || commitTimestamp <= t.cut {
 		return
 	}
