@@ -17,3 +17,16 @@ The test treats the restored deployment as a fork at the backup's timestamp and 
 every commit at or below the timestamp must be whole, and every later one absent. Its first run reported double
 applications, because the verifier also compares each row's version with its commit timestamp. That one check cannot hold
 after a restore, and `VerifyOptions.IsRestored` omits it.
+
+## The reconciliation log belongs in a backup
+
+Format version 1 held only the applications' keys, so a restore dropped the pending entries without a word.
+
+| Option | Outcome |
+|---|---|
+| Refuse to back up while entries are pending | Rejected: that is when a backup is needed most. |
+| Save `reconcile export` beside the rows | Rejected: it reads at another timestamp, so an entry could be pending in the file and applied in the rows, and nothing could apply it after a restore. |
+| Scan the log's system keys in the same snapshot, and load them through an admin call | Chosen, as version 2. An apply and its mark are one transaction, so the snapshot has both or neither. |
+
+Restored rows have new versions, so the old fork timestamp would compare arbitrarily with them. It is reset to
+zero, which makes every existing key count as changed.

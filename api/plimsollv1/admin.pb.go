@@ -894,7 +894,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\x96\x05\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\x8c\x06\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
@@ -902,7 +902,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12k\n" +
 	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12o\n" +
 	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
-	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponse\x12t\n" +
+	"\x17RestoreLostTransactions\x12+.plimsoll.v1.RestoreLostTransactionsRequest\x1a,.plimsoll.v1.RestoreLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_admin_proto_rawDescOnce sync.Once
@@ -934,9 +935,11 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*ListLostTransactionsRequest)(nil),      // 13: plimsoll.v1.ListLostTransactionsRequest
 	(*SummarizeLostTransactionsRequest)(nil), // 14: plimsoll.v1.SummarizeLostTransactionsRequest
 	(*SettleLostTransactionsRequest)(nil),    // 15: plimsoll.v1.SettleLostTransactionsRequest
-	(*ListLostTransactionsResponse)(nil),     // 16: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 17: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 18: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsRequest)(nil),   // 16: plimsoll.v1.RestoreLostTransactionsRequest
+	(*ListLostTransactionsResponse)(nil),     // 17: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 18: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 19: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 20: plimsoll.v1.RestoreLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	10, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -953,15 +956,17 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	13, // 11: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
 	14, // 12: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
 	15, // 13: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	1,  // 14: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	11, // 15: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	6,  // 16: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	8,  // 17: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	16, // 18: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	17, // 19: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	18, // 20: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	14, // [14:21] is the sub-list for method output_type
-	7,  // [7:14] is the sub-list for method input_type
+	16, // 14: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	1,  // 15: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	11, // 16: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	6,  // 17: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	8,  // 18: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	17, // 19: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	18, // 20: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	19, // 21: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	20, // 22: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	15, // [15:23] is the sub-list for method output_type
+	7,  // [7:15] is the sub-list for method input_type
 	7,  // [7:7] is the sub-list for extension type_name
 	7,  // [7:7] is the sub-list for extension extendee
 	0,  // [0:7] is the sub-list for field type_name

@@ -26,6 +26,7 @@ const (
 	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
 	Admin_SummarizeLostTransactions_FullMethodName = "/plimsoll.v1.Admin/SummarizeLostTransactions"
 	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
+	Admin_RestoreLostTransactions_FullMethodName   = "/plimsoll.v1.Admin/RestoreLostTransactions"
 )
 
 // AdminClient is the client API for Admin service.
@@ -52,6 +53,8 @@ type AdminClient interface {
 	SummarizeLostTransactions(ctx context.Context, in *SummarizeLostTransactionsRequest, opts ...grpc.CallOption) (*LostTransactionSummary, error)
 	// SettleLostTransactions applies or dismisses entries, each at most once.
 	SettleLostTransactions(ctx context.Context, in *SettleLostTransactionsRequest, opts ...grpc.CallOption) (*SettleLostTransactionsResponse, error)
+	// RestoreLostTransactions writes rows of the reconciliation log from a backup. It is idempotent.
+	RestoreLostTransactions(ctx context.Context, in *RestoreLostTransactionsRequest, opts ...grpc.CallOption) (*RestoreLostTransactionsResponse, error)
 }
 
 type adminClient struct {
@@ -141,6 +144,16 @@ func (c *adminClient) SettleLostTransactions(ctx context.Context, in *SettleLost
 	return out, nil
 }
 
+func (c *adminClient) RestoreLostTransactions(ctx context.Context, in *RestoreLostTransactionsRequest, opts ...grpc.CallOption) (*RestoreLostTransactionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RestoreLostTransactionsResponse)
+	err := c.cc.Invoke(ctx, Admin_RestoreLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -165,6 +178,8 @@ type AdminServer interface {
 	SummarizeLostTransactions(context.Context, *SummarizeLostTransactionsRequest) (*LostTransactionSummary, error)
 	// SettleLostTransactions applies or dismisses entries, each at most once.
 	SettleLostTransactions(context.Context, *SettleLostTransactionsRequest) (*SettleLostTransactionsResponse, error)
+	// RestoreLostTransactions writes rows of the reconciliation log from a backup. It is idempotent.
+	RestoreLostTransactions(context.Context, *RestoreLostTransactionsRequest) (*RestoreLostTransactionsResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -195,6 +210,9 @@ func (UnimplementedAdminServer) SummarizeLostTransactions(context.Context, *Summ
 }
 func (UnimplementedAdminServer) SettleLostTransactions(context.Context, *SettleLostTransactionsRequest) (*SettleLostTransactionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SettleLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) RestoreLostTransactions(context.Context, *RestoreLostTransactionsRequest) (*RestoreLostTransactionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreLostTransactions not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -336,6 +354,24 @@ func _Admin_SettleLostTransactions_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RestoreLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RestoreLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RestoreLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RestoreLostTransactions(ctx, req.(*RestoreLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -366,6 +402,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SettleLostTransactions",
 			Handler:    _Admin_SettleLostTransactions_Handler,
+		},
+		{
+			MethodName: "RestoreLostTransactions",
+			Handler:    _Admin_RestoreLostTransactions_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -82,7 +82,8 @@ type LostTransaction struct {
 	TransactionId   []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Timeline        uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	ForkTimestamp   uint64 `protobuf:"varint,5,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
+	// Zero for an entry that was restored from a backup.
+	ForkTimestamp uint64 `protobuf:"varint,5,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// The approximate commit time on the old primary's clock.
 	CommitUnixMs int64                 `protobuf:"varint,6,opt,name=commit_unix_ms,json=commitUnixMs,proto3" json:"commit_unix_ms,omitempty"`
 	State        LostTransaction_State `protobuf:"varint,7,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
@@ -567,6 +568,87 @@ func (x *SettleLostTransactionsResponse) GetErrors() []string {
 	return nil
 }
 
+type RestoreLostTransactionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stored form of the entries, within the limits of one transaction.
+	Rows          []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreLostTransactionsRequest) Reset() {
+	*x = RestoreLostTransactionsRequest{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreLostTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreLostTransactionsRequest) ProtoMessage() {}
+
+func (x *RestoreLostTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreLostTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*RestoreLostTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreLostTransactionsRequest) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+type RestoreLostTransactionsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreLostTransactionsResponse) Reset() {
+	*x = RestoreLostTransactionsResponse{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreLostTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreLostTransactionsResponse) ProtoMessage() {}
+
+func (x *RestoreLostTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreLostTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*RestoreLostTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
+}
+
 var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
@@ -613,7 +695,10 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\x0e2\".plimsoll.v1.LostTransaction.StateR\x05state\x12\x1c\n" +
 	"\toverwrite\x18\x03 \x01(\bR\toverwrite\"8\n" +
 	"\x1eSettleLostTransactionsResponse\x12\x16\n" +
-	"\x06errors\x18\x01 \x03(\tR\x06errorsB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x06errors\x18\x01 \x03(\tR\x06errors\"F\n" +
+	"\x1eRestoreLostTransactionsRequest\x12$\n" +
+	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\"!\n" +
+	"\x1fRestoreLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_reconcile_proto_rawDescOnce sync.Once
@@ -628,7 +713,7 @@ func file_api_plimsollv1_reconcile_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_reconcile_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(LostTransaction_State)(0),               // 0: plimsoll.v1.LostTransaction.State
 	(*LostTransaction)(nil),                  // 1: plimsoll.v1.LostTransaction
@@ -638,18 +723,22 @@ var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(*LostTransactionSummary)(nil),           // 5: plimsoll.v1.LostTransactionSummary
 	(*SettleLostTransactionsRequest)(nil),    // 6: plimsoll.v1.SettleLostTransactionsRequest
 	(*SettleLostTransactionsResponse)(nil),   // 7: plimsoll.v1.SettleLostTransactionsResponse
-	(*Mutation)(nil),                         // 8: plimsoll.v1.Mutation
+	(*RestoreLostTransactionsRequest)(nil),   // 8: plimsoll.v1.RestoreLostTransactionsRequest
+	(*RestoreLostTransactionsResponse)(nil),  // 9: plimsoll.v1.RestoreLostTransactionsResponse
+	(*Mutation)(nil),                         // 10: plimsoll.v1.Mutation
+	(*Row)(nil),                              // 11: plimsoll.v1.Row
 }
 var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
-	0, // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
-	8, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
-	1, // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
-	0, // 3: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
+	10, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
+	1,  // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
+	0,  // 3: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
+	11, // 4: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
+	5,  // [5:5] is the sub-list for method output_type
+	5,  // [5:5] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_reconcile_proto_init() }
@@ -664,7 +753,7 @@ func file_api_plimsollv1_reconcile_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_reconcile_proto_rawDesc), len(file_api_plimsollv1_reconcile_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

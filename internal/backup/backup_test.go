@@ -81,7 +81,7 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 
 	for directory, summary := range summaries {
 		target := startEmptyCluster(t)
-		_, err := Restore(t.Context(), localclustertest.OpenClient(t, target), directory, new(bulk.Progress))
+		_, err := Restore(t.Context(), localclustertest.OpenClient(t, target), nil, directory, new(bulk.Progress))
 		requireNoError(t, err)
 		store.Store = openStore(t, target)
 		fork := workload.CommitPoint{Timeline: summary.Timeline, Timestamp: summary.Timestamp}
@@ -97,7 +97,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	t.Parallel()
 	db := localclustertest.OpenClient(t, startEmptyCluster(t))
 	restore := func(ctx context.Context, directory string) error {
-		_, err := Restore(ctx, db, directory, new(bulk.Progress))
+		_, err := Restore(ctx, db, nil, directory, new(bulk.Progress))
 		return err
 	}
 	requireNoError(t, db.Put(t.Context(), []byte("existing"), nil))
@@ -164,7 +164,7 @@ func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 
 func TestInvalidManifestIsRefused(t *testing.T) {
 	for contents, expectedMessage := range map[string]string{
-		`{"timeline": {}, "format_version": 2}`:   "format version 2",
+		`{"timeline": {}, "format_version": 3}`:   "format version 3",
 		`{"format_version": 1, "shard_count": 2}`: "is damaged",
 		`{"format_version": 1,`:                   "is damaged",
 	} {

@@ -46,6 +46,9 @@ func Create(ctx context.Context, db *client.Client, directory string, options cl
 	if err != nil {
 		return Summary{}, err
 	}
+	if m.ReconciliationLog, err = writeLogFile(ctx, snapshot, directory); err != nil {
+		return Summary{}, fmt.Errorf("back up the reconciliation log: %w", err)
+	}
 	m.Counts, m.CompressedBytes = m.sumFiles()
 	return m.Summary, writeManifest(directory, m)
 }

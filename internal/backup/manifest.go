@@ -1,7 +1,8 @@
 // Package backup copies one snapshot of a deployment to a directory, and loads
-// it into an empty deployment. It uses only the public client.
+// it into an empty deployment. It uses only the public API.
 //
-// A backup is one compressed file per shard and a manifest with their checksums.
+// A backup is one compressed file per shard, one for the reconciliation log, and a
+// manifest with their checksums.
 // The manifest is written last, after the files are durable, so a directory with
 // a manifest is complete. A restore checks every file before it writes anything.
 package backup
@@ -24,7 +25,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "manifest.json"
 
 	directoryMode = 0o700
@@ -51,6 +52,8 @@ type manifest struct {
 	Summary
 	// Files has one element per shard.
 	Files []shardFile `json:"files"`
+	// ReconciliationLog is nil in format version 1.
+	ReconciliationLog *shardFile `json:"reconciliation_log"`
 }
 
 // shardFile describes the file of one shard.
@@ -107,6 +110,9 @@ func readManifest(directory string) (*manifest, error) {
 	}
 	if counts, _ := m.sumFiles(); m.FormatVersion < 1 || m.ShardCount < 1 || len(m.Files) != m.ShardCount || counts != m.Counts {
 		return nil, fmt.Errorf("%s is damaged: format_version, shard_count or the totals do not match its %d files", path, len(m.Files))
+	}
+	if m.FormatVersion > 1 && m.ReconciliationLog == nil {
+		return nil, fmt.Errorf("%s is damaged: reconciliation_log is missing", path)
 	}
 	return &m, nil
 }

@@ -28,6 +28,9 @@ func Verify(ctx context.Context, directory string, progress *bulk.Progress) (Sum
 }
 
 func verifyFiles(ctx context.Context, directory string, m *manifest, progress *bulk.Progress) error {
+	if err := readLogFile(directory, m, func(_, _ []byte) error { return ctx.Err() }); err != nil {
+		return err
+	}
 	return forEachShard(ctx, m.ShardCount, func(ctx context.Context, shard int) error {
 		err := readShardFile(getShardPath(directory, shard), m.Files[shard], func(_, _ []byte) error { return ctx.Err() })
 		progress.Add(m.Files[shard].Counts)
@@ -37,8 +40,9 @@ func verifyFiles(ctx context.Context, directory string, m *manifest, progress *b
 
 // Restore verifies a backup, then loads it into db, which may have any shard
 // count. The deployment must be empty, or hold an interrupted restore of the same
-// backup. The rows get new versions.
-func Restore(ctx context.Context, db *client.Client, directory string, progress *bulk.Progress) (Summary, error) {
+// backup. The rows get new versions. writeLog is called only if the backup's
+// reconciliation log has entries.
+func Restore(ctx context.Context, db *client.Client, writeLog LogWriter, directory string, progress *bulk.Progress) (Summary, error) {
 	m, err := readManifest(directory)
 	if err != nil {
 		return Summary{}, err
@@ -61,6 +65,9 @@ func Restore(ctx context.Context, db *client.Client, directory string, progress 
 	}
 	if err := loadFiles(ctx, db, directory, m, progress); err != nil {
 		return Summary{}, fmt.Errorf("the restore is incomplete, run it again: %w", err)
+	}
+	if err := loadLogFile(ctx, writeLog, directory, m); err != nil {
+		return Summary{}, fmt.Errorf("the restore is incomplete, run it again: load the reconciliation log: %w", err)
 	}
 	return m.Summary, db.Delete(ctx, restoreMarkerKey)
 }

@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/backup"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
 )
@@ -51,13 +53,21 @@ away until it has finished. An interrupted restore can be run again.`,
 			}
 			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
 				return a.runBackupTransfer("restored", func(progress *bulk.Progress) (backup.Summary, error) {
-					return backup.Restore(ctx, db, arguments[0], progress)
+					return backup.Restore(ctx, db, a.writeLogRows, arguments[0], progress)
 				})
 			})
 		},
 	}
 	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify the backup; needs no deployment")
 	return command
+}
+
+// writeLogRows implements backup.LogWriter.
+func (a *app) writeLogRows(ctx context.Context, rows []*pb.Row) error {
+	return a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
+		_, err := connection.RestoreLostTransactions(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows})
+		return err
+	})
 }
 
 func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (backup.Summary, error)) error {

@@ -90,11 +90,19 @@ func (c testCluster) requireBalance(expected int) {
 	}
 }
 
-func TestLostApplyFoldsIntoItsEntryAndIsAppliedOnce(t *testing.T) {
-	c := testCluster{t: t, Cluster: localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1})}
+func startCluster(t *testing.T, options localcluster.Options) testCluster {
+	t.Helper()
+	c := testCluster{t: t, Cluster: localclustertest.Start(t, options)}
 	var err error
 	c.config, err = c.LoadClientConfig()
 	c.require(err)
+	return c
+}
+
+// startWithLostTransfers returns a cluster whose primary is West, and whose log has transferCount pending entries.
+func startWithLostTransfers(t *testing.T) testCluster {
+	t.Helper()
+	c := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1})
 	c.runCommand("put", "to", "0")
 	c.runCommand("verify")
 	database := localclustertest.OpenClient(t, c.Cluster)
@@ -108,6 +116,40 @@ func TestLostApplyFoldsIntoItsEntryAndIsAppliedOnce(t *testing.T) {
 			c.require(err)
 		}
 	})
+	return c
+}
+
+func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
+	source := startWithLostTransfers(t)
+	ids := source.requireEntries(pb.LostTransaction_PENDING)
+	source.runCommand("reconcile", "apply", ids[0])
+	source.runCommand("verify")
+	for _, siteFlag := range []string{"--standby=false", "--standby"} {
+		directory := t.TempDir()
+		source.runCommand("backup", directory, siteFlag)
+		target := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true, ShardCount: 3})
+		target.runCommand("restore", directory)
+		target.requireBalance(1)
+		page, err := target.connect().ListLostTransactions(t.Context(), &pb.ListLostTransactionsRequest{PendingOnly: true})
+		target.require(err)
+		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 2 {
+			t.Fatalf("got the pending entries %v, expected %d whose two existing keys count as changed", page.Transactions, transferCount-1)
+		}
+		target.runCommand("reconcile", "apply", "--all")
+		if restored := target.requireEntries(pb.LostTransaction_APPLIED); !slices.Equal(restored, ids) {
+			t.Fatalf("the restored entries are %q, expected %q", restored, ids)
+		}
+		target.requireBalance(transferCount)
+
+		_, err = target.connect().RestoreLostTransactions(t.Context(), &pb.RestoreLostTransactionsRequest{Rows: []*pb.Row{{Key: []byte("to")}}})
+		if err == nil || !strings.Contains(err.Error(), "not in the reconciliation log") {
+			t.Fatalf("restoring a key outside the log returned %v, expected a refusal", err)
+		}
+	}
+}
+
+func TestLostApplyFoldsIntoItsEntryAndIsAppliedOnce(t *testing.T) {
+	c := startWithLostTransfers(t)
 	ids := c.requireEntries(pb.LostTransaction_PENDING)
 	c.requireBalance(0)
 

@@ -54,7 +54,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	var participants kv.ShardList
 	var completeShards []kv.ShardID
 	for _, row := range rows {
-		if bytes.HasSuffix(row.Key, []byte(markSuffix)) && len(row.Value) == 1 {
+		if isMark(row) {
 			entry.State = pb.LostTransaction_State(row.Value[0])
 			continue
 		}
@@ -86,6 +86,10 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 		}
 	}
 	return entry, nil
+}
+
+func isMark(row *pb.Row) bool {
+	return bytes.HasSuffix(row.Key, []byte(markSuffix)) && len(row.Value) == 1
 }
 
 func decodeChunk(row *pb.Row) (*wire.LostChunk, error) {

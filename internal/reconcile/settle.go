@@ -17,7 +17,7 @@ import (
 
 const (
 	settleConcurrency = 128
-	maxSettleAttempts = 10
+	maxCommitAttempts = 10
 )
 
 // Settle applies or dismisses entries. Each succeeds or fails on its own.
@@ -100,7 +100,6 @@ func (log Log) readEntry(ctx context.Context, text string) (*pb.LostTransaction,
 	return entries[0], nil
 }
 
-// settleEntry retries whatever is certain to have written nothing.
 func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
 	if entry.State != pb.LostTransaction_PENDING {
 		return fmt.Errorf("the entry is already %s", strings.ToLower(entry.State.String()))
@@ -108,14 +107,21 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 	if request.State == pb.LostTransaction_APPLIED && !entry.Complete {
 		return errors.New("the entry is incomplete, so applying it would write part of a transaction")
 	}
+	err := retryCommit(func() error { return log.commitSettlement(ctx, entry, request) })
+	switch failure := getFailure(err); {
+	case failure.GetCode() == pb.Error_CONDITION_FAILED && kv.IsSystemKey(failure.Key):
+		return errors.New("the entry has just been applied or dismissed by another request")
+	case failure.GetCode() == pb.Error_OUTCOME_UNKNOWN:
+		return fmt.Errorf("%s; repeating the request is safe", failure.Message)
+	}
+	return err
+}
+
+// retryCommit repeats commit after a conflict or throttling, which write nothing.
+func retryCommit(commit func() error) error {
 	for attempt := 1; ; attempt++ {
-		err := log.commitSettlement(ctx, entry, request)
-		switch failure := getFailure(err); {
-		case failure.GetCode() == pb.Error_CONDITION_FAILED && kv.IsSystemKey(failure.Key):
-			return errors.New("the entry has just been applied or dismissed by another request")
-		case failure.GetCode() == pb.Error_OUTCOME_UNKNOWN:
-			return fmt.Errorf("%s; repeating the request is safe", failure.Message)
-		case attempt == maxSettleAttempts || failure.GetCode() != pb.Error_CONFLICT && failure.GetCode() != pb.Error_THROTTLED:
+		err := commit()
+		if code := getFailure(err).GetCode(); attempt == maxCommitAttempts || code != pb.Error_CONFLICT && code != pb.Error_THROTTLED {
 			return err
 		}
 		time.Sleep(rand.N(time.Millisecond << attempt))
@@ -132,29 +138,34 @@ func getFailure(err error) *pb.Error {
 }
 
 func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
+	transaction, _ := kv.DecodeTxnID(entry.TransactionId)
+	mark := entryID{kv.Timestamp(entry.CommitTimestamp), transaction}.getMarkKey()
+	conditions := []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}}
+	mutations := []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}}
+	if request.State == pb.LostTransaction_APPLIED {
+		mutations = append(mutations, entry.Mutations...)
+		if !request.Overwrite {
+			unchanged, err := log.requireUnchangedKeys(ctx, entry)
+			if err != nil {
+				return err
+			}
+			conditions = append(conditions, unchanged...)
+		}
+	}
+	return log.commit(ctx, conditions, mutations)
+}
+
+// commit runs one transaction for which IsOwnTransaction holds.
+func (log Log) commit(ctx context.Context, conditions []*pb.Condition, mutations []*pb.Mutation) error {
 	begin, err := log.Call(ctx, &pb.Request{Begin: &pb.BeginRequest{}})
 	if err != nil {
 		return err
 	}
-	transaction, _ := kv.DecodeTxnID(entry.TransactionId)
-	mark, point := entryID{kv.Timestamp(entry.CommitTimestamp), transaction}.getMarkKey(), begin.Begin.ReadPoint
-	commit := &pb.CommitRequest{
+	point := begin.Begin.ReadPoint
+	_, err = log.Call(ctx, &pb.Request{Commit: &pb.CommitRequest{
 		TransactionId: newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), rand.Uint64()),
-		ReadPoint:     &pb.ReadPoint{Timeline: point.Timeline},
-		Conditions:    []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},
-		Mutations:     []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}},
-	}
-	if request.State == pb.LostTransaction_APPLIED {
-		commit.Mutations = append(commit.Mutations, entry.Mutations...)
-		if !request.Overwrite {
-			conditions, err := log.requireUnchangedKeys(ctx, entry)
-			if err != nil {
-				return err
-			}
-			commit.Conditions = append(commit.Conditions, conditions...)
-		}
-	}
-	_, err = log.Call(ctx, &pb.Request{Commit: commit})
+		ReadPoint:     &pb.ReadPoint{Timeline: point.Timeline}, Conditions: conditions, Mutations: mutations,
+	}})
 	return err
 }
 

@@ -37,3 +37,7 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 	response, err := a.getReconciliationLog().Settle(ctx, request)
 	return response, convertLogError(err)
 }
+
+func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.RestoreLostTransactionsRequest) (*pb.RestoreLostTransactionsResponse, error) {
+	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request.Rows))
+}
