@@ -132,9 +132,13 @@ func TestStopEndsOpenStage(t *testing.T) {
 	for !slices.ContainsFunc(run.GetTimeline(), func(count uint64) bool { return count > 0 }) {
 		time.Sleep(10 * time.Millisecond)
 	}
+	stopCallTime := run.Elapsed()
 	run.Stop()
 	stopReturnTime := run.Elapsed()
 	measurement := run.Wait()
+	if measurement.Duration < stopCallTime || measurement.Duration > stopReturnTime {
+		t.Errorf("the measured duration is %v, expected %v to %v", measurement.Duration, stopCallTime, stopReturnTime)
+	}
 	// An operation is due every 800 µs from time zero, and every fifth is a read.
 	countDue := func(duration time.Duration) uint64 {
 		operationCount := uint64(math.Ceil(float64(duration) / float64(800*time.Microsecond)))
