@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -39,9 +40,14 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 	timer := time.AfterFunc(dialTimeout, func() { cancel(fmt.Errorf("no connection within %s", dialTimeout)) })
 	defer timer.Stop()
 	if config.Token != "" {
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+config.Token)
+		// A token that was read from a file usually ends with a newline.
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(config.Token))
 	}
 	if conn.stream, err = pb.NewKeyValueClient(channel).Batch(ctx); err != nil {
+		// gRPC has no error type for a server that accepts the socket and then closes it.
+		if config.TLS == nil && strings.Contains(err.Error(), "error reading server preface") {
+			err = fmt.Errorf("the node closed a plaintext connection; if it uses TLS, configure its CA certificate: %w", err)
+		}
 		cancel(err)
 		return nil, context.Cause(ctx)
 	}
