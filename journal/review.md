@@ -70,7 +70,7 @@ was real, but was found and fixed independently before the review got to it.
 
 ## Style
 
-- `duplicates` finds no copied logic in hand-written code. Comparing function names across packages did: four
+- `duplicates` finds no copied logic outside generated code. Comparing function names across packages did: four
   copies each of a channel signal and a directory sync or creation, three of the key successor and of the
   search in the timeline history, and two of the public role. Each now exists once.
 - `deadcode` finds nothing outside test support. It cannot see unused fields, such as the pinning groups above.

@@ -141,9 +141,10 @@ func newReconcileApplyCommand(a *app) *cobra.Command {
 		Long: `Write lost transactions to the primary, each atomically and at most once.
 
 An ID is an entry's ID, or the transaction ID that a client was given. Incomplete
-entries are refused. So is an entry that puts or deletes a key that has been
-written since the fork, unless you pass --overwrite. The transaction's original
-reads and conditions are not checked again.`,
+entries are refused. So is an entry that puts or deletes a key whose value was
+written since the fork, unless you pass --overwrite. A deletion since the fork
+leaves no version and is not detected: a put creates that key again. The
+transaction's original reads and conditions are not checked again.`,
 	})
 	command.Flags().BoolVar(&s.overwrite, "overwrite", false, "replace values that have changed since the fork")
 	return command

@@ -84,9 +84,26 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 	for _, entry := range registrations {
 		command := entry.build(a)
 		command.GroupID = string(entry.group)
+		addUsageToArgumentErrors(command)
 		root.AddCommand(command)
 	}
 	return root
+}
+
+// addUsageToArgumentErrors changes command and its descendants. Cobra's own
+// message has the number of arguments, but not their meaning.
+func addUsageToArgumentErrors(command *cobra.Command) {
+	for _, subcommand := range command.Commands() {
+		addUsageToArgumentErrors(subcommand)
+	}
+	if validate := command.Args; validate != nil && !command.HasSubCommands() {
+		command.Args = func(command *cobra.Command, arguments []string) error {
+			if err := validate(command, arguments); err != nil {
+				return fmt.Errorf("%w (usage: %s)", err, command.UseLine())
+			}
+			return nil
+		}
+	}
 }
 
 // newParentCommand returns a command that only holds subcommands. Without a

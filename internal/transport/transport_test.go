@@ -149,7 +149,7 @@ func TestFilterDropsTrafficInOneDirection(t *testing.T) {
 
 var validHello = hello{Version: wire.Version, DeploymentID: testDeploymentID, From: 1, To: 2, Lane: wire.ControlLane}
 
-// dialNode performs a handshake by hand, with TLS if authenticator is not nil.
+// dialNode performs a handshake without a Transport, with TLS if authenticator is not nil.
 func dialNode(t *testing.T, target *testNode, authenticator Authenticator, request hello) (net.Conn, helloReply, error) {
 	t.Helper()
 	socket, err := net.Dial("tcp", target.address)
