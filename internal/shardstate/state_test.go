@@ -101,6 +101,34 @@ func TestOutcomesAboveHorizonAreKept(t *testing.T) {
 	}
 }
 
+func TestCheckpointPastForkIsValidOnlyForPromotedPrimary(t *testing.T) {
+	fork, closed := kv.Epoch(5).Timestamp(), kv.Epoch(9).Timestamp()
+	for role, expectsStale := range map[wire.Role]bool{wire.Role_ROLE_PRIMARY: false, wire.Role_ROLE_STANDBY: true} {
+		state := openPrimary(t)
+		apply(t, state, func(b *shardstate.EntryBuilder) { b.AddClose(closed, 0, 0) })
+		state.AddMark(&wire.LogPosition{Index: 2})
+		state.BeginCheckpoint(closed)
+		apply(t, state, func(b *shardstate.EntryBuilder) {
+			b.AddMode(&wire.Mode{Version: 3, Role: role, Timeline: 2, ForkTimestamp: uint64(fork)})
+		})
+		if state.IsStale() != expectsStale {
+			t.Errorf("after a fork to %v, IsStale is %t", role, state.IsStale())
+		}
+	}
+}
+
+func TestWallTimesEncloseTimestampBetweenCloseRecords(t *testing.T) {
+	state := openPrimary(t)
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddClose(kv.Epoch(5).Timestamp(), 100, 110)
+		b.AddClose(kv.Epoch(9).Timestamp(), 900, 910)
+	})
+	between := kv.Epoch(6).Timestamp()
+	if earliest, latest := state.GetEarliestWallTime(between), state.GetWallTime(between); earliest != 100 || latest != 910 {
+		t.Errorf("the wall times are %d and %d, expected 100 and 910", earliest, latest)
+	}
+}
+
 func TestNewerFormatsAreRefused(t *testing.T) {
 	for _, entry := range [][]byte{{3}, {1, 200}} {
 		if err := openPrimary(t).Apply(entry, nil); err == nil || !strings.Contains(err.Error(), "newer version") {

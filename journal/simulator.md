@@ -1,0 +1,108 @@
+# The simulator: design, the bugs that it found, and the rules that it was shown to guard
+
+The protocol had been reasoned through but never run, and the customer's hardest problem, a failure in
+the middle of a commit, is a matter of milliseconds that real processes hit rarely and never twice.
+`docs/testing.md` describes the result. This entry has the reasons and the findings.
+
+## Design
+
+**Outcomes come from marker keys.** A checker needs the outcome of transactions whose reply was lost.
+Reading votes off the simulated network would have trusted the messages under test. Instead each
+transaction writes one unique key per shard that it changes, and the final state or the reconciliation
+log shows where it committed and at what timestamp. The first version had no reconciliation log, and had
+to skip every read above the first unknown outcome of an abandoned timeline. With the log it skips nothing.
+
+**Replay instead of search.** The system claims a serial order: commit timestamp, then ID. Replaying that
+order is linear and names the first wrong key. A search for any valid order would be exponential, and
+would accept a system whose standby prefix uses a wrong one.
+
+**Time skips.** A checkpoint of a small shard needs 60 s and the outcome horizon 30 s, while a virtual
+second costs some 20 ms of CPU in heartbeats and close records. Shortening the constants would have
+tested other code than we ship. A time skip adds up to 6 minutes to every clock between two events, as if
+all machines had been suspended. It is free, and it is also a hard fault: it found the loss window bugs.
+
+**Clients are coroutines** (`iter.Pull`), so they read as sequential code and still run one at a time.
+
+**Each seed enables a random subset of the fault kinds,** because a deep bug needs one kind often and the
+others out of the way.
+
+Cost: 20,000 seeds take about 46 CPU minutes, 0.14 s each (AMD EPYC, `GOMAXPROCS=8`, shared machine).
+
+## Bugs found
+
+No seed has shown a wrong read or a partial transaction. Every bug was in recovery or in failover, and
+most needed two or three overlapping faults.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| **Data loss.** A shard with one replica was moved, and its only valid copy deleted. | A replica with a stale base keeps up with the log, so it counted as synchronized and was promoted. | It flags its heartbeat responses, and never counts. |
+| **Permanent outage.** After a fenced primary was promoted again, all replicas of a shard were stale. | A fenced site goes on closing timestamps, so a checkpoint passed the fork. Nobody could refill a primary. | Such a base is valid if the shard has no commit above the fork. |
+| **P7.** A lost commit was acknowledged before the reported window. | The window started at the wall time of the *next* close record, which is seconds late after an election. | Close records also carry the time at which their epoch was requested. |
+| **P7.** A lost commit was acknowledged after the window. | The end came from the applied timestamp, which is below the visible cut after a standby restart. | It comes from the fork. |
+| **P10.** A rolled-back voter passed its startup check without any report. | Its old disk had the empty log of a new learner, and so no voters to ask. | An empty log waits for a peer's membership. |
+| Appends and rejections without end. | A replica rejoined a re-formed group with applied entries that the group had lost. | The leader detects it in the join request, and the replica is rebuilt. |
+| A gateway got no epoch again. | Its fetch kept the voters of the leader's first response across a membership change. | The newest response wins. |
+| No leader after a move from 2 voters to 1 and a crash. | The commit index is logged lazily, so the survivor restarted with a voter that had deleted itself. | That commit index is made durable before the removal is announced. |
+| No leader after a site crash (2 bugs). | Restarted voters refused to vote below the log of a learner, or of a replica that had been wiped since. | Neither report counts. |
+| A membership change never finished. | A delayed join request added a deleted replica as a learner. | A learner whose node has a current voter is removed. |
+| A standby group was never re-formed (6 bugs). | Wiped followers stayed "synchronized"; learners and unchecked disks counted toward the majority; a leader lost the tie to its own follower; a fenced standby did not re-form; the only voter had an obsolete membership. | Each condition corrected. |
+| A group was re-formed twice. | Two empty replicas each surveyed before the other existed. | Two consecutive surveys must agree. |
+| A stale replica waited for minutes or forever (3 bugs). | It asked a voter that had no replica, or waited for an idle peer's next checkpoint, or for one past the fork. | The voter answers; the peer checkpoints on request; any checkpoint after the first stale entry serves. |
+| Both sites stayed fenced after sibling timelines (2 bugs). | A rejoin acted on an outdated summary of the other site. | A standby follows a fenced sibling, and the fence ends if the other site rejoined first. |
+
+## Wrong guesses in the simulator itself
+
+- P6 was checked against the state that the node's agent had published. The gateway gets it an event
+  later, so 3 of 20,000 seeds raised a false alarm when the lag limit returned. The check now uses the
+  state that the gateway has processed.
+- The last phase assumed that roles no longer change, but an operator's request can be delayed by seconds.
+- Promoting a fenced primary lifts its lag limit, which voids the end of the other site's loss window just
+  as a suspension does. The check is skipped for both.
+- Three situations need an operator, and the simulated one now acts: a handover offered to a site that has
+  lost every disk, and two siblings that were both told to rejoin, are ended by `promote --force`. A standby
+  that loses every disk after a membership change restarts from the configuration file, which must list the
+  current nodes; the simulator does not wipe a standby after such a change.
+- The endless appends were first reported as missing progress, and tracing that seed wrote 26 GB. A bound
+  on pending events now names such a bug at once.
+
+## Breaking the rules
+
+`scripts/break-rules.sh` compiles one broken line at a time through a build overlay. The seed is the lowest
+that failed with the named check; seeds move with every change to the code.
+
+| Rule | Broken by | Caught by | Seed |
+|---|---|---|---|
+| T1 | joining the epoch fetch in flight | a valid timestamp refused as unissued; P4 real-time order | 3 |
+| T1 | trusting the sequencer without a majority | a valid timestamp refused as unissued | 915 |
+| T2 | reads do not raise `max_ts` | P4 read | 2 |
+| T2 | decisions do not raise `max_ts` | P4 validation | 129 |
+| T2 | a new leader votes without a fresh epoch | P4 read | 365 |
+| T2 | reads do not confirm the leadership | P4 read | 946 |
+| T5 | no vote floor after a provisional read | P4 real-time order | 1 |
+| C1 | a timeout aborts | P2 outcome | 1 |
+| C1 | a no vote is not replicated | P2 outcome | 1 |
+| C3 | a refusal is not recorded | P2 outcome | 1 |
+| C3 | a vote is sent before it is applied | P2 atomicity | 5 |
+| C4 | a forgotten ID counts as new | P2 outcome | 2 |
+| C4 | the horizon passes the watermark | P2 atomicity | 6 |
+| S1 | a checkpoint passes the confirmed cut | P9 rollback | 17 |
+| S1 | a read below the checkpoint succeeds | P4 read | 1 |
+| S1 | a validation below the checkpoint succeeds | P4 validation | 267 |
+| S2 | a checkpoint omits undecided prepares | P10 equal replicas | 5 |
+| S2 | a checkpoint omits outcomes | P2 outcome | 403 |
+| S2 | replay repeats checkpointed mutations | P10 equal replicas | 1 |
+| P5 | the resolved timestamp passes undecided prepares | P10 equal replicas | 2 |
+| P6 | no lag check before an acknowledgment | P6 lag | 3 |
+| P10 | a restored disk is trusted | a node stops on a Raft invariant | 15 |
+
+The first simulator missed four of these in 600 seeds, and each needed something new:
+
+| Missed | Added |
+|---|---|
+| A new leader without a fresh epoch | a leader change while only one gateway gets epochs |
+| The horizon passes the watermark | decisions withheld from one shard across time skips |
+| A checkpoint passes the cut | the P8 and P9 checks: a base past the fork is repaired, so only its row-wise export shows it |
+| A validation below the checkpoint | commits at old read points, and large values that make checkpoints frequent |
+
+Five of the breaks take more than 300 seeds or nearly so. The default test run is therefore not enough
+after a change to the protocol: run a sweep.
