@@ -106,7 +106,9 @@ primary could refill. Found by random bit flips, in 4 of 8 seeds. The decision n
 - `crash-during-rejoin` counted link bytes only from the last restart, and reported 0.08 bytes per missed
   byte. Counted from the promotion it is 0.72.
 - The checker took the reads of failed attempts as committed state. Provisional reads, added later, may
-  return a write that never commits, so only committed operations count now.
+  return a write that never commits, so only committed operations count now. The `freight` verifier had the
+  same assumption, and reported "phantom values" when a leader failed under overload. Before narrowing it, a
+  traced run showed that all 28 such readers had been rejected and had written nothing.
 
 ## Open
 
