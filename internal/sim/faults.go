@@ -27,6 +27,7 @@ var faultKinds = []faultKind{
 	{"unreliable network", (*simulation).degradeNetwork},
 	{"unreliable message kind", (*simulation).degradeMessageKind},
 	{"election without epochs", (*simulation).electWithoutEpochs},
+	{"lost pending write", (*simulation).losePendingWrite},
 	{"deposed leader", (*simulation).isolateFromShardGroups},
 	{"long doubt", (*simulation).blockDecisions},
 	{"connection reset", (*simulation).resetConnections},
@@ -54,6 +55,8 @@ type faultState struct {
 	rollbacks []func()
 	// healTime is when the last fault was healed, or zero before that.
 	healTime time.Duration
+	// crashAfterPendingRead is the machine that losePendingWrite has selected, or nil.
+	crashAfterPendingRead *machine
 	// clientLossChance is the probability that a client's request or reply is lost or late.
 	clientLossChance float64
 	// sitesWithDiskLoss keeps disk losses to a minority of each group, as P1 requires.
@@ -211,6 +214,30 @@ func (s *simulation) electWithoutEpochs() bool {
 	}})
 	s.scheduleFault(drawElement(s, (*simulation).crashNode, (*simulation).restartNode, (*simulation).partitionNodes))
 	return true
+}
+
+// losePendingWrite stops a node's replication, and crashes the node as soon as its
+// gateway has returned a pending write. No gateway is then left to repeat that write (C6).
+func (s *simulation) losePendingWrite() bool {
+	target := s.drawTarget()
+	s.faults.crashAfterPendingRead = target
+	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, _ *machine, message wire.Message) bool {
+		_, isRaft := message.(*wire.Raft)
+		return isRaft && from == target && s.faults.crashAfterPendingRead == target
+	}})
+}
+
+func (s *simulation) observePendingRead(m *machine) {
+	if s.faults.crashAfterPendingRead != m {
+		return
+	}
+	s.faults.crashAfterPendingRead = nil
+	s.schedule(0, func() {
+		if s.faults.healTime == 0 {
+			m.crash(true)
+			s.scheduleUndo(m.start)
+		}
+	})
 }
 
 // isolateFromShardGroups deposes a node's shard leaders without their knowledge. The

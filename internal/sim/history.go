@@ -146,6 +146,9 @@ func (s *simulation) recordRead(c *call) {
 	case used.Provisional && requested.GetProvisional():
 		s.counts["provisional read"]++
 		s.history.provisionalReads[used] = c
+		if used.Dependency != nil {
+			s.observePendingRead(c.machine)
+		}
 	case used.Standby:
 		s.counts["standby read"]++
 		if used.Timestamp < requested.MinTimestamp {
