@@ -1,0 +1,108 @@
+# Provisional reads and hot rows
+
+## Problem
+
+On separate machines (4.4 ms round trip under load, 100,000 commits/s), a read-modify-write took 45 ms. Its read
+took 17 ms: an epoch fetch, then a leadership confirmation, which [cannot overlap](timestamps.md). One hot row
+managed 300 to 520 `GetForUpdate` turns/s, and the cross-shard transactions of `freight-hot` nearly all timed out.
+
+All figures below are from one 32-core machine with both sites, which other work kept busy. Old and new versions
+ran alternately, and each table gives the load average.
+
+## 1. Provisional reads (T5)
+
+A commit validates its reads anyway, so the first read need not be current, only a snapshot. The leader reads at
+S, the higher of its applied closed timestamp and its applied last commit.
+
+- Every later leader applies that log, and starts its maximum from the same two values. That covers entries of
+  earlier terms, and cross-shard commit timestamps, which are in the decision record.
+- This leader's unapplied votes at or below S hold locks, and the read waits for them.
+- Real-time order moves to the commit: its votes are above an epoch fetched after the read arrived.
+
+Details that the first design lacked:
+
+- A failed condition or bound is a result too, and another shard can report it before the read is validated.
+  The client confirms the read before it returns such an error.
+- The transaction ID takes its epoch from S. After a long stall S could be near the outcome horizon, and the
+  commit would end as unknown. A leader therefore declines unless its own close record of the last second is applied.
+- S may be above the gateway's newest epoch, which would cost a fetch for T4. The gateway adopts S's epoch.
+- A submitted read that writes nothing would pay for a confirmation, so there is `SubmitRead`.
+
+## 2. Pending writes (C6)
+
+Step 1 did almost nothing for one hot row. The guess had been that the fetch and the confirmation were the turn,
+but they already overlapped the previous commit's replication, which the read waited for.
+
+So the read returns the predecessor's write once its commit record is appended, and the successor votes behind it.
+A log that has the successor's record has the predecessor's, because one leader appended both. Only a horizon
+record can override a one-shard vote, and the leader knows those that it has appended. Every other leader refuses
+the read's leader token, so no dependency on a transaction ID is needed. A confirmation compares values as well as
+versions, because a new leader may give a lost write's timestamp to another write. Lock and read became one
+exchange in the same change, and were not timed separately.
+
+`go test ./client -run '^$' -bench Operations/hot_row`, 200 writers, load average 19 to 31:
+
+| Version | Turns/s, three runs |
+|---|---|
+| Before | 428, 561, 576 |
+| Provisional reads | 531, 563, 493 |
+| And pending writes | 2,025, 2,092, 1,719 |
+
+Three later runs of the last version alone gave 2,386, 2,557 and 2,443. A turn is now one round trip to the client.
+
+## 3. Several locks in one transaction
+
+Neither step helped `freight-hot`, whose cross-shard transactions lock 2 to 6 rows. There were three causes.
+
+1. A second `GetForUpdate` read at the first one's snapshot, so it missed the write of the owner that it had
+   waited for. It now moves the snapshot, and reads the earlier keys again in the same request.
+2. A retry kept its locks and took the contended key first, out of order. The deadlocks lasted until the 500 ms
+   expiry. Locks are now released between attempts.
+3. Under overload, a waiter's earlier locks expired while it queued, so its turn was wasted. An owner that holds
+   locks now joins only a short queue for a bounded time. Otherwise it starts again, and queues for that key while
+   it holds nothing. Each refusal adds a key to the set that it locks first, so the restarts are bounded.
+
+Renewing the locks while waiting was not built: it makes every row as slow as the hottest, and deadlocks last longer.
+
+`plimsoll bench --workload freight-hot --scale 0.1 --duration 4s --warm-up 1s --timeout 5s`, single runs at load
+average 18 to 29. The figure is commits/s, of which 65% of the offered rate are one-shard transactions:
+
+| Version | 2,000 offered | 2,500 offered | 8,000 offered |
+|---|---|---|---|
+| Before | 1,491 | | 5,572 |
+| Causes 1 and 2 | 2,001 | | 5,738 |
+| All, queue of 4, 50 ms | 1,891 | 2,290 | 6,530 and 6,617 |
+| **All, queue of 16, 100 ms** | | 2,366 | 6,530 |
+| All, queue of 48, 250 ms | | 2,416 | 6,077 |
+
+A short bound costs throughput just below saturation, because a restarted transaction holds the hottest row from
+its start. A long one loses more under overload. At load average 100 to 120 and `--timeout 4s`, the chosen bound
+gave 1,752, 6,039 and 13,680 commits/s at 2,000, 8,000 and 20,000 offered, against 1,484, 5,196 and 11,994 before.
+Queues are first in, first out, so beyond the hottest row's capacity its transactions wait until they time out.
+
+## Light load and Adds
+
+`plimsoll bench --rate 200 --scale 0.01`, p50 in ms, load average 22 to 30:
+
+| Version | One shard | Across shards |
+|---|---|---|
+| Before | 2.85, 3.47, 3.57 | 3.22, 4.03, 4.13 |
+| After | 2.40, 2.74, 2.94 | 3.01, 3.65, 3.94 |
+
+That misses the targets of 1 and 1.5 ms. At load average 40 to 70, one `fdatasync` took 0.65 ms and a standby read,
+which is a bare round trip, 0.5 ms; a read-modify-write needs two round trips and a replicated sync.
+
+`Add` needed no change: `-bench Operations/submitted_add` gave 273,000 and 280,000 Adds/s on one key at load
+average 33, and 135,000, 138,000 and 172,000 at 73.
+
+## Does the simulator notice?
+
+2,000 seeds pass, with 82,000 commits after a provisional read and 19,000 after a read of pending writes.
+
+| Broken on purpose | Failed seeds |
+|---|---|
+| No vote floor | 118 of 300 |
+| Any fetch token counts as complete | 17 of 100 |
+| No validation against pending writes | 274 of 300 |
+| No leader token check | 0 of 300 at first, because the lost write's gateway repeated it. 2 of 500 with the fault "lost pending write". |
+| S is the leader's volatile maximum | 0 of 300. It needs a deposed leader that gets a fresh epoch within its last second. |
