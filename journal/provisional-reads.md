@@ -93,7 +93,8 @@ That misses the targets of 1 and 1.5 ms. At load average 40 to 70, one `fdatasyn
 which is a bare round trip, 0.5 ms; a read-modify-write needs two round trips and a replicated sync.
 
 `Add` needed no change: `-bench Operations/submitted_add` gave 273,000 and 280,000 Adds/s on one key at load
-average 33, and 135,000, 138,000 and 172,000 at 73.
+average 33, and 135,000, 138,000 and 172,000 at 73. Unpaced, it ends with "a shard is overloaded" after some
+seconds. Paced at 100,000/s, 3,000,000 Adds took 30.01 s without an error (load average 94, 2 GiB per node).
 
 ## Does the simulator notice?
 
