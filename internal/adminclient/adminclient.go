@@ -91,7 +91,8 @@ func summarizeError(err error) string {
 		return "timed out"
 	}
 	message := status.Convert(err).Message()
-	if strings.Contains(message, "error reading server preface") {
+	// A node rejects a client certificate after the handshake, so the next read or write fails.
+	if strings.Contains(message, "error reading server preface") || strings.Contains(message, "write: broken pipe") {
 		return "the node closed the connection; if it uses TLS, it needs a CA bundle and valid credentials"
 	}
 	if quoted, isWrapped := strings.CutPrefix(message, "connection error: desc = "); isWrapped {
