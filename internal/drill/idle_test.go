@@ -1,10 +1,11 @@
-package drill
+package drill_test
 
 import (
 	"testing"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/drill/drilltest"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 )
@@ -12,7 +13,7 @@ import (
 // TestIdleShardsDoNotHoldTheCutBack is not a scenario, because freight leaves no shard idle.
 func TestIdleShardsDoNotHoldTheCutBack(t *testing.T) {
 	const lagLimit = 2 * time.Second
-	acquireTrialSlot(t)
+	drilltest.AcquireTrialSlot(t)
 	cluster := localclustertest.Start(t, localcluster.Options{LagLimit: lagLimit})
 	database, ctx := localclustertest.OpenClient(t, cluster), t.Context()
 	require := func(err error) {
@@ -23,7 +24,7 @@ func TestIdleShardsDoNotHoldTheCutBack(t *testing.T) {
 	}
 	writeAndWaitForStandby := func() {
 		var write client.OneShot
-		write.Add(probeKey, 1)
+		write.Add([]byte("probe"), 1)
 		result, err := database.Commit(ctx, &write)
 		require(err)
 		_, err = database.WaitForStandby(ctx, result.CommitTimestamp)
