@@ -93,7 +93,7 @@ that failed with the named check; seeds move with every change to the code.
 | S2 | replay repeats checkpointed mutations | P10 equal replicas | 1 |
 | P5 | the resolved timestamp passes undecided prepares | P10 equal replicas | 2 |
 | P6 | no lag check before an acknowledgment | P6 lag | 3 |
-| P10 | a restored disk is trusted | a node stops on a Raft invariant | 15 |
+| P10 | a restored disk is trusted | a node stops on an internal error | 15 |
 
 The first simulator missed four of these in 600 seeds, and each needed something new:
 
