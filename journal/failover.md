@@ -82,3 +82,15 @@ in place forever. So it ends once the standby has fallen behind and caught up, o
   256 KiB per fetch, 1,548,444 transactions were rolled back, merged and counted in 28 s.
 - `rejoin` once reported 8 entries of 4,470: it finished before the primary had heard that there was anything
   to merge. The list of lost batches now goes out with the first beacon after a fork.
+
+## Deletions since the fork are not detected
+
+`reconcile apply` compares a key's version with the fork timestamp. A deleted key has no version, so a lost `put`
+creates it again. These remedies were considered and not built; the limit is stated in the command's help.
+
+| Option | Problem |
+|---|---|
+| Refuse every `put` of an absent key | Most lost transactions insert a row, so operators would always pass the flag. |
+| Consult the checkpoints' key lists | They are bounded, and under load are gone long before a lost site returns. |
+| Pin a snapshot at the fork | It ends when the replicas restart, and grows until the old primary rejoins. |
+| Record in each lost batch which keys existed at the fork | The best one, although it misses a key that was created and deleted later. The fork record is applied without I/O today, and would have to read the base. |
