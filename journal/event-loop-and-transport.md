@@ -76,6 +76,20 @@ at 0.85. What remains is about 800 socket writes and 45 log syncs per second on 
 node, most of them for closing timestamps every 80 ms. A longer interval would lower that,
 and raise the standby's lag at light load by as much.
 
+Four builds then ran side by side at a load average of 33, for three windows of 10 s (user and system time of
+the six nodes). A primary node switches context about 3,800 times a second, and its profile is mostly system
+calls and the Go scheduler, so only fewer wake-ups help.
+
+| Build | Cores | Kept |
+|---|---|---|
+| Before | 1.39, 1.39, 1.43 | |
+| Stream acknowledgments, leader announcements and idle epoch fetches aligned to shared ticks | 1.21, 1.24, 1.26 | Yes |
+| Also closing every 100 ms, in the heartbeat's tick | 1.04, 1.06, 1.07 | No: up to 20 ms more lag at light load, where p99 is already near 250 ms |
+| Closing every 400 ms, acknowledging every 200 ms | 0.71, 0.73, 0.74 | No: up to 320 ms more lag |
+
+The target of one core is missed on this busy machine. Slower closing is free only while the whole site is idle,
+because one idle shard holds the cut back for all. That needs a site-wide activity signal, which was not built.
+
 ## Transport
 
 | Decision | Reason |

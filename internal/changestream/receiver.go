@@ -91,7 +91,8 @@ func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.
 	}
 	if r.source != 0 && now-r.lastBatch < searchTimeout {
 		r.env.Send(r.source, ack)
-		r.nextAck = now + ackInterval
+		// All shards of a node acknowledge in the same tick, and share one socket write.
+		r.nextAck = now.Truncate(ackInterval) + ackInterval
 		return
 	}
 	for _, node := range primaryNodes {

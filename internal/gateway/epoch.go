@@ -11,8 +11,9 @@ import (
 const (
 	// epochRetransmitInterval bounds the delay after the election of a control leader.
 	epochRetransmitInterval = 20 * time.Millisecond
-	// idleFetchInterval keeps the lag measurement current without traffic.
-	idleFetchInterval = 50 * time.Millisecond
+	// idleFetchInterval keeps the lag measurement current without traffic. It equals
+	// the interval of idle close records, so that both use one fetch in the same tick.
+	idleFetchInterval = 80 * time.Millisecond
 	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
 	transactionIDLifetime = 10 * time.Second
 )
@@ -166,7 +167,7 @@ func (g *Gateway) tickEpochFetch() {
 		if elapsed >= epochRetransmitInterval {
 			g.sendEpochRequest()
 		}
-	case elapsed >= idleFetchInterval || f.newest == 0:
+	case g.env.Now().Truncate(idleFetchInterval) > f.sendTime || f.newest == 0:
 		g.startEpochFetch()
 	}
 }

@@ -36,7 +36,7 @@ func (w *Worker) sendReports() {
 		w.env.Send(w.config.Node, &wire.ShardReports{Reports: reports})
 	}
 	if now := w.env.Now(); now >= w.reporting.nextAnnouncement {
-		w.reporting.nextAnnouncement = now + announcementInterval
+		w.reporting.nextAnnouncement = now.Truncate(announcementInterval) + announcementInterval
 		w.announceLeaders()
 	}
 }
