@@ -42,8 +42,11 @@ type pool struct {
 	goroutines sync.WaitGroup
 
 	routes atomic.Pointer[routingTable]
+	// nodeStates is the part of describeNodes that follows the summary.
+	nodeStates atomic.Pointer[Error]
 	// While routeWaiterCount is positive, every tick requests every node's topology.
 	routeWaiterCount atomic.Int64
+	routeWaiters     routeWaiters
 	retryBudget      retryBudget
 
 	mutex        sync.Mutex
@@ -63,12 +66,14 @@ func startPool(config Config) *pool {
 	for _, address := range config.Endpoints {
 		p.addNode(address).configured = true
 	}
+	p.publishNodeStates()
 	p.goroutines.Go(p.runTicks)
 	return p
 }
 
 func (p *pool) close() {
 	p.cancel()
+	p.routeWaiters.releaseAll(true)
 	p.goroutines.Wait()
 }
 
@@ -118,6 +123,7 @@ func (p *pool) setConnection(n *node, conn *connection, failure *Error) {
 	if failure != nil {
 		n.failure = failure
 	}
+	p.publishNodeStates()
 	if wasRoutable || firstFailure {
 		p.publishRoutes()
 	}
@@ -146,6 +152,7 @@ func (p *pool) recordTopology(n *node, response *pb.Response) error {
 		p.superseded[topology.Timelines[index]] = true
 	}
 	p.updateMembership()
+	p.publishNodeStates()
 	p.publishRoutes()
 	return nil
 }
@@ -184,6 +191,7 @@ func (p *pool) publishRoutes() {
 	previous := p.routes.Load()
 	p.routes.Store(buildRoutingTable(nodes, p.superseded, previous))
 	close(previous.replaced)
+	p.routeWaiters.releaseAll(false)
 }
 
 func (p *pool) runTicks() {
@@ -197,6 +205,7 @@ func (p *pool) runTicks() {
 		case <-ticker.C:
 		}
 		connections = p.appendConnections(connections[:0])
+		p.routeWaiters.releaseExpired()
 		refresh := p.routeWaiterCount.Load() > 0
 		var successCount int64
 		for _, conn := range connections {
@@ -242,11 +251,17 @@ func (p *pool) waitForShardCount(ctx context.Context) (int, error) {
 	}
 }
 
-// describeNodes returns an error that gives the state of the first few nodes.
+// describeNodes returns an error that gives the state of the first few nodes. It
+// takes no lock: during an outage every waiting call comes here, and their queue
+// on the mutex would delay the topology that ends the outage.
 func (p *pool) describeNodes(summary string) *Error {
+	states := p.nodeStates.Load()
+	return newError(states.Kind, "%s (%s)", summary, states.Message)
+}
+
+// publishNodeStates replaces nodeStates. The caller holds the mutex.
+func (p *pool) publishNodeStates() {
 	const maxDescribedNodes = 8
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	kind, anyConnected := ErrUnavailable, false
 	var states []string
 	for address, n := range p.nodes {
@@ -267,5 +282,5 @@ func (p *pool) describeNodes(summary string) *Error {
 		kind = ErrUnavailable
 	}
 	slices.Sort(states)
-	return newError(kind, "%s (%s)", summary, strings.Join(states[:min(len(states), maxDescribedNodes)], "; "))
+	p.nodeStates.Store(newError(kind, "%s", strings.Join(states[:min(len(states), maxDescribedNodes)], "; ")))
 }

@@ -164,25 +164,20 @@ func (p *pool) selectRoute(ctx context.Context, target destination) (route, *Err
 	}
 	p.routeWaiterCount.Add(1)
 	defer p.routeWaiterCount.Add(-1)
-	timer := time.NewTimer(routeTimeout)
-	defer timer.Stop()
-	for {
+	for deadline := time.Now().Add(routeTimeout); ; {
 		table := p.routes.Load()
-		if selected := table.findRoute(target); selected.conn != nil {
+		switch selected := table.findRoute(target); {
+		case selected.conn != nil:
 			return selected, nil
-		}
-		select {
-		case <-table.replaced:
-			continue
-		case <-p.ctx.Done():
+		case p.ctx.Err() != nil:
 			return route{}, newClientClosedError()
-		case <-ctx.Done():
-		case <-timer.C:
-		}
-		if target.standby {
+		case ctx.Err() == nil && time.Now().Before(deadline):
+			p.routeWaiters.wait(ctx, table, deadline)
+		case target.standby:
 			return route{}, p.describeNodes("no standby node of the current timeline is reachable")
+		default:
+			return route{}, p.describeNodes("no primary node of the current timeline is reachable")
 		}
-		return route{}, p.describeNodes("no primary node of the current timeline is reachable")
 	}
 }
 

@@ -97,6 +97,20 @@ primary could refill. Found by random bit flips, in 4 of 8 seeds. The decision n
 
 **9. A small `log_retention` was not honoured**, because segments grew to 64 MiB regardless.
 
+**10. After a site failure the client's own process stalled.** At 50,000 commits/s some 65,000 calls wait for a
+route. Two trials of `forced-failover-backlog` took 1.7 and 2.0 s to promote, although the site needed 13 ms
+once the request arrived. Most trials did not show it. Promoting 1.5 s after the kill, as an operator would, did:
+
+| Waiting calls | `promotion_ms` | Then, until `freight` resumes |
+|---|---|---|
+| Select on shared channels, and build their error under the pool's mutex | 48, 193, 82 | 1.4, 2.4, 1.0 s |
+| The same without the mutex | 11,741, 1,576, 4,827 | 0.3, 0.2, 0.4 s |
+| No mutex, and one channel each; the pool's tick checks contexts | 39, 38, 155, 45, 46 | 0.7, 0.5, 0.3, 0.7, 0.6 s |
+
+The new topology had queued behind the waiters on the mutex. Removing the mutex alone made things worse: it had
+been parking them, and they now fought over the runtime's channel locks, which block threads. That the two
+slow trials had this cause is likely but not shown.
+
 ## Mistakes in the drills themselves
 
 - `corrupt-disk` flipped a bit in an old segment that nobody read. The check that the fault was noticed
@@ -112,10 +126,8 @@ primary could refill. Found by random bit flips, in 4 of 8 seeds. The decision n
 
 ## Open
 
-- At 50,000 commits/s with 9 s of backlog, the first two trials took 1.7 and 2.0 s to promote. In the one
-  with logs, 1.6 s passed before the site started the procedure, and the procedure took 13 ms. Later trials
-  with tracing did not repeat it. The command shares a process with some 60,000 waiting transactions, which is
-  the suspect; it is not proven.
+- With 256 MiB per node at 8,000 commits/s, a promoted site refused writes to some shards as overloaded for
+  about 2 s. A full memory budget is the likely cause.
 - A disk that takes 200 ms per write is below the stall threshold. Its node keeps its shards, and the median
   latency is 230 ms.
 - After an outage of seconds, the backlog of an open-loop client is partly refused as overload.
