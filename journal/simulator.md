@@ -47,6 +47,7 @@ most needed two or three overlapping faults.
 | A membership change never finished. | A delayed join request added a deleted replica as a learner. | A learner whose node has a current voter is removed. |
 | A standby group was never re-formed (6 bugs). | Wiped followers stayed "synchronized"; learners and unchecked disks counted toward the majority; a leader lost the tie to its own follower; a fenced standby did not re-form; the only voter had an obsolete membership. | Each condition corrected. |
 | A group was re-formed twice. | Two empty replicas each surveyed before the other existed. | Two consecutive surveys must agree. |
+| A standby shard had two leaders. | A node was removed while paused, the shard was re-formed, and the node was added again with its disk. | The leader with the higher term has the other replica rebuilt, if the placement lists its node. Otherwise that node must be wiped. |
 | A stale replica waited for minutes or forever (3 bugs). | It asked a voter that had no replica, or waited for an idle peer's next checkpoint, or for one past the fork. | The voter answers; the peer checkpoints on request; any checkpoint after the first stale entry serves. |
 | Both sites stayed fenced after sibling timelines (2 bugs). | A rejoin acted on an outdated summary of the other site. | A standby follows a fenced sibling, and the fence ends if the other site rejoined first. |
 

@@ -79,6 +79,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.receiveLogReport(message)
+			r.removeRivalLeader(message)
 			r.survey.record(from, message)
 		}
 	case *wire.JoinRequest:

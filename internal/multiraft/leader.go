@@ -60,6 +60,7 @@ func (r *Replica) tickLeader() {
 		r.retryConfirmation()
 		r.superviseLaggingFollowers()
 		r.maybeChangeMembership()
+		r.queryMissingReplicas()
 	}
 	r.maybeTransferLeadership()
 }

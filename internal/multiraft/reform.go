@@ -139,6 +139,25 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 	return len(r.host.nodes) > 0 && (!hasMajority(membership.Voters) || !hasCandidate)
 }
 
+// queryMissingReplicas asks the placed nodes that host no member which replica they have.
+func (r *Replica) queryMissingReplicas() {
+	for _, node := range r.placement {
+		isOnNode := func(id uint64) bool { return NodeOfReplica(id) == kv.NodeID(node) }
+		if !slices.ContainsFunc(r.applied.Voters, isOnNode) && !slices.ContainsFunc(r.applied.Learners, isOnNode) {
+			r.host.env.Send(kv.NodeID(node), &wire.LogQuery{Shard: uint32(r.group), From: r.id})
+		}
+	}
+}
+
+// removeRivalLeader handles a node that was added again with the disk it had before
+// the group was re-formed. Its replica leads a group of its own, so it never asks to join.
+func (r *Replica) removeRivalLeader(report *wire.LogReport) {
+	if r.IsLeading() && report.IsLeader && report.Term < r.Term() && !r.isMember(report.From) &&
+		!slices.ContainsFunc(report.Applied.GetVoters(), r.isMember) {
+		r.host.env.Send(NodeOfReplica(report.From), &wire.Removal{Shard: report.Shard, To: report.From, Term: r.Term(), Diverged: true})
+	}
+}
+
 // Reform makes closed, a replica for which ShouldReform was true, the only voter
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.

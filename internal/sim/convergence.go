@@ -107,8 +107,10 @@ func (s *simulation) listMembers(site string) []*machine {
 
 // checkReplicas returns an error unless every member is available and every shard has all its replicas.
 func (s *simulation) checkReplicas(site string) error {
-	state := s.monitor.siteStates[site]
-	for _, m := range s.listMembers(site) {
+	// The monitor's newest state may have been lost with the disks of a standby.
+	members := s.listMembers(site)
+	state := members[0].instance.node.Agent.GetState()
+	for _, m := range members {
 		status := m.instance.node.Agent.GetStatus()
 		if !status.Available || status.MembershipProcedure.GetState() == pb.Procedure_RUNNING || m.instance.node.Agent.GetState().Version != state.Version {
 			return fmt.Errorf("node %d has the status {%v}", m.settings.ID, status)
