@@ -94,3 +94,16 @@ creates it again. These remedies were considered and not built; the limit is sta
 | Consult the checkpoints' key lists | They are bounded, and under load are gone long before a lost site returns. |
 | Pin a snapshot at the fork | It ends when the replicas restart, and grows until the old primary rejoins. |
 | Record in each lost batch which keys existed at the fork | The best one, although it misses a key that was created and deleted later. The fork record is applied without I/O today, and would have to read the base. |
+
+## First measured times
+
+Both sites on one 32-core AMD EPYC virtual machine that other work kept at a load average of 30 to 100; 64
+shards, 60 ms each way. Each figure is one run.
+
+| What | Result | Command |
+|---|---|---|
+| Writes paused by a switchover, TLS on | 593, 594 and 633 ms, no failed transaction | `switchover` during `bench --rate 5000` on `local up --tls --standby-replicas 3` |
+| `promote --force` to the first commit, primary just killed | 547, 568 and 696 ms | `drill forced-failover --rate 10000` |
+| The same with 9 s of backlog | 539 ms | `drill forced-failover-backlog --rate 10000` |
+| `promote --force` itself, primary already silent | 101 and 115 ms | |
+| `rejoin` after about 18,500 lost commits | 2.1, 2.9 and 4.7 s; 0.62 to 0.64 bytes moved per byte missed | `drill forced-failover --rate 10000` |
