@@ -42,6 +42,7 @@ most needed two or three overlapping faults.
 | **P10.** A rolled-back voter passed its startup check without any report. | Its old disk had the empty log of a new learner, and so no voters to ask. | An empty log waits for a peer's membership. |
 | Appends and rejections without end. | A replica rejoined a re-formed group with applied entries that the group had lost. | The leader detects it in the join request, and the replica is rebuilt. |
 | A gateway got no epoch again. | Its fetch kept the voters of the leader's first response across a membership change. | The newest response wins. |
+| A topology had an epoch but no timeline. | The gateway published the two at different moments of a batch. | The topology comes first. |
 | No leader after a move from 2 voters to 1 and a crash. | The commit index is logged lazily, so the survivor restarted with a voter that had deleted itself. | That commit index is made durable before the removal is announced. |
 | No leader after a site crash (2 bugs). | Restarted voters refused to vote below the log of a learner, or of a replica that had been wiped since. | Neither report counts. |
 | A membership change never finished. | A delayed join request added a deleted replica as a learner. | A learner whose node has a current voter is removed. |
@@ -51,11 +52,20 @@ most needed two or three overlapping faults.
 | A stale replica waited for minutes or forever (3 bugs). | It asked a voter that had no replica, or waited for an idle peer's next checkpoint, or for one past the fork. | The voter answers; the peer checkpoints on request; any checkpoint after the first stale entry serves. |
 | Both sites stayed fenced after sibling timelines (2 bugs). | A rejoin acted on an outdated summary of the other site. | A standby follows a fenced sibling, and the fence ends if the other site rejoined first. |
 
+## Sweeps
+
+The share of failing seeds fell from 6% to about 1 in 10,000, and what remains are stalls after several
+overlapping faults. One clean sweep proves little at that rate: seeds 1-20,000 passed (3.6 million
+acknowledged commits, 6.5 million checked reads, 4,100 promotions, 54,820 lost and exported commits), and
+the next two sweeps, of seeds 40,001-60,000, each had two failures. Those are fixed above and below.
+
 ## Wrong guesses in the simulator itself
 
 - P6 was checked against the state that the node's agent had published. The gateway gets it an event
   later, so 3 of 20,000 seeds raised a false alarm when the lag limit returned. The check now uses the
   state that the gateway has processed.
+- A pending disk restore could hit a standby that had lost other disks and been promoted since. That is a
+  lost majority on a primary, which needs `node recover`; the restore is now skipped.
 - The last phase assumed that roles no longer change, but an operator's request can be delayed by seconds.
 - Promoting a fenced primary lifts its lag limit, which voids the end of the other site's loss window just
   as a suspension does. The check is skipped for both.

@@ -23,10 +23,11 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
 	g.site, g.router.placements = site, site.Shards
 	g.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
-	g.isTopologyStale = true
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
 	}
+	// A client that gets an epoch must also get its timeline.
+	g.publishTopology()
 	g.applyProgress()
 }
 

@@ -15,6 +15,7 @@ func (g *Gateway) GetTopologyVersion() uint64 { return g.topologyVersion.Load() 
 // GetTopology answers a GetTopologyRequest. The slices of the result are shared
 // and must not be modified. Any goroutine may call it.
 func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
+	epoch := g.GetEpoch()
 	topology := g.topology.Load()
 	return &pb.GetTopologyResponse{
 		DeploymentId: g.config.DeploymentID,
@@ -24,7 +25,7 @@ func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
 		Timelines:    topology.Timelines,
 		Nodes:        topology.Nodes,
 		ShardLeaders: topology.ShardLeaders,
-		Epoch:        uint64(g.GetEpoch()),
+		Epoch:        uint64(epoch),
 	}
 }
 

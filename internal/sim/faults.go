@@ -338,6 +338,10 @@ func (s *simulation) loseDisk() bool {
 		}
 	}
 	restart := func() {
+		if site.Name == west && s.faults.hasLostStandbyData && s.faults.hasChangedRoles {
+			// The site may be the primary by now, and has lost other disks.
+			return
+		}
 		replaceDisk()
 		m.start()
 	}
