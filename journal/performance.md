@@ -65,3 +65,27 @@ moment, and from then on they all checkpointed together. A worker now spaces its
 
 The stable heap size gained nothing that these runs can show. It stays because the earlier code stopped the world
 four times a second to set the same percentage. Spacing costs about 8 µs per commit; I did not find out why.
+
+## Runs of 60 s
+
+The 25 s runs had been lucky. Six runs of 60 s at 150,000 had a p99 of 112 ms or more, and so had one of three at
+120,000. With slow writes logged, each failure is one episode of 4 to 10 s with 10 to 30 slow log writes a second;
+around it the p99 is 30 ms. My guess was discards, since outcome files are first deleted after about a minute. But
+the episodes began 26, 49, 49, 54 and 61 s after the nodes started, they ended while the deletions went on, and one
+run had none. They came 71 to 113 s apart across separate runs, which suggests the host, but that is not shown. The
+next step is a lone synced writer on an idle machine for several minutes, and then fewer bytes per commit.
+
+## 48 machines
+
+36 primary and 12 standby machines, 288 shards, 10 generators. The rate is ten times one generator's.
+
+| Change | Offered | Commits/s | p50 |
+|---|---|---|---|
+| None | 800,000 | 790,000 | 88-114 ms |
+| None | 1,000,000 | 950,000 | 98-145 ms |
+| 5 ms between the writes of a data connection (dropped) | 800,000 | 790,000 | 75-93 ms |
+
+I expected the sequencer or the hottest account's shard to saturate. The sequencer's loop was 4% busy and the
+busiest worker 67%. Every node writes to 35 peers in every batch, and the tunnels queue those packets: a TCP
+handshake took 12 ms even with the spaced writes. Spacing lowered the median but not the tail. Fewer packets need
+fewer pairs of nodes that talk: placement in cells, or relaying through one node per cell.
