@@ -68,8 +68,8 @@ four times a second to set the same percentage. Spacing costs about 8 µs per co
 
 ## Runs of 60 s
 
-The 25 s runs had been lucky. Six runs of 60 s at 150,000 had a p99 of 112 ms or more, and so had one of three at
-120,000. With slow writes logged, each failure is one episode of 4 to 10 s with 10 to 30 slow log writes a second;
+The 25 s runs had been lucky. Six runs of 60 s at 150,000 had a p99 of 112 ms or more, and two of three at
+120,000 were over 50 ms. With slow writes logged, each failure is one episode of 4 to 10 s with 10 to 30 slow log writes a second;
 around it the p99 is 30 ms. My guess was discards, since outcome files are first deleted after about a minute. But
 the episodes began 26, 49, 49, 54 and 61 s after the nodes started, they ended while the deletions went on, and one
 run had none. They came 71 to 113 s apart across separate runs, which suggests the host, but that is not shown. The
