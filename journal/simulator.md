@@ -117,3 +117,10 @@ The first simulator missed four of these in 600 seeds, and each needed something
 
 Five of the breaks take more than 300 seeds or nearly so. The default test run is therefore not enough
 after a change to the protocol: run a sweep.
+
+## Open: seed 16962
+
+Seeds 1 to 20,000 on commit `2896353`: 19,999 pass. Seed 16962 breaks no safety check but makes no progress: 40 s
+after all faults have healed, the standby still returns no digests for a fresh timestamp. It is not diagnosed.
+
+    go test ./internal/sim -run TestSeeds -first-seed 16962 -seeds 1
