@@ -68,16 +68,16 @@ func corruptLogAtRandom(t *trial, node kv.NodeID) { t.flipLogBits(node, t.random
 // flipLogBits kills node, and flips one bit in each of its log segments.
 func (t *trial) flipLogBits(node kv.NodeID, selectOffset func(size int64) int64) {
 	t.killNodes(node)
-	for _, path := range t.listLogSegments(node) {
+	segments := t.listLogSegments(node)
+	t.logf("flipping one bit in each of the %d log segments of node %d", len(segments), node)
+	for _, path := range segments {
 		// The file must keep its inode, or the node would take it for a restored copy.
 		data, err := os.ReadFile(path)
 		t.require(err)
 		if len(data) == 0 {
 			continue
 		}
-		offset := selectOffset(int64(len(data)))
-		t.logf("flipping a bit at offset %d of %s", offset, path)
-		data[offset] ^= 1
+		data[selectOffset(int64(len(data)))] ^= 1
 		t.require(os.WriteFile(path, data, 0o600))
 	}
 }

@@ -34,23 +34,24 @@ func AcquireTrialSlot(t *testing.T) {
 	t.Cleanup(func() { <-trialSlots })
 }
 
-// RunSmallTrial returns the report and the progress output.
+// RunSmallTrial returns the report, and a description for a failure message.
 func RunSmallTrial(t *testing.T, scenario drill.Scenario) (drill.Report, string) {
 	t.Helper()
 	AcquireTrialSlot(t)
 	var progress strings.Builder
+	directory := t.TempDir()
 	report, err := drill.Run(t.Context(), scenario, drill.Options{
 		Rate: 200, Scale: 0.004, Seed: 1, WarmUp: time.Second, FaultDuration: 2 * time.Second, PreparedCount: 2000, TrialCount: 1,
-		DataParent: t.TempDir(), Progress: &progress,
+		DataParent: directory, Progress: &progress,
 		Cluster: localcluster.Options{
 			Binary: localclustertest.BuildBinary(t), ShardCount: 6, LagLimit: 4 * time.Second, MaxProcs: 1,
 			Budgets: config.Budgets{Memory: 256 * config.MiB},
 		},
 	})
 	if err != nil {
-		t.Fatalf("%v\n%s", err, &progress)
+		t.Fatalf("%v\n%s", err, describeSteps(progress.String()))
 	}
-	return report, progress.String()
+	return report, describeVerdict(report) + describeSteps(progress.String()) + describeNodeLogs(directory)
 }
 
 // RunScenarios tests the scenarios whose index modulo partCount is part.
@@ -60,8 +61,8 @@ func RunScenarios(t *testing.T, part int) {
 			continue
 		}
 		t.Run(scenario.Name, func(t *testing.T) {
-			if report, progress := RunSmallTrial(t, scenario); !report.Verified || report.RecordedOperationCount == 0 {
-				t.Errorf("%s\n%v", progress, report)
+			if report, description := RunSmallTrial(t, scenario); !report.Verified || report.RecordedOperationCount == 0 {
+				t.Error(description)
 			}
 		})
 	}
