@@ -29,6 +29,30 @@ type Verification struct {
 	// MismatchCount is the number of replicas that differ from the first replica of their shard.
 	MismatchCount int      `json:"mismatch_count"`
 	Problems      []string `json:"problems"`
+
+	// differences holds the Problems that MismatchCount counts.
+	differences []string
+	// isPartial means that some shard has no digest from one of the sites.
+	isPartial bool
+}
+
+// CompareSites describes the replicas of both sites that differ from the first
+// replica of their shard. A replica may be down, but the comparison fails unless
+// every shard has a digest from each site.
+func CompareSites(ctx context.Context, config client.Config) (differences []string, err error) {
+	primary, err := ConnectToSite(ctx, config, SiteSelector{Role: plimsollv1.SiteRole_PRIMARY})
+	if err != nil {
+		return nil, err
+	}
+	defer primary.Close()
+	result, err := VerifyReplicas(ctx, config, []string{primary.Status.Site, primary.Status.OtherSite})
+	if err != nil {
+		return nil, err
+	}
+	if result.isPartial {
+		return result.differences, fmt.Errorf("a site lacks the digest of a shard: %s", result.Problems[0])
+	}
+	return result.differences, nil
 }
 
 // VerifyReplicas compares the digests of every replica in sites at a timestamp
@@ -69,9 +93,23 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 			result.addProblem("site %q returned no digests: %s", site, status.Convert(errs[index]).Message())
 		}
 		digests = append(digests, responses[index].GetDigests()...)
+		if count := countDigestedShards(responses[index].GetDigests()); count < result.ShardCount {
+			result.isPartial = true
+			result.addProblem("only %d of %d shards have a digest in site %q", count, result.ShardCount, site)
+		}
 	}
 	result.compareDigests(digests)
 	return result, nil
+}
+
+func countDigestedShards(digests []*plimsollv1.ReplicaDigest) int {
+	shards := map[uint32]bool{}
+	for _, digest := range digests {
+		if digest.Failure == "" {
+			shards[digest.Shard] = true
+		}
+	}
+	return len(shards)
 }
 
 func (v *Verification) addProblem(format string, arguments ...any) {
@@ -94,6 +132,7 @@ func (v *Verification) compareDigests(digests []*plimsollv1.ReplicaDigest) {
 			v.MismatchCount++
 			v.addProblem("shard %d differs: node %d has %d rows with digest %x, and node %d has %d rows with digest %x",
 				digest.Shard, reference.Node, reference.RowCount, reference.Digest, digest.Node, digest.RowCount, digest.Digest)
+			v.differences = append(v.differences, v.Problems[len(v.Problems)-1])
 		}
 	}
 	if len(references) < v.ShardCount {

@@ -86,15 +86,30 @@ func TestLostWriteFailsReport(t *testing.T) {
 	}
 }
 
-// laggingStore delays standby visibility.
+// laggingStore has a distant standby that shows commits late.
 type laggingStore struct {
 	*workloadtest.Store
-	lag time.Duration
+	lag, roundTrip time.Duration
 }
 
-func (s laggingStore) WaitForStandby(context.Context, client.Timestamp) error {
-	time.Sleep(s.lag)
-	return nil
+func (s laggingStore) ProbeStandby(_ context.Context, _ []byte, timestamp client.Timestamp, onVisible func()) (client.Value, error) {
+	time.Sleep(s.lag + s.roundTrip/2)
+	onVisible()
+	time.Sleep(s.roundTrip)
+	return client.Value{Found: true, Version: timestamp}, nil
+}
+
+func TestLagExcludesGeneratorsRoundTrip(t *testing.T) {
+	const lag, roundTrip = 100 * time.Millisecond, time.Second
+	probe := newLagProbe(t.Context(), newTestSession(t, laggingStore{workloadtest.NewStore(4), lag, roundTrip}, Options{}).workload)
+	start := time.Now()
+	probe.measure([]byte("key"), 1, start, true)
+	probe.pending.Wait()
+	elapsed := time.Since(start)
+	samples, measuredRoundTrip := probe.stop()
+	if samples.Count != 1 || measuredRoundTrip < roundTrip || samples.Max > elapsed-roundTrip*3/2 || samples.Max+measuredRoundTrip/2 < lag+roundTrip/2 {
+		t.Errorf("got %d samples of up to %v and a round trip of %v, expected one of %v and %v", samples.Count, samples.Max, measuredRoundTrip, lag, roundTrip)
+	}
 }
 
 func TestReportHasRequiredFields(t *testing.T) {
@@ -103,7 +118,7 @@ func TestReportHasRequiredFields(t *testing.T) {
 		eventCount.Add(1)
 		return nil
 	}
-	report, err := newTestSession(t, laggingStore{workloadtest.NewStore(4), 80 * time.Millisecond}, Options{}).RunBenchmark(t.Context(), Benchmark{
+	report, err := newTestSession(t, laggingStore{workloadtest.NewStore(4), 100 * time.Millisecond, 0}, Options{}).RunBenchmark(t.Context(), Benchmark{
 		Stage: Stage{Rate: 500, Duration: 2 * time.Second}, Events: []Event{{Action: countEvent}}, CrashAndRestart: countEvent,
 	})
 	if err != nil || !report.Verified || eventCount.Load() != 2 || *report.StandbyLagP50Ms < 80 || report.PrimaryAuditCount == 0 || report.StandbyAuditCount == 0 {

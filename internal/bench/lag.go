@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -19,8 +20,11 @@ const (
 	lagRetryInterval = 100 * time.Millisecond
 )
 
-// lagProbe takes acknowledged commits and measures the time until a standby
-// read returns their write. A sample that times out counts with its age.
+// lagProbe takes acknowledged commits and measures the time until the standby
+// shows their write. A sample that times out counts with its age.
+//
+// The generator may be far from the standby, so the reply's way back is subtracted:
+// half of the fastest round trip so far. Queueing on the link still counts as lag.
 type lagProbe struct {
 	workload *workload.Workload
 	ctx      context.Context
@@ -30,6 +34,8 @@ type lagProbe struct {
 	mutex     sync.Mutex
 	histogram Histogram
 	latest    time.Duration
+	// minRoundTrip is zero until a standby read has succeeded.
+	minRoundTrip time.Duration
 }
 
 func newLagProbe(ctx context.Context, sampled *workload.Workload) *lagProbe {
@@ -42,18 +48,20 @@ func (p *lagProbe) measure(key []byte, timestamp client.Timestamp, acknowledged 
 	p.pending.Go(func() {
 		ctx, cancel := context.WithTimeout(p.ctx, lagSampleTimeout)
 		defer cancel()
-		for {
-			err := p.workload.WaitUntilVisible(ctx, key, timestamp)
-			if errors.Is(err, workload.ErrNotVisible) {
-				return // The verifier decides whether a failover explains it.
-			}
-			if err == nil || !waitFor(ctx, lagRetryInterval) {
-				break
-			}
+		replyTime, err := p.workload.WaitUntilVisible(ctx, key, timestamp)
+		for err != nil && !errors.Is(err, workload.ErrNotVisible) && waitFor(ctx, lagRetryInterval) {
+			replyTime, err = p.workload.WaitUntilVisible(ctx, key, timestamp)
 		}
-		lag := time.Since(acknowledged)
+		if errors.Is(err, workload.ErrNotVisible) {
+			return // The verifier decides whether a failover explains it.
+		}
+		lag, roundTrip := time.Since(acknowledged), time.Since(replyTime)
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
+		if err == nil {
+			p.minRoundTrip = min(cmp.Or(p.minRoundTrip, roundTrip), roundTrip)
+			lag = max(replyTime.Sub(acknowledged)-p.minRoundTrip/2, 0)
+		}
 		p.latest = lag
 		if isInWindow {
 			p.histogram.Add(lag)
@@ -67,10 +75,10 @@ func (p *lagProbe) getLatest() time.Duration {
 	return p.latest
 }
 
-// stop waits for the pending samples and returns all that were in the window.
-func (p *lagProbe) stop() Histogram {
+// stop waits for the pending samples. It returns all that were in the window, and the fastest round trip.
+func (p *lagProbe) stop() (Histogram, time.Duration) {
 	defer p.cancel()
 	defer time.AfterFunc(lagGracePeriod, p.cancel).Stop()
 	p.pending.Wait()
-	return p.histogram
+	return p.histogram, p.minRoundTrip
 }

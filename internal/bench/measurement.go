@@ -28,8 +28,10 @@ type Measurement struct {
 	MissCountByCause                                map[string]uint64
 	ReadMissCount, RetryCount                       uint64
 
-	StandbyLag   Histogram
-	LongestStall time.Duration
+	StandbyLag Histogram
+	// StandbyRoundTrip is a generator's fastest standby read, the highest of all generators.
+	StandbyRoundTrip time.Duration
+	LongestStall     time.Duration
 	// AuditCounts counts the completed audits by workload.Site, and AuditErrorCount the failed scans.
 	AuditCounts     [2]uint64
 	AuditErrorCount uint64
@@ -51,6 +53,7 @@ func (m *Measurement) merge(other *Measurement) {
 	m.ReadMissCount += other.ReadMissCount
 	m.RetryCount += other.RetryCount
 	m.StandbyLag.Merge(other.StandbyLag)
+	m.StandbyRoundTrip = max(m.StandbyRoundTrip, other.StandbyRoundTrip)
 	m.LongestStall = max(m.LongestStall, other.LongestStall)
 	m.Usage.ClientCPU += other.Usage.ClientCPU
 	m.Timeline = addCounts(m.Timeline, other.Timeline)
@@ -101,14 +104,17 @@ type sample struct {
 	isRead, isCrossShard                   bool
 	isIntendedInWindow, isFinishedInWindow bool
 	finishTime, latency                    time.Duration
-	retryCount                             uint64
-	err                                    error
+	// stall is the longest stall of the operation's shards at finishTime.
+	stall      time.Duration
+	retryCount uint64
+	err        error
 }
 
 // recentActivity describes the read-write transactions since the last progress line.
 type recentActivity struct {
 	commitCount, missCount, retryCount uint64
 	latency                            Histogram
+	longestStall                       time.Duration
 	lastError                          error
 }
 
@@ -128,6 +134,7 @@ func (r *recorder) addSample(added sample) {
 	}
 	r.measurement.addTransaction(added)
 	r.recent.latency.Add(added.latency)
+	r.recent.longestStall = max(r.recent.longestStall, added.stall)
 	r.recent.retryCount += added.retryCount
 	if added.err == nil {
 		r.recent.commitCount++

@@ -45,10 +45,11 @@ type Report struct {
 	ReadLatencyP99Ms float64 `json:"read_latency_p99_ms"`
 	ReadMissCount    uint64  `json:"read_miss_count"`
 
-	StandbyLagP50Ms *float64 `json:"standby_lag_p50_ms"`
-	StandbyLagP99Ms *float64 `json:"standby_lag_p99_ms"`
-	StandbyLagMaxMs *float64 `json:"standby_lag_max_ms"`
-	LongestStallMs  float64  `json:"longest_stall_ms"`
+	StandbyLagP50Ms    *float64 `json:"standby_lag_p50_ms"`
+	StandbyLagP99Ms    *float64 `json:"standby_lag_p99_ms"`
+	StandbyLagMaxMs    *float64 `json:"standby_lag_max_ms"`
+	StandbyRoundTripMs *float64 `json:"standby_round_trip_ms"`
+	LongestStallMs     float64  `json:"longest_stall_ms"`
 
 	CPUUsPerCommit        *float64 `json:"cpu_us_per_commit"`
 	ClientCPUUsPerCommit  *float64 `json:"client_cpu_us_per_commit"`
@@ -124,6 +125,7 @@ func (s *Session) NewReport(m Measurement, verdict workload.Verdict, verifyErr e
 	if m.StandbyLag.Count > 0 {
 		report.StandbyLagP50Ms = new(toMilliseconds(m.StandbyLag.Percentile(50)))
 		report.StandbyLagP99Ms = new(toMilliseconds(m.StandbyLag.Percentile(99)))
+		report.StandbyRoundTripMs = new(toMilliseconds(m.StandbyRoundTrip))
 		report.StandbyLagMaxMs = new(toMilliseconds(m.StandbyLag.Max))
 	}
 	if m.CommitCount > 0 {

@@ -134,7 +134,7 @@ func (r *Run) execute(ctx context.Context) {
 	r.measurement.Rate = r.stage.Rate
 	r.measurement.Duration = max(r.getEnd()-r.stage.WarmUp, 0)
 	r.measurement.Timeline = r.GetTimeline()
-	r.measurement.StandbyLag = r.lag.stop()
+	r.measurement.StandbyLag, r.measurement.StandbyRoundTrip = r.lag.stop()
 	r.measurement.LongestStall = r.stalls.getLongest()
 	r.measurement.AuditCounts = [2]uint64{r.auditCounts[workload.Primary].Load(), r.auditCounts[workload.Standby].Load()}
 	r.measurement.AuditErrorCount = r.auditErrorCount.Load()
@@ -168,10 +168,10 @@ func (r *Run) newProgressDescriber() func() string {
 			state = "drain"
 		}
 		_, violationCount := r.session.workload.Violations()
-		line := fmt.Sprintf("%-7s %4.0f s %8.0f commits/s  p50 %6.1f ms  p99 %7.1f ms  lag %5.0f ms  retries %d  misses %d  violations %d",
+		line := fmt.Sprintf("%-7s %4.0f s %8.0f commits/s  p50 %6.1f ms  p99 %7.1f ms  lag %5.0f ms  stall %4.0f ms  retries %d  misses %d  violations %d",
 			state, now.Seconds(), float64(recent.commitCount)/(now-previous).Seconds(),
 			toMilliseconds(recent.latency.Percentile(50)), toMilliseconds(recent.latency.Percentile(99)),
-			toMilliseconds(r.lag.getLatest()), recent.retryCount, recent.missCount, violationCount)
+			toMilliseconds(r.lag.getLatest()), toMilliseconds(recent.longestStall), recent.retryCount, recent.missCount, violationCount)
 		if recent.lastError != nil {
 			line += fmt.Sprintf("  (%v)", recent.lastError)
 		}

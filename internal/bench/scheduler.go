@@ -191,12 +191,11 @@ func (s *scheduler) collectCompletions() {
 		execution := finished.execution
 		execution.RecordOutcome(finished.commit, finished.err)
 		result := s.newSample(finished)
-		s.recorder.addSample(result)
-		if result.isRead {
-			continue
+		if !result.isRead {
+			result.stall = s.stalls.finishRequest(execution.Shards(), finished.finishTime, finished.err == nil)
 		}
-		s.stalls.finishRequest(execution.Shards(), finished.finishTime, finished.err == nil)
-		if finished.err == nil && finished.finishTime >= s.nextLagSample && !s.session.options.NoStandby {
+		s.recorder.addSample(result)
+		if !result.isRead && finished.err == nil && finished.finishTime >= s.nextLagSample && !s.session.options.NoStandby {
 			s.nextLagSample = finished.finishTime + lagSampleInterval
 			s.lag.measure(execution.FormatWrittenKey(), finished.commit.Timestamp, s.start.Add(finished.finishTime), result.isIntendedInWindow)
 		}

@@ -135,6 +135,9 @@ func (s *Session) Verify(ctx context.Context, options workload.VerifyOptions) (w
 		verdict.Violations = append(verdict.Violations, follower.Violations...)
 		verdict.ViolationCount += follower.ViolationCount
 	}
+	if verdict.DigestError != nil {
+		s.printProgress("verify: compared the sites row by row: %v", verdict.DigestError)
+	}
 	s.printProgress("verify: %d rows in %.1f s, %d violations", verdict.RowCount, time.Since(start).Seconds(), verdict.ViolationCount)
 	return verdict, err
 }

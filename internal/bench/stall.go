@@ -37,15 +37,18 @@ func (t *stallTracker) beginRequest(shards []kv.ShardID, intended time.Duration)
 	}
 }
 
-func (t *stallTracker) finishRequest(shards []kv.ShardID, now time.Duration, isAcknowledged bool) {
+// finishRequest returns the longest stall of shards up to now.
+func (t *stallTracker) finishRequest(shards []kv.ShardID, now time.Duration, isAcknowledged bool) (stall time.Duration) {
 	for _, shard := range shards {
 		state := &t.shards[shard]
 		state.waitingCount--
+		stall = max(stall, now-state.since)
 		state.longest = max(state.longest, now-max(state.since, t.windowStart))
 		if state.hasFailure = !isAcknowledged; isAcknowledged {
 			state.since = max(state.since, now)
 		}
 	}
+	return stall
 }
 
 // getLongest returns the longest stall. All requests must have finished.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -40,34 +41,29 @@ func (w *Workload) parseBalance(row client.Row) int64 {
 	return balance
 }
 
-// WaitUntilVisible returns once a standby read of key shows the commit at
-// timestamp, which wrote key, or a later one.
-func (w *Workload) WaitUntilVisible(ctx context.Context, key []byte, timestamp client.Timestamp) error {
-	if err := w.store.WaitForStandby(ctx, timestamp); err != nil {
-		return err
-	}
-	value, err := w.store.Get(ctx, Standby, key)
-	if err != nil {
-		return err
-	}
-	if value.Version < timestamp {
+// WaitUntilVisible returns the time at which the standby's reply arrived that it
+// shows the commit at timestamp, which wrote key. A read of key then confirms
+// that reply, and takes one round trip.
+func (w *Workload) WaitUntilVisible(ctx context.Context, key []byte, timestamp client.Timestamp) (replyTime time.Time, err error) {
+	value, err := w.store.ProbeStandby(ctx, key, timestamp, func() { replyTime = time.Now() })
+	if err == nil && value.Version < timestamp {
 		w.invisibleCommitCount.Add(1)
-		return fmt.Errorf("%w: %s has version %d, expected at least %d", ErrNotVisible, key, value.Version, timestamp)
+		err = fmt.Errorf("%w: %s has version %d, expected at least %d", ErrNotVisible, key, value.Version, timestamp)
 	}
-	return nil
+	return replyTime, err
 }
 
 // ErrNotVisible reports a standby that passed a commit's timestamp without
 // showing the commit. That is correct only if a forced failover lost the commit.
 var ErrNotVisible = errors.New("commit is absent from the standby")
 
-// SynchronizeStandby returns once standby reads include every commit that was
+// SynchronizeStandby returns once standby scans include every commit that was
 // acknowledged before the call.
 func (w *Workload) SynchronizeStandby(ctx context.Context) error {
 	key := w.formatMetadataKey("barrier")
 	timestamp, err := w.store.PutRows(ctx, []client.Row{{Key: key}})
 	if err == nil {
-		err = w.WaitUntilVisible(ctx, key, timestamp)
+		err = w.store.WaitForStandby(ctx, timestamp)
 	}
 	if err != nil {
 		return fmt.Errorf("wait for the standby to catch up: %w", err)

@@ -10,41 +10,42 @@ import (
 	"sync"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // ClientStore implements Store with the public client.
 type ClientStore struct {
 	clients []*client.Client
-	// observer serves the scans and the standby reads, so that a page of an audit
-	// does not delay the transactions on its connection. There is only one,
-	// because standby reads are monotonic per client.
-	observer *client.Client
-	oneShots sync.Pool
+	// scanner and prober are separate, so that a page of an audit delays neither
+	// the transactions nor the lag samples on its connection. There is only one of
+	// each, because standby reads are monotonic per client.
+	scanner, prober *client.Client
+	// allClients holds all of the above.
+	allClients []*client.Client
+	config     client.Config
+	oneShots   sync.Pool
 }
 
 // OpenClientStore opens clientCount independent clients, over which the
-// operations are spread at random, and one more for audits and verification.
+// operations are spread at random, and two more for scans and lag samples.
 func OpenClientStore(ctx context.Context, config client.Config, clientCount int) (*ClientStore, error) {
-	store := &ClientStore{oneShots: sync.Pool{New: func() any { return new(client.OneShot) }}}
-	for range clientCount + 1 {
+	store := &ClientStore{config: config, oneShots: sync.Pool{New: func() any { return new(client.OneShot) }}}
+	for range clientCount + 2 {
 		opened, err := client.Open(ctx, config)
 		if err != nil {
 			return nil, errors.Join(err, store.Close())
 		}
-		store.clients = append(store.clients, opened)
+		store.allClients = append(store.allClients, opened)
 	}
-	store.observer, store.clients = store.clients[0], store.clients[1:]
+	store.scanner, store.prober, store.clients = store.allClients[0], store.allClients[1], store.allClients[2:]
 	return store, nil
 }
 
 // Close closes all clients.
 func (s *ClientStore) Close() error {
 	var err error
-	if s.observer != nil {
-		err = s.observer.Close()
-	}
-	for _, opened := range s.clients {
+	for _, opened := range s.allClients {
 		err = errors.Join(err, opened.Close())
 	}
 	return err
@@ -139,16 +140,26 @@ func (s *ClientStore) PutRows(ctx context.Context, rows []client.Row) (client.Ti
 }
 
 // Get implements Store.
-func (s *ClientStore) Get(ctx context.Context, site Site, key []byte) (client.Value, error) {
-	if site == Primary {
-		return s.pickClient().Get(ctx, key)
+func (s *ClientStore) Get(ctx context.Context, key []byte) (client.Value, error) {
+	return s.pickClient().Get(ctx, key)
+}
+
+// ProbeStandby implements Store.
+func (s *ClientStore) ProbeStandby(ctx context.Context, key []byte, timestamp client.Timestamp, onVisible func()) (value client.Value, err error) {
+	if _, err := s.prober.WaitForStandby(ctx, timestamp); err != nil {
+		return value, err
 	}
-	var value client.Value
-	err := s.observer.ViewStandby(ctx, func(txn *client.Txn) (err error) {
+	onVisible()
+	err = s.prober.ViewStandby(ctx, func(txn *client.Txn) (err error) {
 		value, err = txn.Get(key)
 		return err
 	})
 	return value, err
+}
+
+// CompareDigests implements Store.
+func (s *ClientStore) CompareDigests(ctx context.Context) ([]string, error) {
+	return adminclient.CompareSites(ctx, s.config)
 }
 
 // Scan implements Store.
@@ -157,9 +168,9 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 	if request.Shard != AllShards {
 		keyRange = keyRange.InShard(request.Shard)
 	}
-	view := s.observer.View
+	view := s.scanner.View
 	if request.Site == Standby {
-		view = s.observer.ViewStandby
+		view = s.scanner.ViewStandby
 	}
 	rows := make([]client.Row, 0, request.Limit)
 	err := view(ctx, func(txn *client.Txn) error {
@@ -177,6 +188,6 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 
 // WaitForStandby implements Store.
 func (s *ClientStore) WaitForStandby(ctx context.Context, timestamp client.Timestamp) error {
-	_, err := s.observer.WaitForStandby(ctx, timestamp)
+	_, err := s.scanner.WaitForStandby(ctx, timestamp)
 	return err
 }

@@ -60,7 +60,7 @@ func (w *Workload) formatChunkKey(name string, index int64) []byte {
 
 func (w *Workload) waitForKey(ctx context.Context, key []byte) ([]byte, error) {
 	for {
-		value, err := w.store.Get(ctx, Primary, key)
+		value, err := w.store.Get(ctx, key)
 		if err != nil || value.Found {
 			return value.Data, err
 		}

@@ -16,8 +16,8 @@ import (
 // loadBatchRows is the row count of one bulk load transaction.
 const loadBatchRows = 500
 
-// shardParallelism returns how many shards are loaded or scanned at once.
-func shardParallelism() int { return 2 * runtime.GOMAXPROCS(0) }
+// loadsPerCore is the number of shards that are loaded at once, per core.
+const loadsPerCore = 2
 
 // Load writes the initial rows of the shards that belong to the generator of
 // history, in one-shard transactions. It adds its progress to rowCount.
@@ -28,7 +28,7 @@ func (w *Workload) Load(ctx context.Context, history *History, rowCount *atomic.
 		idsByShard[shard] = append(idsByShard[shard], uint32(id))
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardParallelism())
+	group.SetLimit(loadsPerCore * runtime.GOMAXPROCS(0))
 	for shard := int(history.generatorIndex); shard < w.shardCount; shard += int(history.generatorCount) {
 		group.Go(func() error {
 			if err := w.loadShard(ctx, shard, idsByShard[shard], rowCount); err != nil {

@@ -30,11 +30,18 @@ type Store interface {
 	SubmitLocking(ctx context.Context, readKey []byte, execution *Execution)
 	// PutRows writes rows in one transaction, and returns its commit timestamp.
 	PutRows(ctx context.Context, rows []client.Row) (client.Timestamp, error)
-	Get(ctx context.Context, site Site, key []byte) (client.Value, error)
+	// Get reads from the primary.
+	Get(ctx context.Context, key []byte) (client.Value, error)
 	// Scan returns rows in key order, all from one snapshot.
 	Scan(ctx context.Context, request ScanRequest) ([]client.Row, error)
-	// WaitForStandby returns once standby reads include the commits up to timestamp.
+	// WaitForStandby returns once standby scans include the commits up to timestamp.
 	WaitForStandby(ctx context.Context, timestamp client.Timestamp) error
+	// ProbeStandby calls onVisible as soon as the standby offers a snapshot that
+	// includes timestamp, and then reads key from it. Scans do not delay it.
+	ProbeStandby(ctx context.Context, key []byte, timestamp client.Timestamp, onVisible func()) (client.Value, error)
+	// CompareDigests describes the replicas of either site whose rows differ. It
+	// fails unless it has compared every shard across the sites.
+	CompareDigests(ctx context.Context) (differences []string, err error)
 }
 
 // Writer receives the writes of one attempt, and copies its arguments.

@@ -35,6 +35,8 @@ type Verdict struct {
 	UnknownCount int
 	// LostCommits lists the acknowledged commits above a fork, in commit order.
 	LostCommits []CommitPoint
+	// DigestError, unless nil, is why the sites had to be compared row by row.
+	DigestError error
 }
 
 // evidence is the set of a transaction's writes that the final state contains.
@@ -58,6 +60,8 @@ type verifier struct {
 	*Workload
 	options   VerifyOptions
 	histories historySet
+	// areDigestsEqual means that the sites are known to hold the same rows.
+	areDigestsEqual bool
 	// evidence is indexed by OperationID.
 	evidence []atomic.Uint32
 	// initialRowCounts counts the loaded rows that were found.
@@ -104,9 +108,10 @@ func (v *verifier) scanSites(ctx context.Context) error {
 		if err := v.SynchronizeStandby(ctx); err != nil {
 			return err
 		}
+		v.compareDigests(ctx)
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(shardParallelism())
+	group.SetLimit(scansPerCore * runtime.GOMAXPROCS(0))
 	for shard := range v.shardCount {
 		group.Go(func() error {
 			scanner := shardScanner{verifier: v, checker: valueChecker{workload: v.Workload}, shard: shard}
@@ -117,6 +122,17 @@ func (v *verifier) scanSites(ctx context.Context) error {
 		})
 	}
 	return group.Wait()
+}
+
+// compareDigests spares the scan from moving the standby's rows across the link.
+// Without a complete set of equal digests, the scan compares every row.
+func (v *verifier) compareDigests(ctx context.Context) {
+	differences, err := v.store.CompareDigests(ctx)
+	for _, difference := range differences {
+		v.violations.add(divergedStandby, "%s", difference)
+	}
+	v.areDigestsEqual = err == nil && len(differences) == 0
+	v.verdict.DigestError = err
 }
 
 // operationChecker accumulates the results for one range of operations.

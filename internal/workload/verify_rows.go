@@ -16,6 +16,13 @@ import (
 // ordinary snapshot. No writes are in flight, so pages need not share one.
 const verifyPageRows = 4000
 
+// scansPerCore keeps the verifier's cores busy while most scans wait for a page.
+const scansPerCore = 8
+
+// standbyPageInterval selects the pages that are read from a standby with equal
+// digests. They check its read path, which the digests bypass.
+const standbyPageInterval = 128
+
 // shardScanner checks the rows of one shard.
 type shardScanner struct {
 	*verifier
@@ -28,8 +35,8 @@ func (s *shardScanner) scanShard(ctx context.Context) error {
 	namespace := kv.PrefixRange(s.keys.namespacePrefix)
 	request := ScanRequest{Start: namespace.Start, End: namespace.End, Shard: s.shard, Limit: verifyPageRows}
 	var previousKey []byte
-	for {
-		rows, err := s.readPage(ctx, request)
+	for pageIndex := 0; ; pageIndex++ {
+		rows, err := s.readPage(ctx, request, pageIndex)
 		if err != nil {
 			return err
 		}
@@ -49,8 +56,8 @@ func (s *shardScanner) scanShard(ctx context.Context) error {
 }
 
 // readPage returns the primary's rows, and records a violation if the standby's differ.
-func (s *shardScanner) readPage(ctx context.Context, request ScanRequest) ([]client.Row, error) {
-	if s.options.SkipStandby {
+func (s *shardScanner) readPage(ctx context.Context, request ScanRequest, pageIndex int) ([]client.Row, error) {
+	if s.options.SkipStandby || s.areDigestsEqual && pageIndex%standbyPageInterval != 0 {
 		return s.store.Scan(ctx, request)
 	}
 	var pages [2][]client.Row

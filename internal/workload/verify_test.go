@@ -175,6 +175,28 @@ func TestVerifyDetectsFault(t *testing.T) {
 	}
 }
 
+// The changed row is on a page that the verifier reads only from the primary, as long as the digests are equal.
+func TestVerifyDetectsDivergenceBeyondFirstPage(t *testing.T) {
+	for _, digestError := range []error{nil, client.ErrUnavailable} {
+		store, history := workloadtest.NewStore(2), workload.NewHistory(0, 1)
+		store.DigestError = digestError
+		loaded, err := workload.New(workload.Config{Name: "freight", Scale: 0.002, Seed: 1, Namespace: "test"}, store)
+		if err != nil {
+			t.Fatal(err)
+		}
+		store.SetInterceptor(func(commit *workloadtest.Commit) {
+			commit.Writes[workload.Standby] = slices.DeleteFunc(commit.Writes[workload.Standby], func(write workloadtest.Write) bool {
+				return string(write.Key) == "test/shipment/{000000270f}"
+			})
+		})
+		if err := loaded.Load(t.Context(), history, new(atomic.Uint64)); err != nil {
+			t.Fatal(err)
+		}
+		f := &fixture{T: t, store: store, workload: loaded, history: history}
+		f.expectViolation(f.verifyState(workload.VerifyOptions{}), "diverged standby")
+	}
+}
+
 func TestVerifyDetectsReplayedInsert(t *testing.T) {
 	f := newFixture(t, "freight")
 	var replayed []workloadtest.Write

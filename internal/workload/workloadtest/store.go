@@ -4,6 +4,8 @@ package workloadtest
 import (
 	"bytes"
 	"context"
+	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 
@@ -34,7 +36,9 @@ type Commit struct {
 
 // Store runs transactions serially and applies them to both sites at once.
 type Store struct {
-	shardCount int
+	// DigestError, unless nil, is the result of CompareDigests.
+	DigestError error
+	shardCount  int
 
 	mutex     sync.Mutex
 	timestamp client.Timestamp
@@ -145,10 +149,33 @@ func (s *Store) getValue(site workload.Site, key []byte) client.Value {
 }
 
 // Get implements workload.Store.
-func (s *Store) Get(_ context.Context, site workload.Site, key []byte) (client.Value, error) {
+func (s *Store) Get(_ context.Context, key []byte) (client.Value, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.getValue(site, key), nil
+	return s.getValue(workload.Primary, key), nil
+}
+
+// ProbeStandby implements workload.Store.
+func (s *Store) ProbeStandby(_ context.Context, key []byte, _ client.Timestamp, onVisible func()) (client.Value, error) {
+	onVisible()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getValue(workload.Standby, key), nil
+}
+
+// CompareDigests implements workload.Store.
+func (s *Store) CompareDigests(context.Context) (differences []string, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.DigestError != nil {
+		return nil, s.DigestError
+	}
+	for shard := range s.shardCount {
+		if !reflect.DeepEqual(s.rows[workload.Primary][shard], s.rows[workload.Standby][shard]) {
+			differences = append(differences, fmt.Sprintf("shard %d differs", shard))
+		}
+	}
+	return differences, nil
 }
 
 // Scan implements workload.Store.
