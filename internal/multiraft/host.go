@@ -26,9 +26,10 @@ import (
 
 // Host owns the replicas of one actor. It batches their log writes.
 type Host struct {
-	env  actor.Env
-	log  wal.Log
-	self kv.NodeID
+	env       actor.Env
+	log       wal.Log
+	self      kv.NodeID
+	startedAt time.Duration
 
 	replicas     []*Replica // in the order in which they were opened
 	byGroup      map[kv.ShardID]*Replica
@@ -50,7 +51,7 @@ type Host struct {
 
 // NewHost returns a host without replicas.
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
-	return &Host{env: env, log: log, self: self, byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}}
+	return &Host{env: env, log: log, self: self, startedAt: env.Now(), byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}}
 }
 
 // Receive handles message and returns true if it belongs to the Raft layer.
@@ -78,7 +79,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + ReformOrderLifetime}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
-			r.receiveLogReport(message)
+			r.receiveLogReport(from, message)
 			r.removeRivalLeader(message)
 			r.survey.record(from, message)
 		}

@@ -32,6 +32,9 @@ const (
 // A disk that is known to be suspect needs reports from all voters. Otherwise a
 // majority suffices, since one dead node must not block a restart. A rollback
 // that only unreachable nodes could notice therefore goes unnoticed.
+//
+// A sole voter is a majority by itself, so no voter that it knows remembers
+// whether the group has grown since. It asks every node of the site instead.
 type startupCheck struct {
 	nonce     uint64
 	isSuspect bool
@@ -40,6 +43,8 @@ type startupCheck struct {
 	// membership is the newest that the replica or a report has applied.
 	membership *wire.LogPosition
 	reports    []logReport
+	// answeredNodes have answered, possibly that they have no replica.
+	answeredNodes []kv.NodeID
 	// term is the highest reported. The replica may have voted in it.
 	term uint64
 	// mustEndTerm is the term of a leader that remembers forgotten entries, or zero.
@@ -55,6 +60,10 @@ type logReport struct {
 
 // logEnd identifies a log's last entry.
 type logEnd struct{ term, index uint64 }
+
+func getLogEnd(position *wire.LogPosition) logEnd {
+	return logEnd{position.GetTerm(), position.GetIndex()}
+}
 
 func (e logEnd) isBefore(other logEnd) bool {
 	return e.term < other.term || e.term == other.term && e.index < other.index
@@ -175,9 +184,33 @@ func (r *Replica) tickCheck() {
 	check.nextQuery = now + logQueryInterval
 	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: check.nonce}
 	isMembershipStale := !check.hasReports && now-check.startedAt > logReportTimeout
-	for _, node := range r.listPeerNodes(check.membership.Voters, isMembershipStale) {
+	nodes := r.listPeerNodes(check.membership.Voters, isMembershipStale)
+	if r.isSoleVoter(check.membership) {
+		nodes = r.listUnansweredNodes()
+	}
+	for _, node := range nodes {
 		r.host.env.Send(node, query)
 	}
+}
+
+func (r *Replica) isSoleVoter(membership *wire.LogPosition) bool {
+	return slices.Equal(membership.GetVoters(), []uint64{r.id})
+}
+
+func (r *Replica) listUnansweredNodes() []kv.NodeID {
+	return slices.DeleteFunc(r.listPeerNodes(nil, true), func(node kv.NodeID) bool { return slices.Contains(r.check.answeredNodes, node) })
+}
+
+// hasSiteAnswered reports whether a sole voter may conclude that its group has no other voter.
+func (r *Replica) hasSiteAnswered() bool {
+	now := r.host.env.Now()
+	// The list of nodes is as old as the disk until the nodes that have joined since make contact.
+	if now-r.host.startedAt < logReportTimeout {
+		return false
+	}
+	return !slices.ContainsFunc(r.listUnansweredNodes(), func(node kv.NodeID) bool {
+		return r.check.isSuspect || !r.host.IsDead(node) && now-r.check.startedAt < 2*logReportTimeout
+	})
 }
 
 func (r *Replica) hasCaughtUp() bool {
@@ -199,9 +232,19 @@ func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 	r.host.env.Send(NodeOfReplica(query.From), report)
 }
 
-func (r *Replica) receiveLogReport(report *wire.LogReport) {
+func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 	check := r.check
-	if check == nil || report.Nonce != check.nonce || report.From == 0 {
+	if check == nil || report.Nonce != check.nonce {
+		return
+	}
+	if !slices.Contains(check.answeredNodes, from) {
+		check.answeredNodes = append(check.answeredNodes, from)
+	}
+	// Terms come first, because a re-formed group may have a shorter log.
+	hasNewerMembership := getLogEnd(check.membership).isBefore(getLogEnd(report.Applied))
+	showsOtherVoters := hasNewerMembership && !r.isSoleVoter(report.Applied)
+	if report.From == 0 || r.isSoleVoter(check.membership) && (check.hasReports || !showsOtherVoters) {
+		r.maybeAcceptReports()
 		return
 	}
 	if !check.isSuspect {
@@ -223,7 +266,7 @@ func (r *Replica) receiveLogReport(report *wire.LogReport) {
 		return
 	}
 	check.term = max(check.term, report.Term)
-	if report.Applied.GetIndex() > check.membership.Index {
+	if hasNewerMembership {
 		check.membership = report.Applied
 	}
 	if report.AcknowledgedIndex > r.lastIndex && report.Term >= r.Term() {
@@ -241,12 +284,15 @@ func (r *Replica) maybeAcceptReports() {
 	if check.hasReports {
 		return
 	}
-	if r.applied.Index > check.membership.Index {
+	if getLogEnd(check.membership).isBefore(getLogEnd(r.applied)) {
 		check.membership = r.AppliedPosition()
 	}
 	voters := check.membership.Voters
 	if len(voters) == 0 {
 		// An empty log may be the old disk of a replica that has become a voter since.
+		return
+	}
+	if r.isSoleVoter(check.membership) && !r.hasSiteAnswered() {
 		return
 	}
 	reportedCount, expectsMoreReports := 0, false

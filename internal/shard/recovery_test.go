@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -155,6 +156,36 @@ func TestUndeclaredRollbackIsNoticedByReachablePeer(t *testing.T) {
 	c.advance(time.Second)
 	c.waitForVoters(c.primary, 1, 2, 3)
 	c.requireEqualReplicas(1, 1, 2, 3, 4)
+}
+
+// The membership on the old disk makes the replica a majority by itself.
+func TestOldDiskOfFormerSoleVoterElectsNobody(t *testing.T) {
+	for name, isDeclared := range map[string]bool{"declared": true, "undeclared": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1)
+			setPlacement := func(nodes ...uint32) {
+				c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+				c.waitForVoters(c.primary, slices.Sorted(slices.Values(nodes))...)
+			}
+			setPlacement(1)
+			restore := c.saveDisk(c.getNode(1))
+			setPlacement(2, 3, 1)
+			c.advance(3 * time.Second)
+			c.commit(newPut("key", "acknowledged"))
+			restore(isDeclared)
+			// No heartbeat of the leader reveals the rollback.
+			c.drops = func(_ *testNode, message wire.Message) bool { _, isRaft := message.(*wire.Raft); return isRaft }
+			c.start(c.getNode(1))
+			c.advance(time.Second)
+			if report := c.getNode(1).report; report != nil {
+				t.Fatalf("node 1 leads with its old disk: %v", report)
+			}
+			c.drops = nil
+			c.advance(time.Second)
+			c.waitForVoters(c.primary, 1, 2, 3)
+			c.requireEqualReplicas(1, 1, 2, 3, 4)
+		})
+	}
 }
 
 func TestRestoredDiskCommitsNoOverwrittenEntry(t *testing.T) {
