@@ -28,10 +28,13 @@ type Config struct {
 	// RetryTimeout bounds the time from an operation's first failure to its last
 	// retry if its context has no deadline. Zero means 30 seconds.
 	RetryTimeout time.Duration
-	// DisableProvisionalReads makes the function of an Update or Submit observe
-	// only current values, even in an attempt that is retried. It adds two round
-	// trips inside the site to each such transaction.
-	DisableProvisionalReads bool
+	// ReadPendingWrites lets the first read of an Update or Submit return a write
+	// whose commit is still being replicated, instead of waiting for it. That about
+	// doubles the updates per second of one hot row (journal/hot-rows.md). It is
+	// off because the function may then observe a value that is never committed,
+	// in an attempt that is retried. Turn it on for a few very hot rows, if the
+	// functions have no effect outside their transaction.
+	ReadPendingWrites bool
 }
 
 func (config Config) validate() error {
@@ -57,7 +60,6 @@ type Client struct {
 	pool         *pool
 	shardCount   int
 	standbyFloor standbyFloor
-	predictor    confirmationPredictor
 }
 
 // Open connects to a deployment. It returns when one endpoint has answered, and
@@ -103,7 +105,8 @@ func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
 
 // GetMany reads the latest values of keys at one read point, in the order of keys.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
-	return (&reader{client: c}).get(ctx, keys, lockRequest{})
+	// A second request at a bound read point could fail with ErrConflict.
+	return (&reader{client: c, mayBind: len(keys) <= maxKeysPerResponse}).get(ctx, keys, lockRequest{})
 }
 
 // Scan iterates over keyRange in ascending key order at one read point. An error

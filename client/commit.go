@@ -24,7 +24,7 @@ type committer struct {
 
 // commit runs one attempt to a definite outcome, or to ErrOutcomeUnknown. The
 // point is zero if request has no reads.
-func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point ReadPoint, provisional provisionalState) (Result, *Error) {
+func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point ReadPoint, binding *pb.LeaderBinding) (Result, *Error) {
 	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
 	c.target.shard = c.client.findCoordinatorShard(request)
 	selected, failure := c.client.pool.selectRoute(ctx, c.target)
@@ -42,8 +42,7 @@ func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point
 	result.Timeline = idPoint.Timeline
 	result.TransactionID = newTransactionID(idPoint.Timestamp)
 	request.TransactionId = slices.Clone(result.TransactionID[:])
-	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline)}
-	provisional.fillReadPoint(request.ReadPoint)
+	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline), Binding: binding}
 	request.Priority = c.priority
 
 	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Commit: request})

@@ -119,7 +119,7 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	state := committer{retrier: retrier{client: c}}
 	for {
 		request := &pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}
-		result, failure := state.commit(ctx, request, ReadPoint{}, provisionalState{})
+		result, failure := state.commit(ctx, request, ReadPoint{}, nil)
 		result.AttemptCount = state.failureCount + 1
 		if failure == nil {
 			return result, nil

@@ -16,6 +16,8 @@ const (
 	// A larger GetMany is split into several requests.
 	maxKeysPerGet     = 10_000
 	maxKeyBytesPerGet = 4 << 20
+	// maxKeysPerResponse values of any size fit into one response.
+	maxKeysPerResponse = 8
 
 	// Pages grow, because most scans without a Limit are short or abandoned early.
 	firstPageRowCount = 256
@@ -33,8 +35,13 @@ type reader struct {
 	pinID uint64
 	// minimum is a lower bound on the timestamp of a standby read.
 	minimum Timestamp
-	// provisional describes point or, until the first response, the request for it.
-	provisional provisionalState
+	// mayBind permits a read point that is bound to a shard's leader, which saves
+	// a round trip. A change of that leader fails later reads with ErrConflict.
+	mayBind bool
+	// mayReadPendingWrites requires mayBind.
+	mayReadPendingWrites bool
+	// binding belongs to point, unless it is nil.
+	binding *pb.LeaderBinding
 }
 
 // standbyFloor is the newest standby read point that a Client has seen.
@@ -113,8 +120,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 }
 
 func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
-	point.Standby = r.standby
-	r.provisional.fillReadPoint(point)
+	point.Standby, point.Binding = r.standby, r.binding
 	if r.point.Timestamp != 0 {
 		point.Timestamp, point.Timeline = uint64(r.point.Timestamp), uint64(r.point.Timeline)
 		point.Pinned, point.PinId = r.pinned, r.pinID
@@ -127,7 +133,7 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 }
 
 func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
-	if r.point.Timestamp != 0 {
+	if r.binding = point.GetBinding(); r.point.Timestamp != 0 {
 		return
 	}
 	r.point = ReadPoint{
@@ -135,7 +141,7 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 		Timeline:  TimelineID(point.GetTimeline()),
 		Age:       time.Duration(point.GetAgeMs()) * time.Millisecond,
 	}
-	r.pinID, r.provisional = point.GetPinId(), newProvisionalState(point)
+	r.pinID = point.GetPinId()
 	if r.standby {
 		r.client.standbyFloor.raise(r.point, TimelineID(r.client.pool.routes.Load().standby.timeline))
 	}
@@ -152,6 +158,7 @@ func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Va
 	for len(values) < len(keys) {
 		chunk := takeKeyChunk(keys[len(values):])
 		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}, LockOwner: lock.owner, HoldsLocks: lock.holdsLocks}
+		request.BindToLeader, request.ReadPendingWrites = r.mayBind, r.mayReadPendingWrites
 		if lock.owner != 0 {
 			request.UnlockedKeyCount = uint32(min(len(chunk), max(0, len(values)+len(chunk)-lock.keyCount)))
 		}

@@ -13,25 +13,19 @@ const maxRefreshedKeyCount = 64
 // read point at which those keys are unchanged.
 type observations struct {
 	keys [][]byte
-	// values is parallel to keys. Only those of a provisional read have their Data.
-	values           []Value
-	provisionalCount int
+	// values is parallel to keys. Only those of a snapshot with pending writes have their Data.
+	values []Value
 	// isIncomplete is set by a scan, or by more than maxRefreshedKeyCount keys.
 	isIncomplete bool
 }
 
-// readValues is reader.get. The first read may be provisional, and the second
-// confirms it. A locking read also moves the read point, because a snapshot from
-// before the grant would miss the write of the lock's previous owner.
+// readValues is reader.get. A locking read also moves the read point, because a
+// snapshot from before the grant would miss the write of the lock's previous owner.
 func (t *Txn) readValues(keys [][]byte, lock lockRequest) (values []Value, err error) {
-	t.readCount++
-	if t.reader.provisional.isSet || lock.owner != 0 && t.reader.point.Timestamp != 0 && !t.observed.isIncomplete {
+	if lock.owner != 0 && t.reader.point.Timestamp != 0 && !t.observed.isIncomplete {
 		values, err = t.readAndRefresh(keys, lock)
 	} else {
-		t.reader.provisional.isSet = t.mayBeProvisional && t.readCount == 1 && len(takeKeyChunk(keys)) == len(keys)
-		if values, err = t.reader.get(t.ctx, keys, lock); err != nil {
-			t.reader.provisional = provisionalState{}
-		}
+		values, err = t.reader.get(t.ctx, keys, lock)
 	}
 	if err == nil && t.locks != nil {
 		t.recordObservations(keys, values)
@@ -43,61 +37,45 @@ func (t *Txn) readValues(keys [][]byte, lock lockRequest) (values []Value, err e
 }
 
 func (t *Txn) recordObservations(keys [][]byte, values []Value) {
-	observed, isProvisional := &t.observed, t.reader.provisional.isSet
+	observed := &t.observed
 	observed.isIncomplete = observed.isIncomplete || len(observed.keys)+len(keys) > maxRefreshedKeyCount
-	if observed.isIncomplete && !isProvisional {
+	if observed.isIncomplete {
 		return
 	}
 	for index, value := range values {
 		kept := Value{Version: value.Version}
-		if isProvisional {
-			kept.Data = t.writes.arena.copy(value.Data)
-			observed.provisionalCount++
+		if t.reader.binding.GetHasPendingWrites() {
+			// A later leader may give the version of a lost write to another write.
+			kept.Data = append([]byte{}, value.Data...)
 		}
 		observed.keys, observed.values = append(observed.keys, t.writes.arena.copy(keys[index])), append(observed.values, kept)
 	}
 }
 
-// confirmReads replaces a provisional read point by a strict one.
-func (t *Txn) confirmReads() *Error {
-	if t.reader.provisional.isSet && t.confirmationFailure == nil {
-		_, _ = t.readAndRefresh(nil, lockRequest{}) // Sets confirmationFailure.
-	}
-	return t.confirmationFailure
-}
-
-// readAndRefresh reads keys at a new, strict read point, which the transaction
-// adopts if its earlier reads have the same values there.
+// readAndRefresh reads keys at a new read point, which the transaction adopts if
+// its earlier reads have the same values there.
 func (t *Txn) readAndRefresh(keys [][]byte, lock lockRequest) ([]Value, error) {
-	for _, key := range keys {
-		if failure := checkKey(key); failure != nil {
-			return nil, failure
-		}
-	}
-	strict := reader{client: t.reader.client}
-	values, err := strict.get(t.ctx, slices.Concat(keys, t.observed.keys), lock)
-	if err == nil {
-		err = t.observed.compareValues(values[len(keys):], strict.point.Timeline == t.reader.point.Timeline)
-	}
+	refreshed := reader{client: t.reader.client, mayBind: true}
+	values, err := refreshed.get(t.ctx, slices.Concat(keys, t.observed.keys), lock)
 	if err != nil {
-		if t.reader.provisional.isSet {
-			t.confirmationFailure, _ = errors.AsType[*Error](err)
-		}
 		return nil, err
 	}
-	t.reader = strict
+	if err := t.observed.compareValues(values[len(keys):], refreshed.point.Timeline == t.reader.point.Timeline); err != nil {
+		return nil, err
+	}
+	t.reader = refreshed
 	return values[:len(keys):len(keys)], nil
 }
 
 // compareValues returns a conflict unless current, which is parallel to o.keys, is what was observed.
 func (o *observations) compareValues(current []Value, isSameTimeline bool) error {
-	for index, value := range current {
-		if index >= o.provisionalCount {
-			// Within a timeline, a version identifies a committed value.
-			value.Data = nil
-		}
-		if !isSameTimeline || !value.isEqual(o.values[index]) {
-			return newStaleReadError(o.keys[index])
+	for index, observed := range o.values {
+		// Within a timeline, a version identifies a committed value.
+		isEqual := current[index].Version == observed.Version && (observed.Data == nil || bytes.Equal(current[index].Data, observed.Data))
+		if !isSameTimeline || !isEqual {
+			failure := newError(ErrConflict, "the key changed after the transaction read it")
+			failure.Key = bytes.Clone(o.keys[index])
+			return failure
 		}
 	}
 	return nil

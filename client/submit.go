@@ -32,17 +32,7 @@ type Handler interface {
 // saves most of the client's CPU time at high rates. The caller bounds the
 // number of unfinished transactions.
 func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
-	c.submit(ctx, key, handler, true)
-}
-
-// SubmitRead is Submit for a handler that is expected to write nothing. Its read is
-// never provisional, which saves the round trip that would confirm it.
-func (c *Client) SubmitRead(ctx context.Context, key []byte, handler Handler) {
-	c.submit(ctx, key, handler, false)
-}
-
-func (c *Client) submit(ctx context.Context, key []byte, handler Handler, expectsWrites bool) {
-	s := &submission{client: c, handler: handler, expectsWrites: expectsWrites, call: call{ctx: ctx}}
+	s := &submission{client: c, handler: handler, call: call{ctx: ctx}}
 	s.call.submission = s
 	s.keys = s.keyStorage[:0]
 	if key != nil {
@@ -55,7 +45,6 @@ func (c *Client) submit(ctx context.Context, key []byte, handler Handler, expect
 	case key == nil:
 		s.sendCommit(Value{})
 	default:
-		s.provisional.isSet = expectsWrites && c.prefersProvisionalReads()
 		s.sendRead()
 	}
 }
@@ -67,19 +56,13 @@ type submission struct {
 	client  *Client
 	handler Handler
 	readKey []byte
-	// expectsWrites is false for SubmitRead.
-	expectsWrites bool
 	// conn carries call.
 	conn   *connection
 	result Result
 	// isCommitting tells whether call is the commit or the read.
 	isCommitting bool
-	// provisional describes the read, and readValue is its result.
-	provisional provisionalState
-	readValue   Value
-	// isConfirming is set while a strict read confirms the provisional one, before finalError is reported.
-	isConfirming bool
-	finalError   error
+	// binding belongs to the read's timestamp, unless it is nil.
+	binding *pb.LeaderBinding
 	// keys holds readKey and then, each with a length prefix, the keys of
 	// conditionCount conditions and of the mutations. Resolution needs them.
 	keys           []byte
@@ -109,8 +92,8 @@ func (s *submission) sendRead() {
 	scratch := scratchPool.Get().(*requestScratch)
 	defer scratchPool.Put(scratch)
 	scratch.keys[0] = s.readKey
-	scratch.point = pb.ReadPoint{Timeline: selected.timeline, Provisional: s.provisional.isSet}
-	scratch.get = pb.GetRequest{Keys: scratch.keys[:], ReadPoint: &scratch.point}
+	scratch.point = pb.ReadPoint{Timeline: selected.timeline}
+	scratch.get = pb.GetRequest{Keys: scratch.keys[:], ReadPoint: &scratch.point, BindToLeader: true, ReadPendingWrites: s.client.config.ReadPendingWrites}
 	scratch.request = pb.Request{Get: &scratch.get}
 	s.send(selected.conn, &scratch.request)
 }
@@ -124,12 +107,8 @@ func (s *submission) sendCommit(value Value) {
 	if err == nil {
 		err = writes.failure.asError()
 	}
-	needsConfirmation := err != nil || writes.isEmpty()
-	if s.readKey != nil && s.expectsWrites {
-		s.client.predictor.recordAttempt(needsConfirmation)
-	}
-	if needsConfirmation {
-		s.confirmAndFinish(err)
+	if err != nil || writes.isEmpty() {
+		s.finishWithoutCommit(err)
 		return
 	}
 	scratch.commit = pb.CommitRequest{Conditions: writes.conditions, Mutations: writes.mutations, ReadPoint: &scratch.point}
@@ -147,8 +126,7 @@ func (s *submission) sendCommit(value Value) {
 	}
 	s.isCommitting, s.result.Timeline, s.result.TransactionID = true, idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	s.retainKeys(writes)
-	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline)}
-	s.provisional.fillReadPoint(&scratch.point)
+	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline), Binding: s.binding}
 	scratch.commit.TransactionId, scratch.commit.Priority = s.result.TransactionID[:], uint64(idPoint.Timestamp)
 	scratch.request = pb.Request{Commit: &scratch.commit}
 	s.send(selected.conn, &scratch.request)
@@ -177,28 +155,18 @@ func (s *submission) handleResponse(response *pb.Response) {
 }
 
 func (s *submission) handleRead(point *pb.ReadPoint, stored *pb.Value) {
-	value := Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)}
-	if s.isConfirming && !value.isEqual(s.readValue) {
-		go s.continueBlocking(newStaleReadError(s.readKey))
-		return
-	}
-	s.result.ReadTimestamp, s.result.Timeline = Timestamp(point.GetTimestamp()), TimelineID(point.GetTimeline())
-	if s.isConfirming {
-		s.finish(s.finalError)
-		return
-	}
-	s.provisional, s.readValue = newProvisionalState(point), value
-	s.sendCommit(value)
+	s.result.ReadTimestamp, s.result.Timeline, s.binding = Timestamp(point.GetTimestamp()), TimelineID(point.GetTimeline()), point.GetBinding()
+	s.sendCommit(Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)})
 }
 
-// confirmAndFinish reports err, the result of an attempt that wrote nothing, unless its read was stale.
-func (s *submission) confirmAndFinish(err error) {
-	if !s.provisional.isSet {
+// finishWithoutCommit reports err, the result of an attempt that wrote nothing, unless it has read a pending write.
+func (s *submission) finishWithoutCommit(err error) {
+	if !s.binding.GetHasPendingWrites() {
 		s.finish(err)
 		return
 	}
-	s.provisional, s.isCommitting, s.isConfirming, s.finalError = provisionalState{}, false, true, err
-	s.sendRead()
+	s.isCommitting = false
+	go s.continueBlocking(newUnprovenReadError())
 }
 
 func (s *submission) finish(err error) {
@@ -219,11 +187,13 @@ func (s *submission) continueBlocking(failure *Error) {
 			return
 		}
 		if failure.dependsOnReads() {
-			s.confirmAndFinish(failure)
+			s.finishWithoutCommit(failure)
 			return
 		}
 	}
-	state.requiresStrictReads = s.isConfirming || !s.expectsWrites
+	if s.binding.GetHasPendingWrites() {
+		state.mayReadPendingWrites = false
+	}
 	if failure != nil {
 		if failure = state.prepareRetry(ctx, failure, s.listReadKeys()); failure != nil {
 			s.finish(failure)

@@ -31,13 +31,7 @@ type Txn struct {
 	// failure is the first failed read.
 	failure *Error
 
-	// mayBeProvisional permits a provisional first read.
-	mayBeProvisional bool
-	// readCount is the number of reads and scans that have reached the cluster.
-	readCount int
-	observed  observations
-	// confirmationFailure ends the attempt, whatever its function returns.
-	confirmationFailure *Error
+	observed observations
 }
 
 // scannedRange is the part of a scan's range that the caller has observed.
@@ -180,7 +174,6 @@ func (t *Txn) lockEscalatedKeys() error {
 	if len(keys) == 0 || t.reader.point.Timestamp != 0 {
 		return nil
 	}
-	t.readCount++
 	if _, err := t.reader.get(t.ctx, keys, t.locks.recordRequest(keys)); err != nil {
 		return t.fail(err)
 	}
@@ -221,10 +214,7 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 }
 
 func (t *Txn) prepareScan() error {
-	t.readCount, t.observed.isIncomplete = t.readCount+1, true
-	if failure := t.confirmReads(); failure != nil {
-		return t.fail(failure)
-	}
+	t.observed.isIncomplete = true
 	return t.lockEscalatedKeys()
 }
 

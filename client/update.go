@@ -11,9 +11,8 @@ import (
 // nothing is written and Update returns that error. A transaction should take
 // less than 5 seconds from its first read.
 //
-// The first read of an attempt may be provisional: consistent, but possibly stale
-// or ahead of a commit in progress. Unless its values prove to be committed and
-// current, the attempt is retried, and neither its writes nor its error take effect.
+// Every attempt reads one snapshot of committed values that includes all commits
+// acknowledged before it began, unless Config.ReadPendingWrites is set.
 func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 	_, err := c.UpdateWithResult(ctx, fn)
 	return err
@@ -28,18 +27,19 @@ func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Res
 type updateState struct {
 	committer
 	locks advisoryLocks
-	// requiresStrictReads is set once a provisional read has failed its confirmation.
-	requiresStrictReads bool
+	// mayReadPendingWrites is cleared when an attempt that read them has not committed.
+	mayReadPendingWrites bool
 }
 
 func (c *Client) newUpdateState() *updateState {
-	return &updateState{committer: committer{retrier: retrier{client: c}}}
+	return &updateState{committer: committer{retrier: retrier{client: c}}, mayReadPendingWrites: c.config.ReadPendingWrites}
 }
 
 func (state *updateState) runAttempts(ctx context.Context, fn func(*Txn) error) (Result, error) {
 	defer state.locks.release(state.client)
 	for {
-		txn := &Txn{ctx: ctx, reader: reader{client: state.client}, locks: &state.locks, mayBeProvisional: state.mayBeProvisional()}
+		source := reader{client: state.client, mayBind: true, mayReadPendingWrites: state.mayReadPendingWrites}
+		txn := &Txn{ctx: ctx, reader: source, locks: &state.locks}
 		result, failure, err := state.runAttempt(txn, fn)
 		result.AttemptCount = state.failureCount + 1
 		if failure == nil {
@@ -62,32 +62,16 @@ func (state *updateState) prepareRetry(ctx context.Context, failure *Error, read
 }
 
 // runAttempt returns a failure that may be retried, or a final error, or neither.
-// Only a commit validates a provisional read, so any other result is confirmed first.
 func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
 	result, failure, err := state.runAndCommit(txn, fn)
-	needsConfirmation := result.CommitTimestamp == 0 && (failure == nil || failure.dependsOnReads())
-	if txn.readCount > 0 {
-		state.client.predictor.recordAttempt(needsConfirmation || txn.readCount > 1)
-	}
-	if needsConfirmation && txn.reader.provisional.isSet {
-		_ = txn.confirmReads() // Sets txn.confirmationFailure.
-		result.ReadTimestamp, result.Timeline = txn.reader.point.Timestamp, txn.reader.point.Timeline
-	}
-	switch unconfirmed := txn.confirmationFailure; {
-	case unconfirmed == nil:
+	if !txn.reader.binding.GetHasPendingWrites() || result.CommitTimestamp != 0 {
 		return result, failure, err
-	case unconfirmed.is(ErrConflict) || unconfirmed.is(ErrSnapshotExpired):
-		state.requiresStrictReads = true
-		return result, unconfirmed, nil
-	default:
-		return result, nil, unconfirmed
 	}
-}
-
-// mayBeProvisional excludes the retries after any failure but a commit's conflict,
-// because a stale read point may have been the cause.
-func (state *updateState) mayBeProvisional() bool {
-	return state.failureCount == state.conflictCount && !state.requiresStrictReads && state.client.prefersProvisionalReads()
+	state.mayReadPendingWrites = false
+	if failure == nil || failure.dependsOnReads() {
+		return result, newUnprovenReadError(), nil
+	}
+	return result, failure, err
 }
 
 func (state *updateState) runAndCommit(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
@@ -102,7 +86,7 @@ func (state *updateState) runAndCommit(txn *Txn, fn func(*Txn) error) (Result, *
 	if failure != nil {
 		return result, failure, nil
 	}
-	if result, failure = state.commit(txn.ctx, request, point, txn.reader.provisional); failure == nil {
+	if result, failure = state.commit(txn.ctx, request, point, txn.reader.binding); failure == nil {
 		state.locks.recordCommit(request.ReadKeys)
 	}
 	return result, failure, nil

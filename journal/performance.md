@@ -43,7 +43,7 @@ machines a memory access costs about 550 ns, and a page that the host has not ba
 | The same at an interval of 3 ms | 150,000 | 2.0-2.9 | 51-58 ms |
 | 2 ms | 150,000 | 2.3-2.7 | 38-47 ms |
 | 1 ms (kept) | 150,000 | 1.8-2.5 | 33-42 ms |
-| [Provisional reads](provisional-reads.md) | 150,000 | 2.0-2.8 | 24-28 ms |
+| [Provisional reads](hot-rows.md) | 150,000 | 2.0-2.8 | 24-28 ms |
 | Up to three Raft entries in flight, 2 ms apart (dropped) | 150,000 | 2.2-2.5 | 24-29 ms |
 
 A longer interval saved no CPU. Latency here is the number of hops times the interval plus the round trip, so the

@@ -29,7 +29,8 @@ control replicas would be about 300,000 messages/s. The gateway fetches for all,
 check finishes first, a new leader can be elected, take an epoch and commit before the read's epoch is
 issued; the old leader then misses a commit below the read. The check must begin after the epoch is issued.
 What is safe: one check serves every later read at or below the timestamp it was requested for, and a read at
-or below the resolved timestamp needs none.
+or below the resolved timestamp needs none. Later we found that they can overlap on one shard, if the read does not
+claim its epoch as its position: see [bound reads](bound-reads.md).
 
 **A term query instead of `ReadIndex`.** The leader tracks its own undecided writes, so it needs no index, only
 "no majority has a higher term". The query bypasses the Raft library and the disk.

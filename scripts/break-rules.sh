@@ -37,15 +37,19 @@ break_rule "T1 join the fetch in flight" gateway/epoch.go \
 break_rule "T1 trust the sequencer without a majority" gateway/epoch.go \
 	'> len(leader.Voters)/2' '> 0'
 break_rule "T2 reads do not raise max_ts" shard/read.go \
-	'l.maxTimestamp = max(l.maxTimestamp, at)' ''
+	'round, max(l.maxTimestamp, rd.at)' 'round, l.maxTimestamp'
 break_rule "T2 decisions do not raise max_ts" shard/decide.go \
 	'max(l.maxTimestamp, commitTimestamp)' 'l.maxTimestamp'
 break_rule "T2 a new leader votes without a fresh epoch" shard/vote.go \
 	'!ok || !l.hasFreshEpoch' '!ok'
-break_rule "T2 reads do not confirm the leadership" shard/read.go \
-	'rd.round = l.requestConfirmation(at)' ''
-break_rule "T5 a provisional transaction votes without a fresh epoch" gateway/commit.go \
-	'prepare.VoteFloor = uint64(g.epochs.newest.Timestamp())' ''
+break_rule "T2 reads do not confirm the leadership" shard/confirmation.go \
+	'return q.round' 'return 0'
+break_rule "T5 a bound read does not confirm the leadership" shard/confirmation.go \
+	'return notice.round' 'return 0'
+break_rule "T5 any leader accepts a bound read point" shard/leader.go \
+	'token == 0 || token == l.token' 'true'
+break_rule "C6 every bound read returns pending writes" shard/boundread.go \
+	'!rd.request.ReadPendingWrites' 'false'
 break_rule "C1 a timeout aborts" gateway/transaction.go \
 	'g.preparing.popExpired(now) {' 'g.preparing.popExpired(now) { g.decide(t, outcome{err: convertFailure(0, nil)}); continue'
 break_rule "C1 a no vote is not replicated" shard/vote.go \

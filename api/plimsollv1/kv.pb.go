@@ -284,16 +284,9 @@ type ReadPoint struct {
 	AgeMs uint64 `protobuf:"varint,6,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	// With pinned: tells apart the snapshots that share a timestamp.
 	PinId uint64 `protobuf:"fixed64,7,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
-	// In a Get without a timestamp: accept a snapshot that may be stale or include
-	// commits in progress, which saves two round trips inside the site. The server
-	// may decline. If the response sets it, use the values only in a Commit that
-	// passes this ReadPoint and lists the keys in read_keys: its success proves
-	// that they were committed and current.
-	Provisional bool `protobuf:"varint,8,opt,name=provisional,proto3" json:"provisional,omitempty"`
-	// With provisional: an opaque value that saves the Commit a round trip.
-	FetchToken uint64 `protobuf:"fixed64,9,opt,name=fetch_token,json=fetchToken,proto3" json:"fetch_token,omitempty"`
-	// With provisional: set if the snapshot includes commits in progress.
-	Dependency    *LogDependency `protobuf:"bytes,10,opt,name=dependency,proto3" json:"dependency,omitempty"`
+	// Set by a Get with bind_to_leader. It is part of the snapshot's identity: a
+	// later read or Commit that omits it is not serializable.
+	Binding       *LeaderBinding `protobuf:"bytes,8,opt,name=binding,proto3" json:"binding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -377,51 +370,40 @@ func (x *ReadPoint) GetPinId() uint64 {
 	return 0
 }
 
-func (x *ReadPoint) GetProvisional() bool {
+func (x *ReadPoint) GetBinding() *LeaderBinding {
 	if x != nil {
-		return x.Provisional
-	}
-	return false
-}
-
-func (x *ReadPoint) GetFetchToken() uint64 {
-	if x != nil {
-		return x.FetchToken
-	}
-	return 0
-}
-
-func (x *ReadPoint) GetDependency() *LogDependency {
-	if x != nil {
-		return x.Dependency
+		return x.Binding
 	}
 	return nil
 }
 
-// LogDependency names the shard leader whose log has the commits in progress
-// that a read has observed. Under any other leader, the Commit is a CONFLICT.
-type LogDependency struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	LeaderToken   uint64                 `protobuf:"fixed64,2,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+// LeaderBinding names the shard leader on whose log a snapshot depends. A later
+// read or Commit at the snapshot is a CONFLICT if that leader has been replaced.
+type LeaderBinding struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Shard       uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	LeaderToken uint64                 `protobuf:"fixed64,2,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	// The snapshot includes commits in progress, which may fail. Only a successful
+	// Commit, with the keys in read_keys, proves that its values were committed.
+	HasPendingWrites bool `protobuf:"varint,3,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
-func (x *LogDependency) Reset() {
-	*x = LogDependency{}
+func (x *LeaderBinding) Reset() {
+	*x = LeaderBinding{}
 	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *LogDependency) String() string {
+func (x *LeaderBinding) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*LogDependency) ProtoMessage() {}
+func (*LeaderBinding) ProtoMessage() {}
 
-func (x *LogDependency) ProtoReflect() protoreflect.Message {
+func (x *LeaderBinding) ProtoReflect() protoreflect.Message {
 	mi := &file_api_plimsollv1_kv_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -433,23 +415,30 @@ func (x *LogDependency) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use LogDependency.ProtoReflect.Descriptor instead.
-func (*LogDependency) Descriptor() ([]byte, []int) {
+// Deprecated: Use LeaderBinding.ProtoReflect.Descriptor instead.
+func (*LeaderBinding) Descriptor() ([]byte, []int) {
 	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *LogDependency) GetShard() uint32 {
+func (x *LeaderBinding) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *LogDependency) GetLeaderToken() uint64 {
+func (x *LeaderBinding) GetLeaderToken() uint64 {
 	if x != nil {
 		return x.LeaderToken
 	}
 	return 0
+}
+
+func (x *LeaderBinding) GetHasPendingWrites() bool {
+	if x != nil {
+		return x.HasPendingWrites
+	}
+	return false
 }
 
 type BeginRequest struct {
@@ -564,9 +553,15 @@ type GetRequest struct {
 	// The lock_owner holds locks from an earlier request, so it must not wait for
 	// long: a contended key fails the request with CONFLICT. Release the locks, and
 	// start again by locking the contended keys in one request.
-	HoldsLocks    bool `protobuf:"varint,6,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HoldsLocks bool `protobuf:"varint,6,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
+	// Permits a read point with a binding, which saves a round trip inside the site
+	// if the keys are on one shard and the server chooses the timestamp. The read is
+	// strictly serializable all the same.
+	BindToLeader bool `protobuf:"varint,7,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
+	// With bind_to_leader: return commits in progress instead of waiting for them.
+	ReadPendingWrites bool `protobuf:"varint,8,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -637,6 +632,20 @@ func (x *GetRequest) GetUnlockedKeyCount() uint32 {
 func (x *GetRequest) GetHoldsLocks() bool {
 	if x != nil {
 		return x.HoldsLocks
+	}
+	return false
+}
+
+func (x *GetRequest) GetBindToLeader() bool {
+	if x != nil {
+		return x.BindToLeader
+	}
+	return false
+}
+
+func (x *GetRequest) GetReadPendingWrites() bool {
+	if x != nil {
+		return x.ReadPendingWrites
 	}
 	return false
 }
@@ -2094,7 +2103,7 @@ var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
-	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\xc9\x02\n" +
+	"\x17api/plimsollv1/kv.proto\x12\vplimsoll.v1\"\x80\x02\n" +
 	"\tReadPoint\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x18\n" +
@@ -2102,24 +2111,19 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rmin_timestamp\x18\x04 \x01(\x04R\fminTimestamp\x12\x16\n" +
 	"\x06pinned\x18\x05 \x01(\bR\x06pinned\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
-	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x12 \n" +
-	"\vprovisional\x18\b \x01(\bR\vprovisional\x12\x1f\n" +
-	"\vfetch_token\x18\t \x01(\x06R\n" +
-	"fetchToken\x12:\n" +
-	"\n" +
-	"dependency\x18\n" +
-	" \x01(\v2\x1a.plimsoll.v1.LogDependencyR\n" +
-	"dependency\"H\n" +
-	"\rLogDependency\x12\x14\n" +
+	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x124\n" +
+	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\"v\n" +
+	"\rLeaderBinding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
-	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\"E\n" +
+	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\x12,\n" +
+	"\x12has_pending_writes\x18\x03 \x01(\bR\x10hasPendingWrites\"E\n" +
 	"\fBeginRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"m\n" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xdd\x01\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xb3\x02\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2130,7 +2134,9 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06unlock\x18\x04 \x01(\bR\x06unlock\x12,\n" +
 	"\x12unlocked_key_count\x18\x05 \x01(\rR\x10unlockedKeyCount\x12\x1f\n" +
 	"\vholds_locks\x18\x06 \x01(\bR\n" +
-	"holdsLocks\"M\n" +
+	"holdsLocks\x12$\n" +
+	"\x0ebind_to_leader\x18\a \x01(\bR\fbindToLeader\x12.\n" +
+	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2309,7 +2315,7 @@ var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(Condition_Kind)(0),         // 2: plimsoll.v1.Condition.Kind
 	(Error_Code)(0),             // 3: plimsoll.v1.Error.Code
 	(*ReadPoint)(nil),           // 4: plimsoll.v1.ReadPoint
-	(*LogDependency)(nil),       // 5: plimsoll.v1.LogDependency
+	(*LeaderBinding)(nil),       // 5: plimsoll.v1.LeaderBinding
 	(*BeginRequest)(nil),        // 6: plimsoll.v1.BeginRequest
 	(*BeginResponse)(nil),       // 7: plimsoll.v1.BeginResponse
 	(*GetRequest)(nil),          // 8: plimsoll.v1.GetRequest
@@ -2337,7 +2343,7 @@ var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(*BatchResponse)(nil),       // 30: plimsoll.v1.BatchResponse
 }
 var file_api_plimsollv1_kv_proto_depIdxs = []int32{
-	5,  // 0: plimsoll.v1.ReadPoint.dependency:type_name -> plimsoll.v1.LogDependency
+	5,  // 0: plimsoll.v1.ReadPoint.binding:type_name -> plimsoll.v1.LeaderBinding
 	4,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint

@@ -33,9 +33,7 @@ func (m *ReadPoint) CloneVT() *ReadPoint {
 	r.Pinned = m.Pinned
 	r.AgeMs = m.AgeMs
 	r.PinId = m.PinId
-	r.Provisional = m.Provisional
-	r.FetchToken = m.FetchToken
-	r.Dependency = m.Dependency.CloneVT()
+	r.Binding = m.Binding.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -47,13 +45,14 @@ func (m *ReadPoint) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *LogDependency) CloneVT() *LogDependency {
+func (m *LeaderBinding) CloneVT() *LeaderBinding {
 	if m == nil {
-		return (*LogDependency)(nil)
+		return (*LeaderBinding)(nil)
 	}
-	r := new(LogDependency)
+	r := new(LeaderBinding)
 	r.Shard = m.Shard
 	r.LeaderToken = m.LeaderToken
+	r.HasPendingWrites = m.HasPendingWrites
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -61,7 +60,7 @@ func (m *LogDependency) CloneVT() *LogDependency {
 	return r
 }
 
-func (m *LogDependency) CloneMessageVT() proto.Message {
+func (m *LeaderBinding) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -114,6 +113,8 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Unlock = m.Unlock
 	r.UnlockedKeyCount = m.UnlockedKeyCount
 	r.HoldsLocks = m.HoldsLocks
+	r.BindToLeader = m.BindToLeader
+	r.ReadPendingWrites = m.ReadPendingWrites
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -715,31 +716,15 @@ func (m *ReadPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.Dependency != nil {
-		size, err := m.Dependency.MarshalToSizedBufferVT(dAtA[:i])
+	if m.Binding != nil {
+		size, err := m.Binding.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
 			return 0, err
 		}
 		i -= size
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
-		dAtA[i] = 0x52
-	}
-	if m.FetchToken != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FetchToken))
-		i--
-		dAtA[i] = 0x49
-	}
-	if m.Provisional {
-		i--
-		if m.Provisional {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
+		dAtA[i] = 0x42
 	}
 	if m.PinId != 0 {
 		i -= 8
@@ -791,7 +776,7 @@ func (m *ReadPoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *LogDependency) MarshalVT() (dAtA []byte, err error) {
+func (m *LeaderBinding) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -804,12 +789,12 @@ func (m *LogDependency) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *LogDependency) MarshalToVT(dAtA []byte) (int, error) {
+func (m *LeaderBinding) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *LogDependency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *LeaderBinding) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -820,6 +805,16 @@ func (m *LogDependency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasPendingWrites {
+		i--
+		if m.HasPendingWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.LeaderToken != 0 {
 		i -= 8
@@ -957,6 +952,26 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReadPendingWrites {
+		i--
+		if m.ReadPendingWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.BindToLeader {
+		i--
+		if m.BindToLeader {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HoldsLocks {
 		i--
@@ -2398,21 +2413,15 @@ func (m *ReadPoint) SizeVT() (n int) {
 	if m.PinId != 0 {
 		n += 9
 	}
-	if m.Provisional {
-		n += 2
-	}
-	if m.FetchToken != 0 {
-		n += 9
-	}
-	if m.Dependency != nil {
-		l = m.Dependency.SizeVT()
+	if m.Binding != nil {
+		l = m.Binding.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
 }
 
-func (m *LogDependency) SizeVT() (n int) {
+func (m *LeaderBinding) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2423,6 +2432,9 @@ func (m *LogDependency) SizeVT() (n int) {
 	}
 	if m.LeaderToken != 0 {
 		n += 9
+	}
+	if m.HasPendingWrites {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2486,6 +2498,12 @@ func (m *GetRequest) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlockedKeyCount))
 	}
 	if m.HoldsLocks {
+		n += 2
+	}
+	if m.BindToLeader {
+		n += 2
+	}
+	if m.ReadPendingWrites {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3164,38 +3182,8 @@ func (m *ReadPoint) UnmarshalVT(dAtA []byte) error {
 			m.PinId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Provisional = bool(v != 0)
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchToken", wireType)
-			}
-			m.FetchToken = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FetchToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dependency", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -3222,10 +3210,10 @@ func (m *ReadPoint) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Dependency == nil {
-				m.Dependency = &LogDependency{}
+			if m.Binding == nil {
+				m.Binding = &LeaderBinding{}
 			}
-			if err := m.Dependency.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Binding.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -3251,7 +3239,7 @@ func (m *ReadPoint) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LogDependency) UnmarshalVT(dAtA []byte) error {
+func (m *LeaderBinding) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3274,10 +3262,10 @@ func (m *LogDependency) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogDependency: wiretype end group for non-group")
+			return fmt.Errorf("proto: LeaderBinding: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogDependency: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LeaderBinding: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3309,6 +3297,26 @@ func (m *LogDependency) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3705,6 +3713,46 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HoldsLocks = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BindToLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BindToLeader = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadPendingWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadPendingWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7340,38 +7388,8 @@ func (m *ReadPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.PinId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Provisional", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Provisional = bool(v != 0)
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FetchToken", wireType)
-			}
-			m.FetchToken = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FetchToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
-		case 10:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Dependency", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field Binding", wireType)
 			}
 			var msglen int
 			for shift := uint(0); ; shift += 7 {
@@ -7398,10 +7416,10 @@ func (m *ReadPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			if m.Dependency == nil {
-				m.Dependency = &LogDependency{}
+			if m.Binding == nil {
+				m.Binding = &LeaderBinding{}
 			}
-			if err := m.Dependency.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+			if err := m.Binding.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -7427,7 +7445,7 @@ func (m *ReadPoint) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *LogDependency) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *LeaderBinding) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7450,10 +7468,10 @@ func (m *LogDependency) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: LogDependency: wiretype end group for non-group")
+			return fmt.Errorf("proto: LeaderBinding: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: LogDependency: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: LeaderBinding: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7485,6 +7503,26 @@ func (m *LogDependency) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaderToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasPendingWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasPendingWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7877,6 +7915,46 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HoldsLocks = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BindToLeader", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BindToLeader = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadPendingWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReadPendingWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -103,15 +103,12 @@ func (a *analysis) checkResolutions() {
 // inferCommits settles unknown outcomes from the reads, and fills a.writers. It
 // returns false if a read holds something that no committed transaction wrote.
 func (a *analysis) inferCommits() (isWellFormed bool) {
-	// The reads of an attempt that did not commit prove nothing, because they may be provisional.
-	readers := slices.Concat(
-		a.listCommitted(func(OperationID) bool { return true }),
-		a.markObservedWrites(func() string { return "the final state of the primary" }, a.FinalPrimary),
-		a.markObservedWrites(func() string { return "the final state of the standby" }, a.FinalStandby))
-	for ; len(readers) > 0; readers = readers[1:] {
-		reader := readers[0]
-		readers = append(readers, a.markObservedWrites(func() string { return a.describeOperation(reader) }, a.Operations[reader].Reads)...)
+	for id, operation := range a.Operations {
+		// Even the reads of an attempt that failed come from a committed snapshot.
+		a.markObservedWrites(func() string { return a.describeOperation(OperationID(id)) }, operation.Reads)
 	}
+	a.markObservedWrites(func() string { return "the final state of the primary" }, a.FinalPrimary)
+	a.markObservedWrites(func() string { return "the final state of the standby" }, a.FinalStandby)
 	for id, operation := range a.Operations {
 		if a.facts[id].isCommitted {
 			for _, object := range operation.Writes {
@@ -122,8 +119,7 @@ func (a *analysis) inferCommits() (isWellFormed bool) {
 	return a.violationCounts[Atomicity] == 0
 }
 
-// markObservedWrites returns the unknown outcomes that reads settle.
-func (a *analysis) markObservedWrites(describeReader func() string, reads []Read) (settled []OperationID) {
+func (a *analysis) markObservedWrites(describeReader func() string, reads []Read) {
 	for _, read := range reads {
 		for index, writer := range read.Writers {
 			switch {
@@ -133,12 +129,11 @@ func (a *analysis) markObservedWrites(describeReader func() string, reads []Read
 				a.addViolation(Atomicity, "%s has %s twice in %v", describeReader(), a.describeOperation(writer), read.Object)
 			case a.Operations[writer].Outcome == Aborted:
 				a.addViolation(Atomicity, "%s has the aborted %s in %v", describeReader(), a.describeOperation(writer), read.Object)
-			case !a.facts[writer].isCommitted:
-				a.facts[writer].isCommitted, settled = true, append(settled, writer)
+			default:
+				a.facts[writer].isCommitted = true
 			}
 		}
 	}
-	return settled
 }
 
 // checkReads checks that each read holds whole transactions, all that earlier

@@ -102,10 +102,6 @@ func TestValidHistories(t *testing.T) {
 			b.addRead(4, 5, newRead(objectX, late))
 			b.setFinalState(late)
 		},
-		"failed attempt reads a pending write": func(b *historyBuilder) {
-			pending := b.addOperation(0, 3, Operation{Outcome: Aborted, Writes: []Object{objectX}})
-			b.addOperation(1, 3, Operation{Reads: []Read{newRead(objectX, pending)}, Writes: []Object{objectY}})
-		},
 		"standby is stale, and writes stop at the limit": func(b *historyBuilder) {
 			first, second := b.addWrite(0, 1, objectX), b.addWrite(10, 11, objectY)
 			b.addStandbyRead(30, 31, newRead(objectX), newRead(objectY))
@@ -160,9 +156,9 @@ func TestInvalidHistories(t *testing.T) {
 		{"aborted read", Atomicity, "the aborted", func(b *historyBuilder) {
 			b.addRead(2, 3, newRead(objectX, b.addOperation(0, 1, Operation{Outcome: Aborted, Writes: []Object{objectX}})))
 		}},
-		{"aborted read by an unknown outcome that committed", Atomicity, "the aborted", func(b *historyBuilder) {
+		{"aborted read by a failed attempt", Atomicity, "the aborted", func(b *historyBuilder) {
 			pending := b.addOperation(0, 3, Operation{Outcome: Aborted, Writes: []Object{objectX}})
-			b.setFinalState(b.addOperation(1, 3, Operation{Reads: []Read{newRead(objectX, pending)}, Writes: []Object{objectY}}))
+			b.addOperation(1, 3, Operation{Outcome: Aborted, Reads: []Read{newRead(objectX, pending)}, Writes: []Object{objectY}})
 		}},
 		{"double application", Atomicity, "twice", func(b *historyBuilder) { b.setFinalState(b.addWrite(0, 1, objectX), 0) }},
 		{"value that nobody wrote", Atomicity, "nobody wrote", func(b *historyBuilder) { b.addRead(0, 1, newRead(objectX, -1)) }},

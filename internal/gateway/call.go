@@ -57,6 +57,8 @@ type Call struct {
 	requests  []shardRequest
 	// pendingCount is the number of requests that await an answer.
 	pendingCount int
+	// bindingCheck is set for a read at a bound read point, and is not in requests.
+	bindingCheck *bindingCheck
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
 	mayHaveCommitted bool
 	isFinished       bool
@@ -91,10 +93,20 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	default:
 		call.response.GetTopology = g.GetTopology()
 	}
-	if call.rejection == nil && call.readPoint.GetPinned() && call.readPoint.Timestamp == 0 {
-		call.rejection = newError(pb.Error_INVALID_ARGUMENT, "read_point.pinned is set without read_point.timestamp")
+	if call.rejection == nil {
+		call.rejection = planner.checkReadPoint(call.readPoint)
 	}
 	return call
+}
+
+func (p planner) checkReadPoint(point *pb.ReadPoint) *pb.Error {
+	switch shard := point.GetBinding().GetShard(); {
+	case point.GetPinned() && point.Timestamp == 0:
+		return newError(pb.Error_INVALID_ARGUMENT, "read_point.pinned is set without read_point.timestamp")
+	case int64(shard) >= int64(p.shardCount):
+		return newError(pb.Error_INVALID_ARGUMENT, "read_point.binding.shard is %d, and there are %d shards", shard, p.shardCount)
+	}
+	return nil
 }
 
 func countOperations(request *pb.Request) (count int) {
@@ -137,13 +149,17 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	for index := range call.requests {
 		g.cancelRequest(&call.requests[index])
 	}
+	if call.bindingCheck != nil {
+		g.stopRequest(&call.bindingCheck.request)
+	}
 	g.overload.removeCall(call)
 	g.sendResponse(call, err)
 }
 
 func (g *Gateway) sendResponse(call *Call, err *pb.Error) {
 	if err != nil {
-		call.response.Error = err
+		// A read may have its result already, while its binding check has failed.
+		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
 		g.stats.ErrorCounts[err.Code].Add(1)
 	}
 	call.sink.Reply(&call.response)

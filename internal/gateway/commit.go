@@ -27,13 +27,7 @@ type commitOperation struct {
 // and then neither decided nor acknowledged. Stats.HeldCount counts them.
 func (g *Gateway) HoldCommits(count int) { g.holdCount = count }
 
-func (*commitOperation) start(g *Gateway, call *Call) {
-	if isProvisional(call.readPoint) {
-		g.acquireVoteFloor(call)
-	} else {
-		g.acquireTimestamp(call)
-	}
-}
+func (*commitOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
 
 func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	if commit.result.CommitTimestamp != 0 {
@@ -105,11 +99,8 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		prepare.IdHigh, prepare.IdLow, prepare.Timeline = t.id.High, t.id.Low, t.timeline
 		prepare.StartTimestamp, prepare.Participants, prepare.Hold = uint64(call.timestamp), participants, t.isHeld
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
-		if isProvisional(call.readPoint) {
-			prepare.VoteFloor = uint64(g.epochs.newest.Timestamp())
-		}
-		if dependency := call.readPoint.GetDependency(); dependency.GetShard() == prepare.Shard {
-			prepare.LeaderToken = dependency.GetLeaderToken()
+		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
+			prepare.LeaderToken = binding.GetLeaderToken()
 		}
 		g.router.startExchange(&t.participants[index].exchange, prepare)
 	}

@@ -39,11 +39,6 @@ type epochFetcher struct {
 	responses           []*wire.EpochResponse
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
 	isPaused bool
-	// isRequested starts a fetch for which no call waits yet.
-	isRequested bool
-	// The fetches after initialSequence are those of this process and timeline.
-	// completedSequence numbers the latest that has returned an epoch.
-	initialSequence, completedSequence uint64
 
 	// newest is the highest epoch seen in the site's timeline.
 	newest kv.Epoch
@@ -53,24 +48,8 @@ type epochFetcher struct {
 	expired kv.Epoch
 }
 
-func newEpochFetcher(sequence uint64) epochFetcher {
-	return epochFetcher{sequence: sequence, initialSequence: sequence, completedSequence: sequence}
-}
-
-// requestFetch returns the sequence number of a fetch that has not been sent yet.
-func (f *epochFetcher) requestFetch() uint64 {
-	f.isRequested = true
-	return f.sequence + 1
-}
-
-// hasCompleted reports whether the fetch numbered sequence, or a later one, has
-// returned an epoch. Sequence numbers start at a random value and may wrap around.
-func (f *epochFetcher) hasCompleted(sequence uint64) bool {
-	return f.completedSequence-sequence < f.completedSequence-f.initialSequence
-}
-
 func (f *epochFetcher) hasDemand() bool {
-	return !f.isPaused && (f.isRequested || f.waiting.length > 0 || len(f.waitingWorkers) > 0)
+	return !f.isPaused && (f.waiting.length > 0 || len(f.waitingWorkers) > 0)
 }
 
 func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
@@ -89,7 +68,6 @@ func (f *epochFetcher) reset() {
 	}
 	f.isInFlight, f.unansweredTickCount = false, 0
 	f.newest, f.history, f.expired = 0, nil, 0
-	f.initialSequence, f.completedSequence = f.sequence, f.sequence
 }
 
 // addResponse returns the leader's response once a majority of its voters has
@@ -144,8 +122,11 @@ func (g *Gateway) startEpochFetch() {
 	}
 	f.isInFlight, f.startTime, f.responses = true, g.env.Now(), f.responses[:0]
 	f.startWallTime = g.env.WallTime().UnixNano()
-	f.sequence, f.isRequested = f.sequence+1, false
-	f.waiting.drain(func(call *Call) { f.served.pushBack(&call.waitLink, call) })
+	f.sequence++
+	f.waiting.drain(func(call *Call) {
+		f.served.pushBack(&call.waitLink, call)
+		g.announceBoundRead(call)
+	})
 	f.servedWorkers, f.waitingWorkers = f.waitingWorkers, f.servedWorkers[:0]
 	g.sendEpochRequest()
 }
@@ -194,7 +175,6 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 		return
 	}
 	epoch := kv.Epoch(leader.Epoch)
-	f.completedSequence = f.sequence
 	f.recordEpoch(epoch, g.env.Now())
 	g.publishedEpoch.Store(uint64(f.newest))
 	g.lag.addSample(epochSample{epoch, f.startTime})

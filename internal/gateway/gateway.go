@@ -6,8 +6,8 @@
 //   - A timestamp that the gateway chooses comes from an epoch fetch that was sent
 //     after the request arrived (T1). One from a client is used only if the
 //     sequencer has issued its epoch (T4).
-//   - The votes of a transaction with a provisional read point are above an epoch
-//     from a fetch that was sent after its read arrived (T5).
+//   - A read or commit at a bound read point succeeds only if the leader that it is
+//     bound to still led after the timestamp was issued (T5).
 //   - A transaction's outcome is derived from replicated votes alone. A timeout
 //     makes the gateway ask for a refusal, or report an unknown outcome (C1).
 //   - A commit is acknowledged only while the standby's lag is within the limit,
@@ -113,7 +113,7 @@ func New(env actor.Env, config Config) *Gateway {
 		transactions: make(map[kv.TxnID]*transaction),
 		// Random starting values keep answers to an earlier process from matching.
 		nextRequestID: env.Random(),
-		epochs:        newEpochFetcher(env.Random()),
+		epochs:        epochFetcher{sequence: env.Random()},
 	}
 	g.topologyVersion.Store(env.Random() >> 32)
 	g.publishTopology()

@@ -25,10 +25,9 @@ type getOperation struct {
 	holdsLocks bool
 	// lockedCount is the number of parts whose locks have been granted.
 	lockedCount int
-	// isProvisional lets the leader of the only part choose the timestamp (T5).
-	isProvisional bool
-	fetchToken    uint64
-	dependency    *pb.LogDependency
+	// isBound lets the leader of the only part raise the timestamp, and return binding (T5).
+	isBound, readsPendingWrites bool
+	binding                     *pb.LeaderBinding
 	// values holds the answered prefix of the requested keys, and byteCount its size.
 	values    []*pb.Value
 	byteCount int
@@ -76,7 +75,8 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if len(shards) == 1 {
 		point := request.ReadPoint
 		get.parts[0].keys = request.Keys
-		get.isProvisional = point.GetProvisional() && point.Timestamp == 0 && !point.Standby && !request.Unlock
+		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock
+		get.readsPendingWrites = request.ReadPendingWrites
 	} else {
 		for keyIndex, key := range request.Keys {
 			index := shards.findIndex(kv.ShardOfKey(key, p.shardCount))
@@ -98,8 +98,6 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 
 func (get *getOperation) start(g *Gateway, call *Call) {
 	switch {
-	case get.isProvisional:
-		get.startProvisionalRead(g, call)
 	case get.isUnlock:
 		// A lost unlock costs only the lock's expiry time, so it is sent once.
 		for index, part := range get.parts {
@@ -108,17 +106,18 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		}
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
-	case get.lockOwner != 0:
+	case get.lockOwner != 0 && !get.isBound:
 		get.lockNextPart(g, call)
 	default:
 		g.acquireTimestamp(call)
 	}
 }
 
-// startProvisionalRead locks and reads in one exchange, and meanwhile fetches the epoch for the commit.
-func (get *getOperation) startProvisionalRead(g *Gateway, call *Call) {
-	get.fetchToken, get.lockedCount = g.epochs.requestFetch(), 1
-	request, read := &call.requests[0], &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, Provisional: true}
+// startBoundRead locks and reads in one exchange. It follows the fetch that announced the read.
+func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
+	get.lockedCount = 1
+	request := &call.requests[0]
+	read := &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: g.epochs.sequence, ReadPendingWrites: get.readsPendingWrites}
 	if get.lockOwner == 0 {
 		g.startRead(request, read)
 		return
@@ -145,6 +144,11 @@ func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
 }
 
 func (get *getOperation) resume(g *Gateway, call *Call) {
+	if get.isBound {
+		get.startBoundRead(g, call)
+		return
+	}
+	g.startBindingCheck(call)
 	for index, part := range get.parts {
 		byteLimit := max(maxGetResponseBytes/len(get.parts), minReadBytes)
 		g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: uint32(byteLimit)})
@@ -161,19 +165,11 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.lockedCount++
 		get.lockNextPart(g, call)
 		return
-	case call.timestamp != 0:
-	case result.Timestamp == 0:
-		// The leader has declined the provisional read.
-		get.isProvisional = false
-		g.acquireTimestamp(call)
-		return
-	default:
+	case result.LeaderToken != 0:
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
-		if result.LeaderToken != 0 {
-			get.dependency = &pb.LogDependency{Shard: result.Shard, LeaderToken: result.LeaderToken}
-		}
+		get.binding = &pb.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken, HasPendingWrites: result.HasPendingWrites}
 	}
 	if len(result.Values) == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
@@ -195,15 +191,15 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 		index := get.partOfKey[len(get.values)]
 		part := &get.parts[index]
 		if len(part.values) == 0 {
-			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys})
+			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, LeaderToken: get.binding.GetLeaderToken()})
 			return
 		}
 		get.byteCount += len(part.values[0].GetValue())
 		get.values, part.values = append(get.values, part.values[0]), part.values[1:]
 	}
 	point := g.newReadPoint(call)
-	if get.isProvisional {
-		point.Provisional, point.FetchToken, point.Dependency = true, get.fetchToken, get.dependency
+	if get.binding != nil {
+		point.Binding = get.binding
 	}
 	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point}
 	g.finishRead(call, get.lockOwner == 0 && call.readPoint.GetMinTimestamp() == 0)

@@ -31,19 +31,27 @@ func (call *Call) allocateRequests(shards []kv.ShardID) {
 
 // registerRequest returns the request ID for the message that the caller sends next.
 func (g *Gateway) registerRequest(request *shardRequest) uint64 {
+	request.call.pendingCount++
+	return g.assignRequestID(request)
+}
+
+func (g *Gateway) assignRequestID(request *shardRequest) uint64 {
 	g.nextRequestID++
 	request.id = g.nextRequestID
-	request.call.pendingCount++
 	g.requests[request.id] = request
 	return request.id
 }
 
 func (g *Gateway) cancelRequest(request *shardRequest) {
 	if request.isPending() {
-		request.stop()
 		request.call.pendingCount--
-		delete(g.requests, request.id)
+		g.stopRequest(request)
 	}
+}
+
+func (g *Gateway) stopRequest(request *shardRequest) {
+	request.stop()
+	delete(g.requests, request.id)
 }
 
 // startRead completes read with its call's read point and sends it.
@@ -69,6 +77,10 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		g.invalidateRoute(request.shard, from)
 		return
 	}
+	if check := request.call.bindingCheck; check != nil && request == &check.request {
+		g.finishBindingCheck(check, result.Failure)
+		return
+	}
 	g.cancelRequest(request)
 	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {
 		g.finishCall(request.call, convertFailure(result.Failure, nil))
@@ -79,6 +91,10 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 
 // finishRead replies to a successful Get or Scan.
 func (g *Gateway) finishRead(call *Call, indicatesLoad bool) {
+	if check := call.bindingCheck; check != nil && check.request.isPending() {
+		check.hasResponse = true
+		return
+	}
 	g.stats.ReadCount.Add(1)
 	g.recordLatency(call, &g.stats.ReadLatency, indicatesLoad)
 	g.finishCall(call, nil)

@@ -44,6 +44,8 @@ type route struct {
 	announcementTime time.Duration
 	// isActive is false once leader is dead or has denied being the leader.
 	isActive bool
+	// noticedSequence numbers the latest epoch fetch with a wire.ReadNotice for this shard.
+	noticedSequence uint64
 	// exchanges is ordered by retransmission deadline.
 	exchanges list[exchange]
 	// waiters are commits that send no prepare while the route is inactive.

@@ -74,6 +74,7 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 func (*scanOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
 
 func (scan *scanOperation) resume(g *Gateway, call *Call) {
+	g.startBindingCheck(call)
 	// The surplus of a half plus 4 rows covers the variance of hashed keys.
 	rowShare := scan.rowLimit*3/(2*len(scan.cursors)) + 4
 	byteShare := max(2*maxPageBytes/len(scan.cursors), minReadBytes)

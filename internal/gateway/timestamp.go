@@ -22,21 +22,6 @@ func (g *Gateway) acquireTimestamp(call *Call) {
 	}
 }
 
-// acquireVoteFloor is acquireTimestamp for a commit with a provisional read point.
-// It resumes call once g.epochs.newest is at least an epoch from a fetch that was
-// sent after the transaction began (T5).
-func (g *Gateway) acquireVoteFloor(call *Call) {
-	f, token := &g.epochs, call.readPoint.FetchToken
-	switch isIssued := kv.Timestamp(call.readPoint.Timestamp).Epoch() <= f.newest; {
-	case f.hasCompleted(token):
-		g.acquireTimestamp(call)
-	case isIssued && f.isInFlight && token == f.sequence:
-		f.served.pushBack(&call.waitLink, call)
-	default:
-		g.awaitFreshEpoch(call)
-	}
-}
-
 // useFreshEpoch resumes call with an epoch from a fetch that was sent after its operation began.
 func (g *Gateway) useFreshEpoch(call *Call, epoch kv.Epoch) {
 	call.timestamp = cmp.Or(kv.Timestamp(call.readPoint.GetTimestamp()), epoch.Timestamp())
@@ -71,8 +56,8 @@ func (g *Gateway) newReadPoint(call *Call) *pb.ReadPoint {
 		Pinned:    call.readPoint.GetPinned(),
 		PinId:     call.readPoint.GetPinId(),
 	}
-	if isProvisional(call.readPoint) {
-		point.Provisional, point.FetchToken, point.Dependency = true, call.readPoint.FetchToken, call.readPoint.Dependency
+	if call.bindingCheck == nil {
+		point.Binding = getBinding(call.readPoint)
 	}
 	if wallTime := g.progress.GetVisibleWallTime(); point.Standby && wallTime != 0 {
 		age := max(0, g.env.WallTime().Sub(time.Unix(0, wallTime)))
@@ -80,9 +65,6 @@ func (g *Gateway) newReadPoint(call *Call) *pb.ReadPoint {
 	}
 	return point
 }
-
-// isProvisional reports whether point came from a provisional read, as opposed to requesting one.
-func isProvisional(point *pb.ReadPoint) bool { return point.GetProvisional() && point.Timestamp != 0 }
 
 func (g *Gateway) newTxnID(epoch kv.Epoch) kv.TxnID {
 	return kv.NewTxnID(epoch, uint16(g.config.NodeID), g.env.Random())

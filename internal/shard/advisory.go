@@ -18,7 +18,7 @@ const (
 
 	// An owner that waits while it holds locks makes their rows as slow as the one
 	// that it waits for, and may deadlock. It therefore joins only a short queue,
-	// for a bounded time. See journal/provisional-reads.md.
+	// for a bounded time. See journal/hot-rows.md.
 	maxBoundedQueueLength = 16
 	boundedWaitTimeout    = 100 * time.Millisecond
 )
@@ -28,21 +28,32 @@ type boundedWait struct {
 	deadline time.Duration
 }
 
+// lockRequest is a wire.Lock in progress.
+type lockRequest struct {
+	from    kv.NodeID
+	request *wire.Lock
+	// round confirms request.Read. It runs while the request is queued.
+	round uint64
+}
+
 // advisoryWait is an owner's queued Lock. An owner has at most one: a second one
 // would be granted after the owner has finished, and idle the row for advisoryLockTTL.
 type advisoryWait struct {
 	locks.Waiter
-	from    kv.NodeID
-	request *wire.Lock
+	lockRequest
 }
 
 // receiveLock takes or releases the advisory locks of GetForUpdate.
 func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
+	received := lockRequest{from: from, request: request}
+	if request.Read != nil {
+		received.round = l.requestConfirmation(request.Read)
+	}
 	if wait := l.advisoryWaits[request.Owner]; wait != nil {
 		if !request.Unlock && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
 			// A retransmission or a client's retry keeps its position in the queue.
 			if from != wait.from || request.RequestId != wait.request.RequestId {
-				wait.from, wait.request, wait.Deadline = from, request, l.env.Now()+advisoryWaitTimeout
+				wait.lockRequest, wait.Deadline = received, l.env.Now()+advisoryWaitTimeout
 			}
 			return
 		}
@@ -51,12 +62,12 @@ func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	switch {
 	case request.Unlock:
 		l.advisory.Release(request.Owner, l.env.Now())
-		l.acquireAdvisoryLocks(from, request, nil)
+		l.acquireAdvisoryLocks(received, nil)
 	case l.waiterCount >= maxWaiterCount:
 		l.replica.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
 	default:
 		// One order for all owners prevents deadlocks within the shard.
-		l.acquireAdvisoryLocks(from, request, slices.SortedFunc(slices.Values(request.Keys), bytes.Compare))
+		l.acquireAdvisoryLocks(received, slices.SortedFunc(slices.Values(request.Keys), bytes.Compare))
 	}
 }
 
@@ -78,14 +89,15 @@ func (l *leader) expireBoundedWaits() {
 	}
 }
 
-func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [][]byte) {
+func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
+	from, request := received.from, received.request
 	for i, key := range keys {
 		if l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
 			continue
 		}
 		// Within one Get all owners lock in the same order, so priority cannot deadlock.
 		hasPriority := request.HasPriority || len(keys)-i < len(request.Keys)
-		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner, HasPriority: hasPriority}, from: from, request: request}
+		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner, HasPriority: hasPriority}, lockRequest: received}
 		if request.HoldsLocks {
 			if l.advisory.CountWaiters(key) >= maxBoundedQueueLength {
 				l.replica.worker.reject(from, request, wire.Failure_FAILURE_CONFLICT)
@@ -97,13 +109,13 @@ func (l *leader) acquireAdvisoryLocks(from kv.NodeID, request *wire.Lock, keys [
 		l.enqueueAdvisory(key, &wait.Waiter, func() {
 			if l.advisoryWaits[request.Owner] == wait {
 				delete(l.advisoryWaits, request.Owner)
-				l.acquireAdvisoryLocks(wait.from, wait.request, keys[i+1:])
+				l.acquireAdvisoryLocks(wait.lockRequest, keys[i+1:])
 			}
 		})
 		return
 	}
 	if request.Read != nil {
-		l.receiveRead(from, request.Read)
+		l.serveRead(from, request.Read, received.round)
 		return
 	}
 	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})

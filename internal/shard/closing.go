@@ -65,10 +65,6 @@ type closingState struct {
 	closed      kv.Timestamp
 	horizon     kv.Timestamp
 	nextHorizon time.Duration
-	// appendTime is when the newest close record was appended.
-	appendTime time.Duration
-	// provisionalDeadline is when the applied close record becomes too old for provisional reads.
-	provisionalDeadline time.Duration
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
@@ -76,10 +72,7 @@ func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.replica.state.Closed(); l.closing.closed <= closed && timestamp > closed {
-		if l.closing.closed != 0 {
-			l.closing.provisionalDeadline = l.closing.appendTime + maxProvisionalAge
-		}
-		l.closing.closed, l.closing.appendTime = timestamp, l.env.Now()
+		l.closing.closed = timestamp
 		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
 	}
 	waiting := l.awaitingEpoch

@@ -4,7 +4,14 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// noticeSlotCount exceeds the fetches that are usually in flight for one shard's reads.
+const noticeSlotCount = 32
+
+// noticedRound is the round that a wire.ReadNotice has requested.
+type noticedRound struct{ fetchSequence, round uint64 }
 
 // confirmationQueue holds finished reads until the leadership is confirmed.
 type confirmationQueue struct {
@@ -15,11 +22,25 @@ type confirmationQueue struct {
 	timestamp kv.Timestamp
 	// sentRound is the newest confirmed round whose reads have been sent.
 	sentRound uint64
+	// notices is indexed by fetch sequence number, modulo its length. Each gateway
+	// starts those at a random value, so they identify a fetch.
+	notices [noticeSlotCount]noticedRound
 }
 
-// requestConfirmation returns a round that begins after timestamp was issued.
-func (l *leader) requestConfirmation(timestamp kv.Timestamp) uint64 {
-	q := &l.confirmations
+func (l *leader) receiveReadNotice(notice *wire.ReadNotice) {
+	l.confirmations.notices[notice.FetchSequence%noticeSlotCount] = noticedRound{notice.FetchSequence, l.replica.raft.ConfirmLeadership()}
+}
+
+// requestConfirmation returns the round that request must wait for. Unless a
+// notice has announced request, that round begins after its timestamp was issued.
+func (l *leader) requestConfirmation(request *wire.Read) uint64 {
+	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
+	if !l.replica.isOnTimeline(request.Timeline) || timestamp <= l.replica.state.Complete() {
+		return 0
+	}
+	if notice := q.notices[request.FetchSequence%noticeSlotCount]; request.FetchSequence != 0 && notice.fetchSequence == request.FetchSequence {
+		return notice.round
+	}
 	if timestamp > q.timestamp {
 		q.round, q.timestamp = l.replica.raft.ConfirmLeadership(), timestamp
 	}

@@ -13,7 +13,7 @@ import (
 // validateReads checks that nothing t read has a version above its start timestamp.
 func (l *leader) validateReads(t *transaction) (failure wire.Failure, key []byte) {
 	store, start := l.replica.store, kv.Timestamp(t.request.StartTimestamp)
-	if token := t.request.LeaderToken; token != 0 && token != l.token {
+	if !l.acceptsToken(t.request.LeaderToken) {
 		return wire.Failure_FAILURE_CONFLICT, nil
 	}
 	if len(t.request.ReadKeys)+len(t.claim.ReadRanges) > 0 && start < store.CheckpointTimestamp() {

@@ -29,7 +29,7 @@ const (
 type leader struct {
 	replica *replica
 	env     actor.Env
-	// token is random, and tells this leader from every other (C6).
+	// token is random, and tells this leader from every other (T5).
 	token uint64
 
 	// entry has the records that are not proposed yet. Their order is final.
@@ -109,6 +109,9 @@ func (l *leader) start() {
 // isCurrent reports whether l still leads. Callbacks must check it first.
 func (l *leader) isCurrent() bool { return l.replica.leader == l && l.replica.raft.IsLeading() }
 
+// acceptsToken reports whether a snapshot that is bound to token, or to none, is valid under l.
+func (l *leader) acceptsToken(token uint64) bool { return token == 0 || token == l.token }
+
 func (l *leader) receive(from kv.NodeID, message wire.Message) {
 	switch request := message.(type) {
 	case *wire.Prepare:
@@ -118,7 +121,9 @@ func (l *leader) receive(from kv.NodeID, message wire.Message) {
 	case *wire.Query:
 		l.receiveQuery(from, request)
 	case *wire.Read:
-		l.receiveRead(from, request)
+		l.serveRead(from, request, l.requestConfirmation(request))
+	case *wire.ReadNotice:
+		l.receiveReadNotice(request)
 	case *wire.Lock:
 		l.receiveLock(from, request)
 	case *wire.ChangeBatch:

@@ -9,7 +9,7 @@ import (
 )
 
 // A pending write is a Put or Delete whose commit record this leader has appended
-// and not yet applied. A provisional read may return it, and another transaction
+// and not yet applied. A read that asks for it may return it, and another transaction
 // may vote behind it, so that a hot row does not wait for replication (C6).
 //
 // That is safe because a log that has a record of this leader has all its earlier

@@ -36,29 +36,34 @@ func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *leader) *read {
 	return &read{replica: r, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
 
-// receiveRead serves a strictly serializable read. It raises maxTimestamp so that
-// no later vote is at or below the read, waits for the earlier votes, and
-// confirms that no other leader could have voted below it.
-func (l *leader) receiveRead(from kv.NodeID, request *wire.Read) {
-	r, at := l.replica, kv.Timestamp(request.Timestamp)
-	if !l.isInRole(wire.Role_ROLE_PRIMARY) || !r.isOnTimeline(request.Timeline) {
-		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
-		return
-	}
-	if l.waiterCount+len(l.confirmations.reads) >= maxWaiterCount {
-		r.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
+// serveRead serves a strictly serializable read. It raises maxTimestamp so that
+// no later vote is at or below the read, and waits for the earlier votes and for
+// round, which confirms that no other leader could have voted below it.
+func (l *leader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
+	r := l.replica
+	if failure := l.checkRead(request); failure != wire.Failure_FAILURE_NONE {
+		r.worker.reject(from, request, failure)
 		return
 	}
 	rd := r.newRead(from, request, l)
-	if request.Provisional {
-		rd.startProvisional()
-		return
+	rd.round, l.maxTimestamp = round, max(l.maxTimestamp, rd.at)
+	if request.FetchSequence != 0 {
+		rd.chooseTimestamp(request.Keys, l.maxTimestamp)
+	} else {
+		rd.run()
 	}
-	l.maxTimestamp = max(l.maxTimestamp, at)
-	if at > r.state.Complete() {
-		rd.round = l.requestConfirmation(at)
+}
+
+func (l *leader) checkRead(request *wire.Read) wire.Failure {
+	switch {
+	case !l.isInRole(wire.Role_ROLE_PRIMARY) || !l.replica.isOnTimeline(request.Timeline):
+		return wire.Failure_FAILURE_WRONG_MODE
+	case l.waiterCount+len(l.confirmations.reads) >= maxWaiterCount:
+		return wire.Failure_FAILURE_OVERLOADED
+	case !l.acceptsToken(request.LeaderToken):
+		return wire.Failure_FAILURE_CONFLICT
 	}
-	rd.run()
+	return wire.Failure_FAILURE_NONE
 }
 
 func (rd *read) run() { rd.resume(nil) }

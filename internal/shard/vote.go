@@ -85,7 +85,7 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 		return
 	}
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
-	vote, ok := max(l.maxTimestamp, kv.Timestamp(max(t.request.StartTimestamp, t.request.VoteFloor))).Next()
+	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
 	if !ok || !l.hasFreshEpoch {
 		l.waitForEpoch(t)
 		return

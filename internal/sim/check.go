@@ -107,9 +107,13 @@ func (s *simulation) replayTimeline(line *timeline) {
 		m.applyMutations(t.request, t.commitTimestamp)
 	}
 	for _, c := range s.history.reads {
-		// A read of pending writes promises nothing unless its transaction commits.
-		requested, point := c.getReadPoints()
-		if hasPendingWrites := point.Dependency != nil && requested.Timestamp == 0; point.Timeline == line.getID() && !hasPendingWrites {
+		// Every read is checked, whatever became of its transaction. Only one that
+		// asked for pending writes and got some promises nothing unless that commits.
+		switch _, point := c.getReadPoints(); {
+		case point.Timeline != line.getID() || point.Binding.GetHasPendingWrites():
+		case point.Binding != nil && !c.isContinued:
+			s.checkBoundRead(m, c, line)
+		default:
 			s.checkRead(m, c, point)
 		}
 	}
@@ -126,17 +130,15 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 	if begin == 0 {
 		begin = t.first.getProgress(t.timeline).completed
 	}
-	completed := begin
-	if read := s.history.provisionalReads[request.ReadPoint]; read != nil {
-		s.counts["commit after a provisional read"]++
-		completed = max(begin, read.getProgress(t.timeline).completed)
-		if request.ReadPoint.Dependency != nil {
-			s.counts["commit after a read of pending writes"]++
-			s.checkRead(m, read, request.ReadPoint)
-		}
+	if t.commitTimestamp <= begin {
+		s.fail("P4 real-time order", "transaction %v committed at %v, but began after a call at %v had finished", t.id, t.commitTimestamp, begin)
 	}
-	if t.commitTimestamp <= completed {
-		s.fail("P4 real-time order", "transaction %v committed at %v, but began after a call at %v had finished", t.id, t.commitTimestamp, completed)
+	if read := s.history.boundReads[request.ReadPoint]; read != nil {
+		s.counts["commit after a bound read"]++
+		if request.ReadPoint.Binding.HasPendingWrites {
+			s.counts["commit after a read of pending writes"]++
+		}
+		s.checkRead(m, read, request.ReadPoint)
 	}
 	readKeys := slices.Clone(request.ReadKeys)
 	for _, keyRange := range request.ReadRanges {
@@ -164,6 +166,32 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 	}
 }
 
+// checkBoundRead requires c to have read the state at one timestamp that is at
+// most its read point's, and not below any call that had finished before it (T5).
+func (s *simulation) checkBoundRead(m *model, c *call, line *timeline) {
+	s.counts["bound read"]++
+	response, earliest := c.response.Get, c.getProgress(line).completed
+	candidates := []kv.Timestamp{earliest}
+	for _, key := range c.request.Get.Keys {
+		for _, v := range m.versions[string(key)] {
+			if v.timestamp > earliest && v.timestamp <= kv.Timestamp(response.ReadPoint.Timestamp) {
+				candidates = append(candidates, v.timestamp)
+			}
+		}
+	}
+	if !slices.ContainsFunc(candidates, func(at kv.Timestamp) bool {
+		return slices.EqualFunc(c.request.Get.Keys, response.Values, func(key []byte, actual *pb.Value) bool {
+			return isSameValue(actual, m.getValue(key, at))
+		})
+	}) {
+		s.fail("P4 read", "node %d answered {%v} with {%v}, which is the state at none of %v", c.machine.settings.ID, c.request, response, candidates)
+	}
+}
+
+func isSameValue(a, b *pb.Value) bool {
+	return a.Found == b.Found && a.Version == b.Version && bytes.Equal(a.Value, b.Value)
+}
+
 func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 	check, at := "P4 read", kv.Timestamp(point.Timestamp)
 	if point.Standby {
@@ -173,7 +201,7 @@ func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 	if get := c.request.Get; get != nil {
 		for index, key := range get.Keys {
 			actual, expected := c.response.Get.Values[index], m.getValue(key, at)
-			if actual.Found != expected.Found || actual.Version != expected.Version || !bytes.Equal(actual.Value, expected.Value) {
+			if !isSameValue(actual, expected) {
 				s.fail(check, "node %d read %q at %v {%v} as {%v}, expected {%v}", c.machine.settings.ID, key, at, point, actual, expected)
 			}
 		}

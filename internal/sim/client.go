@@ -90,14 +90,11 @@ func (c *client) callMachine(m *machine, request *pb.Request) *pb.Response {
 
 func (c *client) callPrimary(request *pb.Request) *pb.Response {
 	s := c.sim
-	// A fetch token is valid only at the gateway that issued it.
-	if !request.Commit.GetReadPoint().GetProvisional() || c.lastMachine.instance == nil || s.drawChance(0.2) {
-		machines := s.listMachines(c.primarySite)
-		if c.knowsMembers {
-			machines = s.listMembers(c.primarySite)
-		}
-		c.lastMachine = drawElement(s, machines...)
+	machines := s.listMachines(c.primarySite)
+	if c.knowsMembers {
+		machines = s.listMembers(c.primarySite)
 	}
+	c.lastMachine = drawElement(s, machines...)
 	response := c.callMachine(c.lastMachine, request)
 	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE
 	if s.hasStandby() && (isRefused || response == nil && s.drawChance(0.1)) {

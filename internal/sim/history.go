@@ -16,8 +16,8 @@ type history struct {
 	transactionOrder []*transaction
 	// reads are the successful Get and Scan calls.
 	reads []*call
-	// provisionalReads maps a provisional read point to the call that returned it.
-	provisionalReads map[*pb.ReadPoint]*call
+	// boundReads maps a bound read point to the call that chose it.
+	boundReads map[*pb.ReadPoint]*call
 	// isClosed drops the commit requests that are still on their way.
 	isClosed bool
 }
@@ -31,6 +31,8 @@ type call struct {
 	before []timelineProgress
 	// transaction is set for Commit and Resolve.
 	transaction *transaction
+	// isContinued marks a bound read at whose read point a later read has succeeded.
+	isContinued bool
 }
 
 type timelineProgress struct {
@@ -62,7 +64,7 @@ type transaction struct {
 }
 
 func newHistory() history {
-	return history{transactions: map[kv.TxnID]*transaction{}, provisionalReads: map[*pb.ReadPoint]*call{}}
+	return history{transactions: map[kv.TxnID]*transaction{}, boundReads: map[*pb.ReadPoint]*call{}}
 }
 
 func (c *call) getProgress(t *timeline) timelineProgress {
@@ -143,11 +145,9 @@ func (s *simulation) recordRead(c *call) {
 		if used.Timestamp != requested.Timestamp || used.Timeline != requested.Timeline {
 			s.fail("P4 read point", "a read at %v was served at %v", requested, used)
 		}
-	case used.Provisional && requested.GetProvisional():
-		s.counts["provisional read"]++
-		s.history.provisionalReads[used] = c
-		if used.Dependency != nil {
-			s.observePendingRead(c.machine)
+		if first := s.history.boundReads[requested]; first != nil && used.Binding == nil {
+			s.counts["read after a bound read"]++
+			first.isContinued = true
 		}
 	case used.Standby:
 		s.counts["standby read"]++
@@ -157,7 +157,16 @@ func (s *simulation) recordRead(c *call) {
 	case timestamp < progress.completed || progress.isSuperseded:
 		s.fail("P4 real-time order", "a read at %v began after a call at %v had finished (on a later timeline: %t)",
 			timestamp, progress.completed, progress.isSuperseded)
+	case used.Binding.GetHasPendingWrites():
+		if !c.request.Get.ReadPendingWrites {
+			s.fail("P4 read", "request %v got pending writes", c.request)
+		}
+		s.history.boundReads[used] = c
+		s.observePendingRead(c.machine)
 	default:
+		if used.Binding != nil {
+			s.history.boundReads[used] = c
+		}
 		s.recordCompletion(t, timestamp)
 	}
 }

@@ -31,7 +31,7 @@ var clientOperations = []func(*client){
 	(*client).updateFlag, (*client).updateFlag,
 	(*client).updateRange,
 	(*client).readPrimary, (*client).readPrimary, (*client).readPrimary,
-	(*client).readProvisionally,
+	(*client).readOneShard,
 	(*client).readStandby, (*client).readStandby,
 	(*client).revisitCommit, (*client).revisitCommit,
 }
@@ -56,14 +56,14 @@ func (c *client) drawValue() []byte { return fmt.Appendf(nil, "%04x,", c.sim.ran
 
 // appendToLists reads lists and appends to some of them, which would allow write skew without validation.
 func (c *client) appendToLists() {
-	c.readAndAppend(&pb.GetRequest{Keys: c.drawKeys(listPrefix, 3), ReadPoint: &pb.ReadPoint{Provisional: c.sim.drawChance(0.5)}})
+	c.readAndAppend(&pb.GetRequest{Keys: c.drawKeys(listPrefix, 3), BindToLeader: c.sim.drawChance(0.7), ReadPendingWrites: c.sim.drawChance(0.3)})
 }
 
-// appendToHotList runs two transactions on one list at once, so that the second often reads a pending write.
+// appendToHotList runs two transactions on one list at once, so that the second often meets a pending write.
 func (c *client) appendToHotList() {
 	s, key := c.sim, formatKey(listPrefix, 0)
 	newGet := func() *pb.GetRequest {
-		return &pb.GetRequest{Keys: [][]byte{key}, ReadPoint: &pb.ReadPoint{Provisional: true}}
+		return &pb.GetRequest{Keys: [][]byte{key}, BindToLeader: true, ReadPendingWrites: s.drawChance(0.6)}
 	}
 	if read := c.callPrimary(&pb.Request{Get: newGet()}).GetGet(); read != nil {
 		first := &pb.CommitRequest{ReadPoint: read.ReadPoint, ReadKeys: [][]byte{key}}
@@ -84,10 +84,9 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 	if read == nil {
 		return
 	}
-	if read.ReadPoint.Dependency != nil && s.drawChance(0.2) {
+	if read.ReadPoint.Binding.GetHasPendingWrites() && s.drawChance(0.2) {
 		// The commit may then reach a leader that lacks the pending write.
 		c.process.sleep(s.drawDuration(0, 600*time.Millisecond))
-		c.lastMachine = s.drawMachine(c.primarySite)
 	}
 	c.maybeDelay()
 	request := &pb.CommitRequest{ReadPoint: read.ReadPoint, ReadKeys: get.Keys, LockOwner: get.LockOwner}
@@ -95,7 +94,7 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 		list := append(bytes.Clone(read.Values[index].Value), c.drawValue()...)
 		request.Mutations = append(request.Mutations, newPut(key, list[max(0, len(list)-maxListBytes):]))
 	}
-	if read.ReadPoint.Provisional && s.drawChance(0.3) {
+	if read.ReadPoint.Binding != nil && s.drawChance(0.3) {
 		request.Mutations = append(request.Mutations, &pb.Mutation{Kind: pb.Mutation_ADD, Key: c.drawKeys(accountPrefix, 1)[0]})
 	}
 	if s.scenario.paddingBytes > 0 {
@@ -183,10 +182,15 @@ func (c *client) readPrimary() {
 	}
 }
 
-// readProvisionally reads the rows of one shard, which must be a snapshot even if it is stale.
-func (c *client) readProvisionally() {
+// readOneShard makes a bound read, and may continue at its read point on other shards.
+func (c *client) readOneShard() {
 	tag := c.sim.random.IntN(tagCount)
-	c.getKeys(&pb.ReadPoint{Provisional: true}, formatKey(accountPrefix, tag), formatKey(flagPrefix, tag), formatKey(listPrefix, tag))
+	keys := [][]byte{formatKey(accountPrefix, tag), formatKey(flagPrefix, tag), formatKey(listPrefix, tag)}
+	read := c.callPrimary(&pb.Request{Get: &pb.GetRequest{Keys: keys, BindToLeader: true}}).GetGet()
+	if read != nil && c.sim.drawChance(0.5) {
+		c.maybeDelay()
+		c.readSnapshot(read.ReadPoint)
+	}
 }
 
 func (c *client) readStandby() {

@@ -13,6 +13,7 @@ func init() {
 	register[LogTruncated](ToReplica, DataLane)
 	register[ReformGroups](ToAllActors, LocalLane)
 	register[Read](ToReplica, DataLane)
+	register[ReadNotice](ToReplica, DataLane)
 	register[ReadResult](ToGateway, DataLane)
 	register[Lock](ToReplica, DataLane)
 	register[Pin](ToReplica, DataLane)
@@ -55,6 +56,9 @@ func (*Read) Kind() Kind { return 4 }
 
 // Kind implements Message.
 func (*ReadResult) Kind() Kind { return 5 }
+
+// Kind implements Message.
+func (*ReadNotice) Kind() Kind { return 48 }
 
 // Kind implements Message.
 func (*Lock) Kind() Kind { return 6 }

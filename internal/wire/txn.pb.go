@@ -171,9 +171,13 @@ type Read struct {
 	RowLimit  uint32               `protobuf:"varint,9,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
 	// The result ends with the value or row that reaches this size. Zero means 4 MiB.
 	ByteLimit uint32 `protobuf:"varint,10,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
-	// In place of timestamp: the leader chooses one that needs no confirmation. It
-	// may decline, with an empty ReadResult.
-	Provisional   bool `protobuf:"varint,11,opt,name=provisional,proto3" json:"provisional,omitempty"`
+	// If not zero, this is a bound read (T5), and timestamp is from the gateway's
+	// fetch with this sequence number. The leader may read at a higher timestamp.
+	FetchSequence uint64 `protobuf:"varint,11,opt,name=fetch_sequence,json=fetchSequence,proto3" json:"fetch_sequence,omitempty"`
+	// With fetch_sequence: return pending writes instead of waiting for them (C6).
+	ReadPendingWrites bool `protobuf:"varint,12,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
+	// If not zero, any other leader answers FAILURE_CONFLICT.
+	LeaderToken   uint64 `protobuf:"fixed64,13,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -278,11 +282,79 @@ func (x *Read) GetByteLimit() uint32 {
 	return 0
 }
 
-func (x *Read) GetProvisional() bool {
+func (x *Read) GetFetchSequence() uint64 {
 	if x != nil {
-		return x.Provisional
+		return x.FetchSequence
+	}
+	return 0
+}
+
+func (x *Read) GetReadPendingWrites() bool {
+	if x != nil {
+		return x.ReadPendingWrites
 	}
 	return false
+}
+
+func (x *Read) GetLeaderToken() uint64 {
+	if x != nil {
+		return x.LeaderToken
+	}
+	return 0
+}
+
+// ReadNotice announces the bound reads that will follow an epoch fetch, so that
+// the leader confirms its term during the fetch. It has no reply and is sent once.
+type ReadNotice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FetchSequence uint64                 `protobuf:"varint,2,opt,name=fetch_sequence,json=fetchSequence,proto3" json:"fetch_sequence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadNotice) Reset() {
+	*x = ReadNotice{}
+	mi := &file_internal_wire_txn_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadNotice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadNotice) ProtoMessage() {}
+
+func (x *ReadNotice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_txn_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadNotice.ProtoReflect.Descriptor instead.
+func (*ReadNotice) Descriptor() ([]byte, []int) {
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReadNotice) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReadNotice) GetFetchSequence() uint64 {
+	if x != nil {
+		return x.FetchSequence
+	}
+	return 0
 }
 
 type ReadResult struct {
@@ -294,17 +366,17 @@ type ReadResult struct {
 	Values []*plimsollv1.Value `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	Rows   []*plimsollv1.Row   `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
 	More   bool                `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
-	// The timestamp that the leader chose for a provisional Read.
-	Timestamp uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// Not zero if that snapshot includes writes that this leader has not applied yet.
-	LeaderToken   uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields describe the snapshot of a bound read.
+	Timestamp        uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	LeaderToken      uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	HasPendingWrites bool   `protobuf:"varint,9,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_wire_txn_proto_msgTypes[1]
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -316,7 +388,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[1]
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -329,7 +401,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{1}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReadResult) GetShard() uint32 {
@@ -388,6 +460,13 @@ func (x *ReadResult) GetLeaderToken() uint64 {
 	return 0
 }
 
+func (x *ReadResult) GetHasPendingWrites() bool {
+	if x != nil {
+		return x.HasPendingWrites
+	}
+	return false
+}
+
 // Lock queues for the advisory locks on keys, or releases them. The leader
 // answers with an empty ReadResult on the grant, or after a bounded wait.
 type Lock struct {
@@ -409,7 +488,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +500,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +513,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Lock) GetShard() uint32 {
@@ -512,7 +591,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +603,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +616,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Pin) GetShard() uint32 {
@@ -594,7 +673,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +685,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +698,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Digest) GetShard() uint32 {
@@ -656,7 +735,7 @@ type DigestResult struct {
 
 func (x *DigestResult) Reset() {
 	*x = DigestResult{}
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -668,7 +747,7 @@ func (x *DigestResult) String() string {
 func (*DigestResult) ProtoMessage() {}
 
 func (x *DigestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -681,7 +760,7 @@ func (x *DigestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResult.ProtoReflect.Descriptor instead.
 func (*DigestResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DigestResult) GetShard() uint32 {
@@ -741,18 +820,15 @@ type Prepare struct {
 	// Fault injection: participants leave the prepare in doubt for as long as the
 	// sending node is alive, up to 8 seconds.
 	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
-	// If start_timestamp is provisional: the vote must be above this timestamp,
-	// which is at or above an epoch fetched after the transaction began (T1).
-	VoteFloor uint64 `protobuf:"varint,14,opt,name=vote_floor,json=voteFloor,proto3" json:"vote_floor,omitempty"`
-	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (C6).
-	LeaderToken   uint64 `protobuf:"fixed64,15,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (T5).
+	LeaderToken   uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +840,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +853,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Prepare) GetShard() uint32 {
@@ -871,13 +947,6 @@ func (x *Prepare) GetHold() bool {
 	return false
 }
 
-func (x *Prepare) GetVoteFloor() uint64 {
-	if x != nil {
-		return x.VoteFloor
-	}
-	return 0
-}
-
 func (x *Prepare) GetLeaderToken() uint64 {
 	if x != nil {
 		return x.LeaderToken
@@ -899,7 +968,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +980,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +993,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Query) GetShard() uint32 {
@@ -973,7 +1042,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1054,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1067,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Vote) GetShard() uint32 {
@@ -1065,7 +1134,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1146,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1159,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Decide) GetShard() uint32 {
@@ -1135,7 +1204,7 @@ type InDoubt struct {
 
 func (x *InDoubt) Reset() {
 	*x = InDoubt{}
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1147,7 +1216,7 @@ func (x *InDoubt) String() string {
 func (*InDoubt) ProtoMessage() {}
 
 func (x *InDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1160,7 +1229,7 @@ func (x *InDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InDoubt.ProtoReflect.Descriptor instead.
 func (*InDoubt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *InDoubt) GetIdHigh() uint64 {
@@ -1203,7 +1272,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1284,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1297,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Leaders) GetShards() []uint32 {
@@ -1257,7 +1326,7 @@ type FreshEpochRequest struct {
 
 func (x *FreshEpochRequest) Reset() {
 	*x = FreshEpochRequest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1338,7 @@ func (x *FreshEpochRequest) String() string {
 func (*FreshEpochRequest) ProtoMessage() {}
 
 func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1351,7 @@ func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpochRequest.ProtoReflect.Descriptor instead.
 func (*FreshEpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FreshEpochRequest) GetWorker() uint32 {
@@ -1315,7 +1384,7 @@ type FreshEpoch struct {
 
 func (x *FreshEpoch) Reset() {
 	*x = FreshEpoch{}
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1327,7 +1396,7 @@ func (x *FreshEpoch) String() string {
 func (*FreshEpoch) ProtoMessage() {}
 
 func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1340,7 +1409,7 @@ func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpoch.ProtoReflect.Descriptor instead.
 func (*FreshEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FreshEpoch) GetWorker() uint32 {
@@ -1382,7 +1451,7 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\xc6\x02\n" +
+	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\x9e\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1396,8 +1465,14 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\trow_limit\x18\t \x01(\rR\browLimit\x12\x1d\n" +
 	"\n" +
 	"byte_limit\x18\n" +
-	" \x01(\rR\tbyteLimit\x12 \n" +
-	"\vprovisional\x18\v \x01(\bR\vprovisional\"\x9a\x02\n" +
+	" \x01(\rR\tbyteLimit\x12%\n" +
+	"\x0efetch_sequence\x18\v \x01(\x04R\rfetchSequence\x12.\n" +
+	"\x13read_pending_writes\x18\f \x01(\bR\x11readPendingWrites\x12!\n" +
+	"\fleader_token\x18\r \x01(\x06R\vleaderToken\"I\n" +
+	"\n" +
+	"ReadNotice\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
+	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xc8\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1408,7 +1483,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x12\n" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
-	"\fleader_token\x18\b \x01(\x06R\vleaderToken\"\xea\x01\n" +
+	"\fleader_token\x18\b \x01(\x06R\vleaderToken\x12,\n" +
+	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\"\xea\x01\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1439,7 +1515,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xf4\x03\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xd5\x03\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1458,10 +1534,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"conditions\x18\v \x03(\v2\x16.plimsoll.v1.ConditionR\n" +
 	"conditions\x12\x1c\n" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
-	"\x04hold\x18\r \x01(\bR\x04hold\x12\x1d\n" +
-	"\n" +
-	"vote_floor\x18\x0e \x01(\x04R\tvoteFloor\x12!\n" +
-	"\fleader_token\x18\x0f \x01(\x06R\vleaderToken\"i\n" +
+	"\x04hold\x18\r \x01(\bR\x04hold\x12!\n" +
+	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\"i\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1531,38 +1605,39 @@ func file_internal_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_wire_txn_proto_goTypes = []any{
 	(Failure)(0),                 // 0: plimsoll.wire.Failure
 	(TxnState)(0),                // 1: plimsoll.wire.TxnState
 	(*Read)(nil),                 // 2: plimsoll.wire.Read
-	(*ReadResult)(nil),           // 3: plimsoll.wire.ReadResult
-	(*Lock)(nil),                 // 4: plimsoll.wire.Lock
-	(*Pin)(nil),                  // 5: plimsoll.wire.Pin
-	(*Digest)(nil),               // 6: plimsoll.wire.Digest
-	(*DigestResult)(nil),         // 7: plimsoll.wire.DigestResult
-	(*Prepare)(nil),              // 8: plimsoll.wire.Prepare
-	(*Query)(nil),                // 9: plimsoll.wire.Query
-	(*Vote)(nil),                 // 10: plimsoll.wire.Vote
-	(*Decide)(nil),               // 11: plimsoll.wire.Decide
-	(*InDoubt)(nil),              // 12: plimsoll.wire.InDoubt
-	(*Leaders)(nil),              // 13: plimsoll.wire.Leaders
-	(*FreshEpochRequest)(nil),    // 14: plimsoll.wire.FreshEpochRequest
-	(*FreshEpoch)(nil),           // 15: plimsoll.wire.FreshEpoch
-	(*plimsollv1.KeyRange)(nil),  // 16: plimsoll.v1.KeyRange
-	(*plimsollv1.Value)(nil),     // 17: plimsoll.v1.Value
-	(*plimsollv1.Row)(nil),       // 18: plimsoll.v1.Row
-	(*plimsollv1.Condition)(nil), // 19: plimsoll.v1.Condition
+	(*ReadNotice)(nil),           // 3: plimsoll.wire.ReadNotice
+	(*ReadResult)(nil),           // 4: plimsoll.wire.ReadResult
+	(*Lock)(nil),                 // 5: plimsoll.wire.Lock
+	(*Pin)(nil),                  // 6: plimsoll.wire.Pin
+	(*Digest)(nil),               // 7: plimsoll.wire.Digest
+	(*DigestResult)(nil),         // 8: plimsoll.wire.DigestResult
+	(*Prepare)(nil),              // 9: plimsoll.wire.Prepare
+	(*Query)(nil),                // 10: plimsoll.wire.Query
+	(*Vote)(nil),                 // 11: plimsoll.wire.Vote
+	(*Decide)(nil),               // 12: plimsoll.wire.Decide
+	(*InDoubt)(nil),              // 13: plimsoll.wire.InDoubt
+	(*Leaders)(nil),              // 14: plimsoll.wire.Leaders
+	(*FreshEpochRequest)(nil),    // 15: plimsoll.wire.FreshEpochRequest
+	(*FreshEpoch)(nil),           // 16: plimsoll.wire.FreshEpoch
+	(*plimsollv1.KeyRange)(nil),  // 17: plimsoll.v1.KeyRange
+	(*plimsollv1.Value)(nil),     // 18: plimsoll.v1.Value
+	(*plimsollv1.Row)(nil),       // 19: plimsoll.v1.Row
+	(*plimsollv1.Condition)(nil), // 20: plimsoll.v1.Condition
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
-	16, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
+	17, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
 	0,  // 1: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
-	17, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
-	18, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
+	18, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
+	19, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
 	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
 	0,  // 5: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	16, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	19, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	17, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	20, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
 	1,  // 8: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
 	0,  // 9: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
 	10, // [10:10] is the sub-list for method output_type
@@ -1583,7 +1658,7 @@ func file_internal_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_txn_proto_rawDesc), len(file_internal_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -58,11 +58,7 @@ func (s *ClientStore) ShardCount() int { return s.clients[0].ShardCount() }
 
 // Submit implements Store.
 func (s *ClientStore) Submit(ctx context.Context, readKey []byte, execution *Execution) {
-	if execution.workload.IsRead(execution.ID) {
-		s.pickClient().SubmitRead(ctx, readKey, execution)
-	} else {
-		s.pickClient().Submit(ctx, readKey, execution)
-	}
+	s.pickClient().Submit(ctx, readKey, execution)
 }
 
 // SubmitLocking implements Store.

@@ -173,8 +173,7 @@ func (c *operationChecker) mergeResults() {
 
 func (c *operationChecker) checkOperation(id OperationID, r *record) {
 	c.generatePlan(&c.plan, id, r.phase)
-	// An attempt that did not commit may have read provisionally, from a write that then failed.
-	if r.observedWriter != 0 && (r.outcome == Acknowledged || c.evidence[id].Load() != 0) {
+	if r.observedWriter != 0 {
 		c.checkRead(id, r.observed())
 	}
 	if c.plan.kind == track {

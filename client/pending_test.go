@@ -7,24 +7,27 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-const fakeFetchToken = 77
+const fakeLeaderToken = 77
 
 var errRejected = errors.New("rejected by the application")
 
-// startProvisionalCluster answers provisional reads with staleValue, and strict
-// ones with "current". Both have the same version, as after a lost pending write.
-func startProvisionalCluster(t *testing.T, staleValue string, commits script) (*fakeCluster, *Client) {
+// startPendingCluster answers a first read that asks for pending writes with
+// "pending", and other reads with "current". Both have the same version, as after a lost write.
+func startPendingCluster(t *testing.T, readsPendingWrites bool, commits script) (*fakeCluster, *Client) {
 	t.Helper()
 	cluster, db := startScriptedClient(t, func(node *fakeNode, request *pb.Request) *pb.Response {
-		if request.Get.GetReadPoint().GetProvisional() {
-			point := &pb.ReadPoint{Timestamp: fakeReadTimestamp - 1, Timeline: firstTimeline, Provisional: true, FetchToken: fakeFetchToken}
-			return &pb.Response{Get: &pb.GetResponse{Values: []*pb.Value{{Found: true, Value: []byte(staleValue)}}, ReadPoint: point}}
+		if get := request.Get; get.GetBindToLeader() && get.ReadPoint.Timestamp == 0 && len(get.Keys) == 1 {
+			binding := &pb.LeaderBinding{LeaderToken: fakeLeaderToken, HasPendingWrites: get.ReadPendingWrites}
+			value := &pb.Value{Found: true, Value: []byte(map[bool]string{false: "current", true: "pending"}[get.ReadPendingWrites])}
+			point := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: firstTimeline, Binding: binding}
+			return &pb.Response{Get: &pb.GetResponse{Values: []*pb.Value{value}, ReadPoint: point}}
 		}
 		if commits == nil {
 			return nil
 		}
 		return commits(node, request)
 	})
+	db.config.ReadPendingWrites = readsPendingWrites
 	cluster.modify(func() { cluster.rows = map[string]string{"key": "current"} })
 	return cluster, db
 }
@@ -49,18 +52,17 @@ func runOnBothPaths(t *testing.T, test func(t *testing.T, run func(*Client, func
 	})
 }
 
-func TestProvisionalReadIsCommittedWithoutConfirmation(t *testing.T) {
+func TestCommitCarriesBindingOfItsRead(t *testing.T) {
 	runOnBothPaths(t, func(t *testing.T, run func(*Client, func(Value, *OneShot) error) (Result, error)) {
-		cluster, db := startProvisionalCluster(t, "current", nil)
+		cluster, db := startPendingCluster(t, false, nil)
 		_, err := run(db, buildCopy)
 		requireNoError(t, err)
-		point := cluster.listRequests(isCommit)[0].Commit.ReadPoint
 		requireEqual(t, "read count", len(cluster.listRequests(isGet)), 1)
-		requireEqual(t, "provisional flag and token", []any{point.Provisional, point.FetchToken}, []any{true, uint64(fakeFetchToken)})
+		requireEqual(t, "LeaderToken", cluster.listRequests(isCommit)[0].Commit.ReadPoint.Binding.GetLeaderToken(), fakeLeaderToken)
 	})
 }
 
-func TestNoResultComesFromStaleProvisionalRead(t *testing.T) {
+func TestNoResultComesFromPendingWrite(t *testing.T) {
 	for name, finish := range map[string]func(*OneShot) error{
 		"no writes":        func(*OneShot) error { return nil },
 		"error":            func(*OneShot) error { return errRejected },
@@ -69,8 +71,8 @@ func TestNoResultComesFromStaleProvisionalRead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnBothPaths(t, func(t *testing.T, run func(*Client, func(Value, *OneShot) error) (Result, error)) {
-				for provisionalValue, expectedAttemptCount := range map[string]int{"current": 1, "stale": 2} {
-					_, db := startProvisionalCluster(t, provisionalValue, failCommits(2, &pb.Error{Code: pb.Error_CONDITION_FAILED}))
+				for readsPendingWrites, expectedAttemptCount := range map[bool]int{false: 1, true: 2} {
+					_, db := startPendingCluster(t, readsPendingWrites, failCommits(2, &pb.Error{Code: pb.Error_CONDITION_FAILED}))
 					var lastValue string
 					result, err := run(db, func(value Value, writes *OneShot) error {
 						lastValue = string(value.Data)
@@ -86,46 +88,32 @@ func TestNoResultComesFromStaleProvisionalRead(t *testing.T) {
 	}
 }
 
-func TestFailedConfirmationHidesFunctionError(t *testing.T) {
-	runOnBothPaths(t, func(t *testing.T, run func(*Client, func(Value, *OneShot) error) (Result, error)) {
-		_, db := startProvisionalCluster(t, "stale", func(*fakeNode, *pb.Request) *pb.Response { return newErrorResponse(pb.Error_PERMISSION_DENIED) })
-		_, err := run(db, func(Value, *OneShot) error { return errRejected })
-		_ = requireErrorKind(t, err, ErrPermissionDenied)
-	})
-}
-
-func TestSecondReadConfirmsFirstInSameRequest(t *testing.T) {
-	cluster, db := startProvisionalCluster(t, "current", nil)
+func TestSecondReadCarriesBindingOfFirst(t *testing.T) {
+	cluster, db := startPendingCluster(t, false, nil)
 	requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
 		_, firstErr := txn.Get([]byte("key"))
-		_, secondErr := txn.GetForUpdate([]byte("second"))
-		txn.Put([]byte("second"), nil)
+		_, secondErr := txn.Get([]byte("second"))
 		return errors.Join(firstErr, secondErr)
 	}))
-	reads, point := cluster.listRequests(isGet), cluster.listRequests(isCommit)[0].Commit.ReadPoint
-	requireEqual(t, "read count", len(reads), 2)
-	requireEqual(t, "keys", reads[1].Get.Keys, [][]byte{[]byte("second"), []byte("key")})
-	requireEqual(t, "UnlockedKeyCount", reads[1].Get.UnlockedKeyCount, 1)
-	requireEqual(t, "commit point", []any{point.Provisional, point.Timestamp}, []any{false, uint64(fakeReadTimestamp)})
+	point := cluster.listRequests(isGet)[1].Get.ReadPoint
+	requireEqual(t, "timestamp and token", []uint64{point.Timestamp, point.Binding.GetLeaderToken()}, []uint64{fakeReadTimestamp, fakeLeaderToken})
 }
 
-func TestProvisionalReadsFollowWorkload(t *testing.T) {
-	runOnBothPaths(t, func(t *testing.T, run func(*Client, func(Value, *OneShot) error) (Result, error)) {
-		cluster, db := startProvisionalCluster(t, "current", nil)
-		for _, writes := range []bool{false, true} {
-			build := func(Value, *OneShot) error { return nil }
-			if writes {
-				build = buildCopy
-			}
-			var readCount int
-			for range maxPredictorScore {
-				readCount = len(cluster.listRequests(isGet))
-				_, err := run(db, build)
-				requireNoError(t, err)
-			}
-			requireEqual(t, "last read is provisional", cluster.listRequests(isGet)[readCount].Get.ReadPoint.Provisional, writes)
-		}
-	})
+func TestLockingReadChecksEarlierReadsInSameRequest(t *testing.T) {
+	for readsPendingWrites, expectedAttemptCount := range map[bool]int{false: 1, true: 2} {
+		cluster, db := startPendingCluster(t, readsPendingWrites, nil)
+		result, err := db.UpdateWithResult(newTestContext(t), func(txn *Txn) error {
+			_, firstErr := txn.Get([]byte("key"))
+			_, secondErr := txn.GetForUpdate([]byte("second"))
+			txn.Put([]byte("second"), nil)
+			return errors.Join(firstErr, secondErr)
+		})
+		requireNoError(t, err)
+		requireEqual(t, "AttemptCount", result.AttemptCount, expectedAttemptCount)
+		second := cluster.listRequests(isGet)[1].Get
+		requireEqual(t, "keys", second.Keys, [][]byte{[]byte("second"), []byte("key")})
+		requireEqual(t, "UnlockedKeyCount", second.UnlockedKeyCount, 1)
+	}
 }
 
 func TestContendedSecondLockIsTakenFirstOnRetry(t *testing.T) {

@@ -1,4 +1,6 @@
-# Provisional reads and hot rows
+# Hot rows
+
+Section 1 describes a design that [bound reads](bound-reads.md) have replaced, and the pending writes of section 2 are now opt-in.
 
 ## Problem
 

@@ -1,0 +1,68 @@
+package gateway
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A bound read overlaps its epoch fetch with the leader's confirmation (T5). Its
+// result is strictly serializable by itself, but another leader may have voted below
+// its timestamp. Whatever continues at that timestamp must therefore check the leader.
+
+// announceBoundRead lets the leader confirm its term during the fetch that is starting, if call is a bound read.
+func (g *Gateway) announceBoundRead(call *Call) {
+	get, isGet := call.operation.(*getOperation)
+	if !isGet || !get.isBound {
+		return
+	}
+	shard, sequence := call.requests[0].shard, g.epochs.sequence
+	if route := &g.router.routes[shard]; route.noticedSequence != sequence {
+		route.noticedSequence = sequence
+		g.router.sendToLeader(shard, &wire.ReadNotice{Shard: uint32(shard), FetchSequence: sequence})
+	}
+}
+
+// getBinding returns nil unless point names a primary's snapshot that is bound to a leader.
+func getBinding(point *pb.ReadPoint) *pb.LeaderBinding {
+	if point.GetTimestamp() == 0 || point.Standby {
+		return nil
+	}
+	return point.Binding
+}
+
+// bindingCheck is a read of no keys that only the bound leader answers. Like any
+// unbound read, it confirms that leader's term after the timestamp was issued.
+type bindingCheck struct {
+	request shardRequest
+	// hasResponse means that the call's own reads have finished first.
+	hasResponse bool
+}
+
+// startBindingCheck runs beside the reads of call, whose response then needs no
+// binding. That of a snapshot with pending writes stays until a commit has checked it.
+func (g *Gateway) startBindingCheck(call *Call) {
+	binding := getBinding(call.readPoint)
+	if binding == nil || binding.HasPendingWrites {
+		return
+	}
+	call.bindingCheck = &bindingCheck{}
+	request := &call.bindingCheck.request
+	request.shard, request.call = kv.ShardID(binding.Shard), call
+	g.router.startExchange(&request.exchange, &wire.Read{
+		Shard: binding.Shard, RequestId: g.assignRequestID(request), LeaderToken: binding.LeaderToken,
+		Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(),
+	})
+}
+
+func (g *Gateway) finishBindingCheck(check *bindingCheck, failure wire.Failure) {
+	g.stopRequest(&check.request)
+	switch call := check.request.call; {
+	case failure == wire.Failure_FAILURE_CONFLICT:
+		g.finishCall(call, newError(pb.Error_CONFLICT, "the leader of shard %d has changed since the first read", check.request.shard))
+	case failure != wire.Failure_FAILURE_NONE:
+		g.finishCall(call, convertFailure(failure, nil))
+	case check.hasResponse:
+		g.finishRead(call, false)
+	}
+}

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// A bound read (T5) is confirmed by a round that began after the client's request,
+// but possibly before the read's epoch was issued. A later leader may therefore
+// vote below the read's timestamp, though only above every epoch that was issued
+// before the request. The result is thus the state at some timestamp that agrees
+// with real time, and is the state at its own timestamp while this leader leads.
+
+// chooseTimestamp moves a bound read to the latest state, because an older one
+// would fail validation. It waits for the writers of keys with a vote at or below
+// voteLimit. It ignores later votes, so that a stream of Adds cannot starve the read.
+func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
+	l, state := rd.leader, rd.replica.state
+	if !l.isCurrent() {
+		return
+	}
+	for index, key := range keys {
+		if rd.includePendingWrite(key) {
+			continue
+		}
+		if writer, found := l.locks.FindWriter(key, voteLimit); found {
+			l.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], voteLimit) })
+			return
+		}
+	}
+	// The closed timestamp keeps the snapshot recent after a long wait for a lock.
+	rd.at = max(rd.at, state.Closed(), state.LastCommit())
+	l.maxTimestamp = max(l.maxTimestamp, rd.at)
+	rd.result.Timestamp, rd.result.LeaderToken = uint64(rd.at), l.token
+	rd.run()
+}
+
+// includePendingWrite extends the snapshot to the newest write of key, if that is
+// a pending write and the request permits those.
+func (rd *read) includePendingWrite(key []byte) bool {
+	if !rd.request.ReadPendingWrites {
+		return false
+	}
+	writer, found := rd.leader.locks.FindWriter(key, kv.MaxTimestamp)
+	if !found {
+		return false
+	}
+	_, isPending := writer.findPendingWrite(key)
+	if isPending {
+		rd.at, rd.result.HasPendingWrites = max(rd.at, writer.commitTimestamp), true
+	}
+	return isPending
+}
+
+// addPendingValue adds writer's pending write of key to the result, if it belongs to the snapshot.
+func (rd *read) addPendingValue(writer *transaction, key []byte) bool {
+	if !rd.result.HasPendingWrites || writer.commitTimestamp > rd.at {
+		return false
+	}
+	mutation, isPending := writer.findPendingWrite(key)
+	switch {
+	case !isPending:
+	case mutation.Kind == kv.Put:
+		rd.addValue(kv.Row{Value: mutation.Payload, Version: writer.commitTimestamp}, true)
+	default:
+		rd.addValue(kv.Row{}, false)
+	}
+	return isPending
+}
