@@ -23,6 +23,9 @@ const (
 	// maxQueuedBytes plus the largest request stays below kv.MaxMessageBytes.
 	maxQueuedBytes = 32 << 20
 
+	// batchesPerSecond is shared by a client's connections. With 36 busy ones, each sends every 2.4 ms.
+	batchesPerSecond = 15_000
+
 	batchRequestsField = 1
 )
 
@@ -33,6 +36,8 @@ type batch struct {
 	requestCount int
 	// ready means that the batch should be sent without further delay.
 	ready bool
+	// isUrgent exempts the batch from batchesPerSecond.
+	isUrgent bool
 }
 
 // add encodes request. It returns true if the batch became non-empty or ready.
@@ -49,8 +54,8 @@ func (b *batch) add(request *pb.Request, pendingCount int) bool {
 	b.requestCount++
 
 	wasReady := b.ready
-	b.ready = wasReady || usesAdvisoryLock(request) || len(b.encoded) >= readyBatchBytes ||
-		b.requestCount >= min(pendingCount/batchDivisor, readyBatchCount)
+	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= readyBatchBytes
+	b.ready = wasReady || b.isUrgent || b.requestCount >= min(pendingCount/batchDivisor, readyBatchCount)
 	return b.requestCount == 1 || b.ready != wasReady
 }
 

@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -207,20 +208,26 @@ func (conn *connection) sendProbe() {
 
 // run serves the stream until it fails. It passes every response to get_topology
 // to onTopology, whose error ends the stream.
-func (conn *connection) run(onTopology func(*pb.Response) error) error {
+func (conn *connection) run(sendLimiter *wakeup.Limiter, onTopology func(*pb.Response) error) error {
 	var sender sync.WaitGroup
-	sender.Go(conn.sendBatches)
+	sender.Go(func() { conn.sendBatches(sendLimiter) })
 	conn.sendProbe()
 	conn.cancel(conn.receiveBatches(onTopology))
 	sender.Wait()
 	return context.Cause(conn.ctx)
 }
 
-func (conn *connection) sendBatches() {
+func (conn *connection) sendBatches(limiter *wakeup.Limiter) {
 	linger := time.NewTimer(maxBatchDelay)
 	defer linger.Stop()
+	permit := make(chan struct{}, 1)
 	for conn.waitForBatch(linger) {
 		conn.mutex.Lock()
+		if !conn.batch.isUrgent && conn.batch.requestCount > 0 && limiter.TryDefer(permit) {
+			conn.mutex.Unlock()
+			<-permit
+			conn.mutex.Lock()
+		}
 		buffer := conn.batch.take()
 		conn.lastSentID = conn.lastID
 		conn.mutex.Unlock()

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -48,6 +49,7 @@ type pool struct {
 	routeWaiterCount atomic.Int64
 	routeWaiters     routeWaiters
 	retryBudget      retryBudget
+	sendLimiter      *wakeup.Limiter
 
 	mutex        sync.Mutex
 	nodes        map[string]*node
@@ -57,7 +59,7 @@ type pool struct {
 }
 
 func startPool(config Config) *pool {
-	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool)}
+	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool), sendLimiter: wakeup.NewLimiter(batchesPerSecond)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
 	p.retryBudget.deposit(maxRetryTokens)
@@ -94,7 +96,7 @@ func (p *pool) maintainConnection(ctx context.Context, n *node) {
 		conn, err := dial(ctx, n.address, p.config)
 		if err == nil {
 			p.setConnection(n, conn, nil)
-			err = conn.run(func(response *pb.Response) error {
+			err = conn.run(p.sendLimiter, func(response *pb.Response) error {
 				if err := p.recordTopology(n, response); err != nil {
 					return err
 				}

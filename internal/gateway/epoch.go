@@ -14,6 +14,12 @@ const (
 	// idleFetchInterval keeps the lag measurement current without traffic. It equals
 	// the interval of idle close records, so that both use one fetch in the same tick.
 	idleFetchInterval = 80 * time.Millisecond
+	// A busy gateway waits this long between fetches for each node of the site, which
+	// bounds the packets of a control replica at 10,000 a second in each direction.
+	fetchIntervalPerNode = 100 * time.Microsecond
+	// busyCallCount is the number of calls past their fetch from which a gateway is
+	// busy. Their results then start a postponed fetch long before the next tick.
+	busyCallCount = 32
 	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
 	transactionIDLifetime = 10 * time.Second
 )
@@ -34,6 +40,8 @@ type epochFetcher struct {
 	isInFlight          bool
 	sequence            uint64
 	startTime, sendTime time.Duration
+	// busyInterval is the minimum time between the fetches of a busy gateway.
+	busyInterval        time.Duration
 	startWallTime       int64
 	unansweredTickCount int
 	responses           []*wire.EpochResponse
@@ -114,6 +122,13 @@ func (f *epochFetcher) recordEpoch(epoch kv.Epoch, now time.Duration) {
 
 // awaitFreshEpoch resumes call after a fetch that has not been sent yet.
 func (g *Gateway) awaitFreshEpoch(call *Call) { g.epochs.waiting.pushBack(&call.waitLink, call) }
+
+// isFetchDue reports whether a fetch should start in this batch.
+func (g *Gateway) isFetchDue() bool {
+	f := &g.epochs
+	isBusy := g.overload.callCount-f.waiting.length >= busyCallCount
+	return f.hasDemand() && (!isBusy || g.env.Now()-f.startTime >= f.busyInterval)
+}
 
 func (g *Gateway) startEpochFetch() {
 	f := &g.epochs

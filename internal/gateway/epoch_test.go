@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -97,4 +98,18 @@ func TestFencedPrimaryServesWorkersButNotClients(t *testing.T) {
 	h.deliver(1, &wire.FreshEpochRequest{Worker: 0, Sequence: 1})
 	h.answerEpochFetch()
 	requireEqual(t, "answer count", len(actortest.Take[*wire.FreshEpoch](h.env)), 1)
+}
+
+func TestOnlyBusyGatewayPostponesFetch(t *testing.T) {
+	h := newHarness(t)
+	for range busyCallCount {
+		_, commit := h.newCommit(0)
+		h.submit(commit)
+	}
+	takeMessages[*wire.Prepare](h, busyCallCount)
+	_, commit := h.newCommit(0)
+	h.submitWithoutEpoch(commit)
+	takeMessages[*wire.EpochRequest](h, 0)
+	h.advance(actor.TickInterval)
+	takeMessages[*wire.Prepare](h, 1)
 }

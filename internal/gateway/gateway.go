@@ -169,7 +169,7 @@ func (g *Gateway) Tick() {
 
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
-	if g.epochs.hasDemand() {
+	if g.isFetchDue() {
 		g.startEpochFetch()
 	}
 	if g.isTopologyStale {

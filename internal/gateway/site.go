@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -22,6 +23,7 @@ func (g *Gateway) getTimeline() uint64 { return g.site.GetMode().GetTimeline() }
 func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
 	g.site, g.router.placements = site, site.Shards
+	g.epochs.busyInterval = time.Duration(len(site.ListLocalNodes())) * fetchIntervalPerNode
 	g.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()

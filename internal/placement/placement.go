@@ -12,19 +12,29 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// controlReplicaCount is the size of a control group in a site with enough nodes.
-const controlReplicaCount = 3
+const (
+	// controlReplicaCount is the size of a control group in a site with enough nodes.
+	controlReplicaCount = 3
+	// replicationPeerCount is the number of nodes on which a leader's followers are. Fewer
+	// peers mean fewer packets, and more peers a thinner spread of a failed node's load.
+	replicationPeerCount = 6
+)
 
 // PlaceShards returns the initial placement of every shard. Leaders go round-robin,
-// and each round uses another offset for the followers, so that the leaderships
-// of a failed node spread over all other nodes.
+// and each round puts the followers on other neighbors in the ring of nodes, so
+// that the leaderships of a failed node spread over all its neighbors.
 func PlaceShards(shardCount int, nodes []kv.NodeID, replicaCount int) []*wire.Placement {
 	shards := make([]*wire.Placement, shardCount)
+	peerCount := min(max(replicationPeerCount, replicaCount-1), len(nodes)-1)
 	for shard := range shards {
 		leader, round := shard%len(nodes), shard/len(nodes)
 		replicas := []uint32{uint32(nodes[leader])}
 		for follower := range replicaCount - 1 {
-			offset := 1 + (round+follower)%(len(nodes)-1)
+			offset := 1 + (round+follower)%peerCount
+			if offset > peerCount/2 {
+				// The second half of the neighbors precedes the leader.
+				offset += len(nodes) - 1 - peerCount
+			}
 			replicas = append(replicas, uint32(nodes[(leader+offset)%len(nodes)]))
 		}
 		shards[shard] = &wire.Placement{Nodes: replicas}

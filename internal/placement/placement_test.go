@@ -37,8 +37,23 @@ func getSpread(shards []*wire.Placement, nodes []kv.NodeID, selectReplicas func(
 func selectAll(replicas []uint32) []uint32    { return replicas }
 func selectLeader(replicas []uint32) []uint32 { return replicas[:1] }
 
-func TestLeadershipsOfFailedNodeSpreadEvenly(t *testing.T) {
-	for _, size := range []struct{ shardCount, nodeCount int }{{64, 3}, {64, 6}, {1024, 100}} {
+// listReplicationPeers returns the nodes that follow node or that it follows.
+func listReplicationPeers(shards []*wire.Placement, node kv.NodeID) []kv.NodeID {
+	peers := map[kv.NodeID]bool{}
+	for _, shard := range shards {
+		for _, follower := range shard.Nodes[1:] {
+			if leader := kv.NodeID(shard.Nodes[0]); leader == node {
+				peers[kv.NodeID(follower)] = true
+			} else if kv.NodeID(follower) == node {
+				peers[leader] = true
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(peers))
+}
+
+func TestLeadershipsOfFailedNodeSpreadEvenlyOverFewPeers(t *testing.T) {
+	for _, size := range []struct{ shardCount, nodeCount int }{{64, 3}, {64, 6}, {288, 36}, {1024, 100}} {
 		nodes := listNodes(size.nodeCount)
 		shards := PlaceShards(size.shardCount, nodes, 3)
 		if spread := getSpread(shards, nodes, selectLeader); spread > 1 {
@@ -51,7 +66,10 @@ func TestLeadershipsOfFailedNodeSpreadEvenly(t *testing.T) {
 				}
 				return nil
 			}
-			survivors := slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool { return node == failed })
+			survivors := listReplicationPeers(shards, failed)
+			if expected := min(size.nodeCount-1, replicationPeerCount); len(survivors) != expected {
+				t.Fatalf("%+v: node %d replicates with %v, expected %d peers", size, failed, survivors, expected)
+			}
 			if spread := getSpread(shards, survivors, selectSuccessor); spread > 1 {
 				t.Errorf("%+v: the survivors' shares of node %d differ by %d", size, failed, spread)
 			}

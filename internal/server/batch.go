@@ -217,7 +217,7 @@ func (b *batchStream) Reply(response *pb.Response) {
 
 // publish copies responses to the sender's queue.
 func (b *batchStream) publish(responses []sizedResponse) {
-	defer b.wakeSender()
+	defer b.frontend.sendLimiter.Signal(b.senderWakeup)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {

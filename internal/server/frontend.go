@@ -13,6 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	maxQueuedRequestBytes = 32 << 20
 	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
 	messageOverheadBytes = 512
+	// responseMessagesPerSecond is shared by all streams. With 10 busy ones, each gets a message every 2 ms.
+	responseMessagesPerSecond = 5_000
 )
 
 // frontend connects client requests to the gateway's loop.
@@ -33,6 +36,7 @@ type frontend struct {
 	// unsentBytes is the size of the responses that wait in all streams.
 	unsentBytes    atomic.Int64
 	responseBudget int64
+	sendLimiter    *wakeup.Limiter
 
 	// isDraining fails health checks. stopping is closed later, when streams must finish.
 	isDraining atomic.Bool
@@ -50,8 +54,8 @@ type frontend struct {
 func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, responseBytes int64) *frontend {
 	return &frontend{
 		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway), responseBudget: responseBytes,
-		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
-		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
+		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes), sendLimiter: wakeup.NewLimiter(responseMessagesPerSecond),
+		stopping: make(chan struct{}), streams: map[*batchStream]struct{}{},
 	}
 }
 

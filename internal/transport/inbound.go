@@ -65,23 +65,59 @@ func (t *Transport) serveSocket(socket net.Conn, warnings *rate.Sometimes) {
 	if _, err := reader.Peek(1); err != nil {
 		return
 	}
+	ended, end := context.WithCancelCause(t.lifetime)
+	accepted := &session{socket: socket, stream: stream, ended: ended}
 	t.registerInbound(key, socket)
-	if err := t.receiveFrames(key, reader); errors.Is(err, errProtocol) {
-		t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
-	}
-	if t.unregisterInbound(key, socket) {
+	t.notifyOutbound(key, accepted)
+	end(t.receiveFrames(key, reader))
+	if t.unregisterInbound(key, socket) && !t.mayHaveMoved(key) {
 		t.reportConnectionLost(key.from, key.lane)
 	}
 }
 
-func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.Reader, error) {
+// findOutbound returns the sending side of the connection key, or nil.
+func (t *Transport) findOutbound(key inboundKey) *outbound {
+	peer := t.findPeer(key.from)
+	if peer == nil || int(key.index) >= len(peer.connections[key.lane]) {
+		return nil
+	}
+	return peer.connections[key.lane][key.index]
+}
+
+// notifyOutbound lets the sending side react to a socket that the peer has dialed.
+func (t *Transport) notifyOutbound(key inboundKey, accepted *session) {
+	c := t.findOutbound(key)
+	if c == nil {
+		return
+	}
+	if c.peer.profile.sharesSockets && key.from < t.config.Node && setAcknowledgeTimeout(accepted.socket, c.peer.profile.acknowledgeTimeout) == nil {
+		c.shared.Store(accepted)
+		c.wake(true)
+	}
+	if key.lane == wire.ControlLane {
+		c.peer.cancelBackoff()
+	}
+	if c.peer.profile == &crossSiteProfile && key.lane != wire.BulkLane {
+		// A switchover reverses the change streams while writes are paused. Dialing
+		// only then would add up to three round trips to the pause.
+		c.wake(true)
+	}
+}
+
+// mayHaveMoved reports whether the peer may have closed its socket to use this node's.
+// If the peer has died instead, that socket ends too, and reports the loss.
+func (t *Transport) mayHaveMoved(key inboundKey) bool {
+	c := t.findOutbound(key)
+	return c != nil && c.peer.profile.sharesSockets && key.from > t.config.Node && c.isDialed.Load()
+}
+
+func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter, error) {
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return inboundKey{}, nil, err
 	}
 	stream := socket
 	if authenticator := t.config.Authenticator; authenticator != nil {
-		buffered := &bufferedSocket{Conn: socket, buffer: bufio.NewReaderSize(socket, readBufferBytes)}
-		stream = tls.Server(buffered, authenticator.PeerServerConfig())
+		stream = newTLSStream(tls.Server, socket, authenticator.PeerServerConfig())
 	}
 	request, err := readHandshake[hello](stream)
 	if err != nil {
@@ -99,7 +135,7 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.Reader, err
 }
 
 func (t *Transport) checkCertificate(stream net.Conn, claimed kv.NodeID) error {
-	secured, ok := stream.(*tls.Conn)
+	secured, ok := stream.(*tlsStream)
 	if !ok {
 		return nil
 	}
@@ -118,18 +154,6 @@ func (t *Transport) registerInbound(key inboundKey, socket net.Conn) {
 	t.mutex.Unlock()
 	if replaced != nil {
 		replaced.Close()
-	}
-	peer := t.findPeer(key.from)
-	if peer == nil {
-		return
-	}
-	if key.lane == wire.ControlLane {
-		peer.cancelBackoff()
-	}
-	if peer.profile == &crossSiteProfile && key.lane != wire.BulkLane && int(key.index) < len(peer.connections[key.lane]) {
-		// A switchover reverses the change streams while writes are paused. Dialing
-		// only then would add up to three round trips to the pause.
-		peer.connections[key.lane][key.index].wake()
 	}
 }
 
@@ -153,6 +177,9 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 		byteCount := 0
 		for hasFrame := true; hasFrame; hasFrame = isFrameBuffered(reader) {
 			length, err := frames.readMessages(&delivery)
+			if errors.Is(err, errProtocol) {
+				t.config.Logger.Error("closing a peer connection", "peer", key.from, "error", err)
+			}
 			if err != nil {
 				return err
 			}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -23,7 +25,11 @@ const (
 	rejectedRedialDelay = time.Second
 )
 
-var errRejected = errors.New("handshake rejected")
+var (
+	errRejected = errors.New("handshake rejected")
+	// errMoved ends the use of a socket because the peer has dialed a preferred one.
+	errMoved = errors.New("moved to the peer's socket")
+)
 
 // outbound is the queue and the sending goroutine of one connection. It
 // outlives the sockets that it dials.
@@ -38,9 +44,21 @@ type outbound struct {
 	queueFilled chan struct{}
 	// peerSeen is notified when the peer connects to this node.
 	peerSeen chan struct{}
+	// shared is the peer's latest socket, if this node sends on it instead of its own.
+	shared atomic.Pointer[session]
+	// isDialed is set while this node sends on a socket that it has dialed.
+	isDialed atomic.Bool
 
 	mutex sync.Mutex
 	queue frameQueue
+}
+
+// session is a socket after its handshake.
+type session struct {
+	socket net.Conn
+	stream io.ReadWriter
+	// ended is done when the socket's reader has returned. Its cause is the reader's error.
+	ended context.Context
 }
 
 // frameQueue holds frames in chunks of about maxRetainedBufferBytes. Growing one
@@ -50,6 +68,8 @@ type frameQueue struct {
 	full      [][]byte
 	last      []byte
 	byteCount int
+	// isUrgent means that the sender has been woken without regard to the write rate.
+	isUrgent bool
 }
 
 func (q *frameQueue) addFrame(frame []byte) {
@@ -68,7 +88,7 @@ func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
 
 // enqueue fills in the header of frame and copies it to the queue. A queue below
 // its limit takes a frame of any valid size.
-func (c *outbound) enqueue(frame []byte) {
+func (c *outbound) enqueue(frame []byte, isUrgent bool) {
 	if c.transport.isDroppingTo(c.peer.node) {
 		return
 	}
@@ -79,24 +99,27 @@ func (c *outbound) enqueue(frame []byte) {
 	}
 	finishFrame(frame)
 	c.mutex.Lock()
-	queuedBytes := c.queue.byteCount
+	queuedBytes, wasUrgent := c.queue.byteCount, c.queue.isUrgent
+	c.queue.isUrgent = wasUrgent || isUrgent
 	if queuedBytes < c.peer.profile.queueBytes[c.lane] {
 		c.queue.addFrame(frame)
 	} else {
 		c.stats.DroppedBytes.Add(uint64(len(frame)))
 	}
 	c.mutex.Unlock()
-	if queuedBytes == 0 {
-		c.wake()
+	if queuedBytes == 0 || isUrgent && !wasUrgent {
+		c.wake(isUrgent)
 	}
 }
 
 // wake makes the goroutine dial, unless it is connected, and send what is queued.
-func (c *outbound) wake() {
+func (c *outbound) wake(isUrgent bool) {
 	c.start.Do(func() { c.transport.startGoroutine(c.run) })
-	if c.lane == wire.DataLane {
+	switch {
+	case !isUrgent && c.transport.writeLimiter.TryDefer(c.queueFilled):
+	case c.lane == wire.DataLane:
 		c.transport.config.Wakeups.Signal(c.queueFilled)
-	} else {
+	default:
 		wakeup.Notify(c.queueFilled)
 	}
 }
@@ -110,7 +133,7 @@ func (c *outbound) swapQueue(empty []byte) frameQueue {
 	return frames
 }
 
-// run dials whenever there is something to send, until the Transport closes.
+// run sends whenever there is something to send, until the Transport closes.
 func (c *outbound) run() {
 	lifetime := c.transport.lifetime
 	delay := minRedialDelay
@@ -121,7 +144,16 @@ func (c *outbound) run() {
 		case <-lifetime.Done():
 			return
 		}
+		if shared := c.shared.Load(); shared != nil {
+			c.sendOnSharedSocket(shared)
+			delay, loggedError = minRedialDelay, ""
+			continue
+		}
 		established, err := c.dialAndSend()
+		if errors.Is(err, errMoved) {
+			wakeup.Notify(c.queueFilled)
+			continue
+		}
 		c.stats.DroppedBytes.Add(uint64(c.swapQueue(nil).byteCount))
 		if established || errors.Is(err, syscall.ECONNREFUSED) {
 			c.transport.reportConnectionLost(c.peer.node, c.lane)
@@ -149,42 +181,59 @@ func (c *outbound) run() {
 
 // describeCause omits the ephemeral port from err, so that repeated failures compare equal.
 func describeCause(err error) string {
+	if errors.Is(err, io.EOF) {
+		return "closed by the peer"
+	}
 	if operation, ok := errors.AsType[*net.OpError](err); ok {
 		return operation.Op + ": " + operation.Err.Error()
 	}
 	return err.Error()
 }
 
-// dialAndSend sends on one socket until it fails. The error is never nil.
+// sendOnSharedSocket returns when the socket has failed or was replaced. Its reader reports the loss.
+func (c *outbound) sendOnSharedSocket(shared *session) {
+	_ = c.sendFrames(shared)
+	shared.socket.Close()
+	c.shared.CompareAndSwap(shared, nil)
+	wakeup.Notify(c.queueFilled)
+}
+
+// dialAndSend sends on a socket of its own until that fails or the peer's replaces it. The error is never nil.
 func (c *outbound) dialAndSend() (established bool, err error) {
-	dialer := net.Dialer{
-		Timeout: c.peer.profile.connectTimeout,
-		Control: func(_, _ string, socket syscall.RawConn) error {
-			return setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout)
-		},
-	}
+	dialer := net.Dialer{Timeout: c.peer.profile.connectTimeout}
 	socket, err := dialer.DialContext(c.transport.lifetime, "tcp", *c.peer.address.Load())
 	if err != nil {
 		return false, err
 	}
 	defer socket.Close()
 	defer context.AfterFunc(c.transport.lifetime, func() { socket.Close() })()
+	if err := setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout); err != nil {
+		return false, err
+	}
 	stream, err := c.performHandshake(socket)
 	if err != nil {
 		return false, err
 	}
 	c.stats.DialCount.Add(1)
-	return true, c.sendFrames(socket, stream)
+	c.isDialed.Store(true)
+	defer c.isDialed.Store(false)
+	ended, end := context.WithCancelCause(c.transport.lifetime)
+	defer end(nil)
+	c.transport.startGoroutine(func() {
+		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes)))
+		socket.Close()
+	})
+	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended})
 }
 
-func (c *outbound) performHandshake(socket net.Conn) (io.Writer, error) {
+func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 	config := c.transport.config
 	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return nil, err
 	}
 	var stream io.ReadWriter = socket
 	if config.Authenticator != nil {
-		secured := newTLSStream(socket, config.Authenticator.PeerDialConfig(c.peer.node))
+		secured := newTLSStream(tls.Client, socket, config.Authenticator.PeerDialConfig(c.peer.node))
 		if err := secured.Handshake(); err != nil {
 			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 				err = fmt.Errorf("%w: %w", errRejected, err)
@@ -210,32 +259,24 @@ func (c *outbound) performHandshake(socket net.Conn) (io.Writer, error) {
 }
 
 // sendFrames writes a whole chunk with one call, so writes grow with the load.
-func (c *outbound) sendFrames(socket net.Conn, stream io.Writer) error {
-	// The peer sends nothing after the handshake, so this read ends when the socket does.
-	closed := make(chan error, 1)
-	go func() {
-		_, err := io.Copy(io.Discard, socket)
-		if err == nil {
-			err = errors.New("closed by the peer")
-		}
-		closed <- err
-		socket.Close()
-	}()
+func (c *outbound) sendFrames(current *session) error {
 	var frames frameQueue
 	for {
-		if frames = c.swapQueue(frames.last[:0]); frames.byteCount == 0 {
-			select {
-			case <-c.queueFilled:
-				continue
-			case err := <-closed:
+		if shared := c.shared.Load(); shared != nil && shared != current {
+			return errMoved
+		}
+		if frames = c.swapQueue(frames.last[:0]); frames.byteCount > 0 {
+			if err := c.writeFrames(current.stream, frames); err != nil {
 				return err
 			}
 		}
-		if err := c.writeFrames(stream, frames); err != nil {
-			return err
-		}
 		if cap(frames.last) > maxRetainedBufferBytes {
 			frames.last = nil
+		}
+		select {
+		case <-c.queueFilled:
+		case <-current.ended.Done():
+			return context.Cause(current.ended)
 		}
 	}
 }

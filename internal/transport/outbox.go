@@ -36,6 +36,8 @@ type openFrame struct {
 	connection *outbound
 	// buffer is nil unless the frame is in Outbox.open.
 	buffer []byte
+	// isUrgent is set if the frame has a message for which wire.IsUrgent is true.
+	isUrgent bool
 }
 
 // NewOutbox returns an empty Outbox.
@@ -59,8 +61,9 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 		o.open = append(o.open, frame)
 	}
 	frame.buffer = wire.AppendMessage(frame.buffer, message)
+	frame.isUrgent = frame.isUrgent || wire.IsUrgent(message)
 	if len(frame.buffer) >= targetFrameBytes {
-		frame.connection.enqueue(frame.buffer)
+		frame.connection.enqueue(frame.buffer, true)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
 	}
 }
@@ -69,12 +72,12 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 func (o *Outbox) Flush() {
 	for _, frame := range o.open {
 		if len(frame.buffer) > frameHeaderBytes {
-			frame.connection.enqueue(frame.buffer)
+			frame.connection.enqueue(frame.buffer, frame.isUrgent)
 		}
 		if cap(frame.buffer) <= maxRetainedBufferBytes {
 			o.spareBuffers = append(o.spareBuffers, frame.buffer[:0])
 		}
-		frame.buffer = nil
+		frame.buffer, frame.isUrgent = nil, false
 	}
 	o.open = o.open[:0]
 }

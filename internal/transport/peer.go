@@ -20,6 +20,9 @@ type linkProfile struct {
 	// acknowledgeTimeout ends a connection whose sent data stays unacknowledged.
 	// Retransmission backoff would otherwise keep it silent after a partition heals.
 	acknowledgeTimeout time.Duration
+	// sharesSockets makes both directions use the socket that the lower node ID has dialed.
+	// Moving there can reorder frames, which would restart a change stream between the sites.
+	sharesSockets bool
 }
 
 var (
@@ -28,6 +31,7 @@ var (
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
 		connectTimeout:     500 * time.Millisecond,
 		acknowledgeTimeout: 1500 * time.Millisecond,
+		sharesSockets:      true,
 	}
 	// The window of one TCP connection carries about 15 MB/s at a 120 ms round trip.
 	crossSiteProfile = linkProfile{

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"syscall"
 	"time"
 
@@ -10,7 +11,11 @@ import (
 
 // setAcknowledgeTimeout makes the kernel end the connection when sent data stays
 // unacknowledged for timeout.
-func setAcknowledgeTimeout(socket syscall.RawConn, timeout time.Duration) error {
+func setAcknowledgeTimeout(connection net.Conn, timeout time.Duration) error {
+	socket, err := connection.(syscall.Conn).SyscallConn()
+	if err != nil {
+		return err
+	}
 	var optionErr error
 	controlErr := socket.Control(func(descriptor uintptr) {
 		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))

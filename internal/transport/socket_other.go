@@ -3,10 +3,10 @@
 package transport
 
 import (
-	"syscall"
+	"net"
 	"time"
 )
 
 // setAcknowledgeTimeout does nothing: only Linux has TCP_USER_TIMEOUT. Traffic
 // resumes after a partition at TCP's next retransmission.
-func setAcknowledgeTimeout(syscall.RawConn, time.Duration) error { return nil }
+func setAcknowledgeTimeout(net.Conn, time.Duration) error { return nil }

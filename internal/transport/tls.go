@@ -4,22 +4,24 @@ import (
 	"bufio"
 	"crypto/tls"
 	"net"
+	"sync"
 )
 
 const socketBufferBytes = 128 << 10
 
-// tlsStream is the dialing side of a TLS connection. crypto/tls makes one system
-// call per 16 KiB record; tlsStream combines the records of one Write.
+// tlsStream is one end of a TLS connection. crypto/tls makes one system call per
+// 16 KiB record; tlsStream combines the records of one Write, and reads ahead.
 type tlsStream struct {
 	*tls.Conn
-	socket *corkedSocket
+	socket *bufferedSocket
 }
 
-func newTLSStream(socket net.Conn, config *tls.Config) *tlsStream {
+// newTLSStream wraps socket with newEnd, which is tls.Client or tls.Server.
+func newTLSStream(newEnd func(net.Conn, *tls.Config) *tls.Conn, socket net.Conn, config *tls.Config) *tlsStream {
 	config = config.Clone()
 	config.DynamicRecordSizingDisabled = true
-	corked := &corkedSocket{Conn: socket}
-	return &tlsStream{Conn: tls.Client(corked, config), socket: corked}
+	buffered := &bufferedSocket{Conn: socket, reader: bufio.NewReaderSize(socket, readBufferBytes)}
+	return &tlsStream{Conn: newEnd(buffered, config), socket: buffered}
 }
 
 func (s *tlsStream) Write(data []byte) (int, error) {
@@ -27,36 +29,47 @@ func (s *tlsStream) Write(data []byte) (int, error) {
 	if len(data) <= recordBytes {
 		return s.Conn.Write(data)
 	}
-	if s.socket.buffer == nil {
-		s.socket.buffer = bufio.NewWriterSize(s.socket.Conn, socketBufferBytes)
-	}
-	s.socket.corked = true
+	s.socket.cork()
 	count, err := s.Conn.Write(data)
-	s.socket.corked = false
 	if err != nil {
 		return count, err
 	}
-	return count, s.socket.buffer.Flush()
+	return count, s.socket.uncork()
 }
 
-// corkedSocket buffers writes while corked is set.
-type corkedSocket struct {
+// bufferedSocket buffers all reads, and the writes between cork and uncork.
+type bufferedSocket struct {
 	net.Conn
-	corked bool
-	buffer *bufio.Writer
+	reader *bufio.Reader
+
+	// mutex is needed because crypto/tls also writes alerts from the reading goroutine.
+	mutex    sync.Mutex
+	isCorked bool
+	writer   *bufio.Writer
 }
 
-func (s *corkedSocket) Write(data []byte) (int, error) {
-	if s.corked {
-		return s.buffer.Write(data)
+func (s *bufferedSocket) Read(data []byte) (int, error) { return s.reader.Read(data) }
+
+func (s *bufferedSocket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isCorked {
+		return s.writer.Write(data)
 	}
 	return s.Conn.Write(data)
 }
 
-// bufferedSocket reads ahead, so that one system call serves many TLS records.
-type bufferedSocket struct {
-	net.Conn
-	buffer *bufio.Reader
+func (s *bufferedSocket) cork() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isCorked = true; s.writer == nil {
+		s.writer = bufio.NewWriterSize(s.Conn, socketBufferBytes)
+	}
 }
 
-func (s *bufferedSocket) Read(data []byte) (int, error) { return s.buffer.Read(data) }
+func (s *bufferedSocket) uncork() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isCorked = false
+	return s.writer.Flush()
+}

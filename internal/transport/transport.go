@@ -1,16 +1,16 @@
 // Package transport carries wire messages between nodes over TCP.
 //
-// Connections are one-directional: a node sends only on connections that it
-// dialed, and receives only on connections that it accepted. Each is dialed
-// when it first has something to send, or when the other site dials its counterpart
-// on the control or data lane.
+// A node dials a connection when it first has something to send on it, or when
+// the other site dials its counterpart on the control or data lane. Within a site,
+// the node with the higher ID then moves to the socket that its peer has dialed,
+// so that TCP's acknowledgments travel with the data in the other direction.
 //
 // Invariants:
 //   - Sending never blocks. Every connection has a bounded queue, and frames are
 //     dropped when it is full or the peer is unreachable.
 //   - A delivered message is intact, and comes from the named node of this
 //     deployment. With TLS, the node's certificate proves that.
-//   - While a connection lasts, one actor's messages for one peer, lane and shard
+//   - While a socket is in use, one actor's messages for one peer, lane and shard
 //     arrive in order.
 //   - Control messages have their own connection, so they never queue behind data.
 package transport
@@ -91,6 +91,8 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	stats      [laneCount]Stats
+	// writeLimiter spaces the writes that carry no urgent message.
+	writeLimiter *wakeup.Limiter
 
 	// peers is replaced, never modified.
 	peers  atomic.Pointer[map[kv.NodeID]*peer]
@@ -100,11 +102,15 @@ type Transport struct {
 	inbound map[inboundKey]net.Conn
 }
 
-const laneCount = wire.BulkLane + 1
+const (
+	laneCount = wire.BulkLane + 1
+	// limitedWritesPerSecond is shared by all peers. With 35 of them, each gets a write every 3.5 ms.
+	limitedWritesPerSecond = 10_000
+)
 
 // New returns a Transport without peers. It receives nothing until Serve is called.
 func New(config Config, handler Handler) *Transport {
-	t := &Transport{config: config, handler: handler, inbound: map[inboundKey]net.Conn{}}
+	t := &Transport{config: config, handler: handler, inbound: map[inboundKey]net.Conn{}, writeLimiter: wakeup.NewLimiter(limitedWritesPerSecond)}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[kv.NodeID]*peer{})
 	t.filter.Store(&Filter{})

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bytes"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -95,6 +96,42 @@ func TestClosedControlConnectionIsReportedAtBothEnds(t *testing.T) {
 	}
 }
 
+func TestNodesOfOneSiteShareASocketWithoutLosingMessages(t *testing.T) {
+	const messageCount = 100
+	for _, useTLS := range []bool{false, true} {
+		lower, higher := startPair(t, useTLS, false)
+		higher.SetPeer(1, lower.address, false)
+		// The higher node dials first, so that it has to move while it is sending.
+		for sequence := range uint64(messageCount) {
+			higher.sendMessages(1, &wire.EpochRequest{Sequence: sequence})
+			if sequence == 0 {
+				receiveValue(t, lower.received[wire.ControlLane])
+				lower.sendMessages(2, &wire.EpochRequest{})
+			}
+		}
+		receiveValue(t, higher.received[wire.ControlLane])
+		for range messageCount - 1 {
+			receiveValue(t, lower.received[wire.ControlLane])
+		}
+		waitUntil(t, "the higher node's socket is closed", func() bool {
+			lower.mutex.Lock()
+			defer lower.mutex.Unlock()
+			return len(lower.inbound) == 0
+		})
+		higher.sendMessages(1, &wire.EpochRequest{Sequence: messageCount})
+		receiveValue(t, lower.received[wire.ControlLane])
+		if dialCount := higher.GetStats(wire.ControlLane).DialCount.Load(); dialCount != 1 || len(lower.lost)+len(higher.lost) != 0 {
+			t.Fatalf("%d dials and %d reported losses, expected 1 and 0", dialCount, len(lower.lost)+len(higher.lost))
+		}
+		closed, survivor := lower, higher
+		if useTLS {
+			closed, survivor = higher, lower
+		}
+		closed.Close()
+		receiveValue(t, survivor.lost)
+	}
+}
+
 func TestSenderRedialsAReplacedPeer(t *testing.T) {
 	sender, receiver := startPair(t, false, false)
 	sender.sendMessages(2, &wire.EpochRequest{Sequence: 1})
@@ -162,7 +199,7 @@ func dialNode(t *testing.T, target *testNode, authenticator Authenticator, reque
 	}
 	stream := socket
 	if authenticator != nil {
-		stream = newTLSStream(socket, authenticator.PeerDialConfig(target.config.Node))
+		stream = newTLSStream(tls.Client, socket, authenticator.PeerDialConfig(target.config.Node))
 	}
 	if err := writeHandshake(stream, request); err != nil {
 		return nil, helloReply{}, err

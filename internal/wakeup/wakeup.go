@@ -1,6 +1,6 @@
-// Package wakeup merges the wake-ups that concurrent producers cause in their
-// consumers. When a node's workers run their batches side by side, each would
-// otherwise cause its own write to every peer and its own log sync.
+// Package wakeup merges the wake-ups that producers cause in their consumers,
+// each of which costs a socket write or a log sync. It delays signals by a
+// bounded time and never drops one.
 package wakeup
 
 import (
@@ -12,7 +12,8 @@ import (
 // provided that one of them finishes a batch in that time.
 const maxDelay = time.Millisecond
 
-// Coalescer defers signals while any producer is between Begin and End. A nil
+// Coalescer defers signals while any producer is between Begin and End, so that
+// workers that run their batches side by side share their writes. A nil
 // Coalescer defers nothing. It is safe for concurrent use.
 type Coalescer struct {
 	mutex         sync.Mutex
