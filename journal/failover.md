@@ -83,17 +83,29 @@ in place forever. So it ends once the standby has fallen behind and caught up, o
 - `rejoin` once reported 8 entries of 4,470: it finished before the primary had heard that there was anything
   to merge. The list of lost batches now goes out with the first beacon after a fork.
 
-## Deletions since the fork are not detected
+## Deletions since the fork
 
 `reconcile apply` compares a key's version with the fork timestamp. A deleted key has no version, so a lost `put`
-creates it again. These remedies were considered and not built; the limit is stated in the command's help.
+created it again. The first release candidate only documented that. The ordinary case shows why that is wrong:
+a client repeats its lost insert on the new primary, the row is processed and deleted, and `apply --all` brings it back.
 
-| Option | Problem |
+| Option | Verdict |
 |---|---|
-| Refuse every `put` of an absent key | Most lost transactions insert a row, so operators would always pass the flag. |
+| Refuse every `put` of an absent key | Most lost transactions insert a row, so operators would always pass the flag. Kept as the fallback. |
 | Consult the checkpoints' key lists | They are bounded, and under load are gone long before a lost site returns. |
 | Pin a snapshot at the fork | It ends when the replicas restart, and grows until the old primary rejoins. |
-| Record in each lost batch which keys existed at the fork | The best one, although it misses a key that was created and deleted later. The fork record is applied without I/O today, and would have to read the base. |
+| Record in each lost batch which keys existed at the fork | Misses the ordinary case above. |
+| Versioned deletion marks in the base's row format | Touches every read path, scans, digests and row diffs. |
+| **A system row per deleted key, added by the shard leader to the deleting transaction** | Chosen. It is an ordinary row, so checkpoints, restarts, row diffs and shipping needed no change. |
+
+The difficulty is when to stop, because a queue would otherwise leave a row per message for ever. The flag is on
+the timeline whose fork it serves, and an entry trusts tombstones only if a recording timeline has exactly its
+fork timestamp. A wrong decision to stop therefore costs an `--overwrite`, never a row. The flag is cleared before the
+sweep and not after it, and only once the standby has the last mark: a failover could otherwise make an entry pending
+again behind a standby's outdated copy of the flag.
+
+A first version put a "key exists" condition on every `add`. Its shared lock conflicts with the other applies' `Add`s
+on the same account, so the condition is on the tombstone instead.
 
 ## First measured times
 

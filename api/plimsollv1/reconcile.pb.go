@@ -92,7 +92,8 @@ type LostTransaction struct {
 	Complete      bool        `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
 	MissingShards []uint32    `protobuf:"varint,9,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	Mutations     []*Mutation `protobuf:"bytes,10,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// The keys of mutations that have been written since the fork. A key that is absent now is not listed.
+	// The keys of mutations that have been written or deleted since the fork. A pending entry
+	// also lists its absent keys if the record of deletions does not reach back to the fork.
 	ChangedKeys   [][]byte `protobuf:"bytes,11,rep,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

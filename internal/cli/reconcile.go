@@ -141,12 +141,12 @@ func newReconcileApplyCommand(a *app) *cobra.Command {
 		Long: `Write lost transactions to the primary, each atomically and at most once.
 
 An ID is an entry's ID, or the transaction ID that a client was given. Incomplete
-entries are refused. So is an entry that puts or deletes a key whose value was
-written since the fork, unless you pass --overwrite. A deletion since the fork
-leaves no version and is not detected: a put creates that key again. The
-transaction's original reads and conditions are not checked again.`,
+entries are refused. So is an entry that would replace or delete a value that was
+written since the fork, or create a key that was deleted since then, unless you
+pass --overwrite. The transaction's original reads and conditions are not checked
+again.`,
 	})
-	command.Flags().BoolVar(&s.overwrite, "overwrite", false, "replace values that have changed since the fork")
+	command.Flags().BoolVar(&s.overwrite, "overwrite", false, "undo writes and deletions made since the fork")
 	return command
 }
 

@@ -142,7 +142,7 @@ func (l *leader) observe() failover.Observation {
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
 		ProcedureTime: now - l.procedureSeenAt,
 		NextEpoch:     l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
-		WallTime: l.env.WallTime(), Random: l.env.Random,
+		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),
 	}
 }
 

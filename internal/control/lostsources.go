@@ -27,9 +27,28 @@ func (l *leader) sendLostSources() {
 		return
 	}
 	l.nextLostSources = l.env.Now() + lostSourcesInterval
-	if sources := l.listLostSources(); len(sources) > 0 {
-		l.env.Send(l.config.Self, &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: sources})
+	assignment := &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: l.listLostSources()}
+	if l.isReconciliationLogComplete() {
+		assignment.Tombstones = l.state.GetTombstoneState()
 	}
+	if len(assignment.Sources) > 0 || assignment.Tombstones != wire.Timeline_NONE {
+		l.env.Send(l.config.Self, assignment)
+	}
+}
+
+// isReconciliationLogComplete reports whether the other site has caught up on this
+// timeline, and neither site holds lost commits.
+func (l *leader) isReconciliationLogComplete() bool {
+	return l.state.LimitState == wire.LimitState_LIMIT_ENFORCED && l.link.getStandbyProgress(l.state.Mode.Timeline) != nil &&
+		l.shards.PendingCount == 0 && len(l.listLostSources()) == 0
+}
+
+func (l *leader) getFinishedTombstones() wire.Timeline_TombstoneState {
+	finished := l.mergeProgress.GetFinishedTombstones()
+	if finished == wire.Timeline_NONE || l.mergeProgress.Timeline != l.state.Mode.Timeline || !l.isReconciliationLogComplete() {
+		return wire.Timeline_NONE
+	}
+	return finished
 }
 
 func (l *leader) countLostBatches() (totalCount, unmergedCount uint64) {

@@ -2,13 +2,9 @@ package drill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/prometheus/common/expfmt"
-	"github.com/prometheus/common/model"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
@@ -96,39 +92,12 @@ func (t *trial) waitForStatus(node kv.NodeID, description string, isExpected fun
 func (t *trial) fetchMetric(nodes []kv.NodeID, name string, labelValues ...string) (sum float64) {
 	for _, node := range nodes {
 		t.waitUntil(fmt.Sprintf("the metrics of node %d", node), func(context.Context) error {
-			value, err := t.scrapeMetric(node, "plimsoll_"+name, labelValues)
+			value, err := t.cluster.FetchMetric(node, name, labelValues...)
 			sum += value
 			return err
 		})
 	}
 	return sum
-}
-
-func (t *trial) scrapeMetric(node kv.NodeID, name string, labelValues []string) (sum float64, err error) {
-	httpClient, baseURL, err := t.cluster.NewHTTPClient(node)
-	if err != nil {
-		return 0, err
-	}
-	response, err := httpClient.Get(baseURL + "/metrics")
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	parser := expfmt.NewTextParser(model.UTF8Validation)
-	families, err := parser.TextToMetricFamilies(response.Body)
-	if err != nil || families[name] == nil {
-		return 0, errors.Join(fmt.Errorf("metric %s is missing", name), err)
-	}
-	for _, series := range families[name].Metric {
-		isSelected := len(labelValues) == 0
-		for _, label := range series.Label {
-			isSelected = isSelected || slices.Contains(labelValues, label.GetValue())
-		}
-		if isSelected {
-			sum += series.GetCounter().GetValue() + series.GetGauge().GetValue()
-		}
-	}
-	return sum, nil
 }
 
 // waitForMetric waits until the result of fetchMetric is at least minimum.

@@ -82,6 +82,8 @@ type Observation struct {
 	// EpochCeiling is the highest epoch that either site is known to have reserved.
 	EpochCeiling kv.Epoch
 	WallTime     time.Time
+	// FinishedTombstones is the tombstone state that the collector has found may end, or NONE.
+	FinishedTombstones wire.Timeline_TombstoneState
 	// Random returns the ID for a new timeline.
 	Random func() uint64
 }
@@ -112,6 +114,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 		}
 	}
 	t.advanceLimit()
+	t.advanceTombstones()
 	return t.getResult()
 }
 

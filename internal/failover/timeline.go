@@ -59,6 +59,9 @@ func (t *transition) compareWithRemote() (relation, kv.Timestamp) {
 func (t *transition) startTimeline(isLossless bool) {
 	fork := t.Shards.Complete
 	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless}
+	if !isLossless {
+		timeline.Tombstones = wire.Timeline_RECORDING
+	}
 	t.enterTimeline(wire.Role_ROLE_PRIMARY, append(slices.Clone(t.state.Timelines), timeline), fork)
 	highest := max(t.EpochCeiling, fork.Epoch(), t.Shards.LastCommit.Epoch(), kv.Epoch(t.state.EpochFloor))
 	t.edit().EpochFloor = uint64(highest + epochGap)

@@ -70,3 +70,19 @@ func TestMergedRangesContainTheSameKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestTombstoneIsOnTheShardOfItsKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		key := rapid.SliceOfN(rapid.SampledFrom([]byte("{}ab")), 1, 6).Draw(t, "key")
+		list := kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte("put")}).Append(kv.Mutation{Kind: kv.Delete, Key: key}).
+			Append(kv.Mutation{Kind: kv.Delete, Key: []byte(kv.SystemKeyPrefix + "system")})
+		added := slices.Collect(list.WithTombstones().All())[3:]
+		if len(added) != 1 || added[0].Kind != kv.Put || !kv.TombstoneRange().Contains(added[0].Key) {
+			t.Fatalf("the added mutations are %v, expected one Put of a tombstone", added)
+		}
+		shardCount := rapid.IntRange(1, kv.MaxShardCount).Draw(t, "shardCount")
+		if shard, expected := kv.ShardOfKey(added[0].Key, shardCount), kv.ShardOfKey(key, shardCount); shard != expected {
+			t.Fatalf("the tombstone of %q is on shard %d, expected %d", key, shard, expected)
+		}
+	})
+}

@@ -29,8 +29,15 @@ func findHashTag(key []byte) (tag []byte, prefixLength int) {
 
 // ShardOfKey returns the shard that stores key.
 func ShardOfKey(key []byte, shardCount int) ShardID {
+	return ShardID(hashTag(key) % uint64(shardCount))
+}
+
+func hashTag(key []byte) uint64 {
+	if isTombstoneKey(key) {
+		return binary.BigEndian.Uint64(key[len(tombstonePrefix):])
+	}
 	tag, _ := findHashTag(key)
-	return ShardID(xxhash.Sum64(tag) % uint64(shardCount))
+	return xxhash.Sum64(tag)
 }
 
 // ShardOfRange returns the shard that stores all of r. It returns false if the

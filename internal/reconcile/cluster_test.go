@@ -41,6 +41,12 @@ func (c testCluster) loseCommits(primary, standby string, write func()) {
 	c.runCommand("local", "link", "--cut")
 	write()
 	c.runCommand("promote", "--force", "--site", standby)
+	c.rejoin(primary, standby)
+}
+
+// rejoin makes primary the standby of the promoted site, and waits until all lost commits are in the log.
+func (c testCluster) rejoin(primary, standby string, flags ...string) {
+	c.t.Helper()
 	c.runCommand("local", "link", "--heal")
 	c.require(c.WaitUntil(c.t.Context(), c.NodeIDsOf(primary), func(status *pb.SiteStatus) error {
 		if status.Role != pb.SiteRole_FENCED {
@@ -48,7 +54,7 @@ func (c testCluster) loseCommits(primary, standby string, write func()) {
 		}
 		return nil
 	}))
-	c.runCommand("rejoin", "--site", primary)
+	c.runCommand(append([]string{"rejoin", "--site", primary}, flags...)...)
 	c.require(c.WaitUntil(c.t.Context(), c.NodeIDsOf(standby), func(status *pb.SiteStatus) error {
 		if status.LostBatchCount > 0 {
 			return fmt.Errorf("%d lost batches have not been discarded", status.LostBatchCount)
@@ -132,8 +138,8 @@ func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
 		target.requireBalance(1)
 		page, err := target.connect().ListLostTransactions(t.Context(), &pb.ListLostTransactionsRequest{PendingOnly: true})
 		target.require(err)
-		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 2 {
-			t.Fatalf("got the pending entries %v, expected %d whose two existing keys count as changed", page.Transactions, transferCount-1)
+		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 3 {
+			t.Fatalf("got the pending entries %v, expected %d whose keys all count as changed", page.Transactions, transferCount-1)
 		}
 		target.runCommand("reconcile", "apply", "--all")
 		if restored := target.requireEntries(pb.LostTransaction_APPLIED); !slices.Equal(restored, ids) {

@@ -38,13 +38,23 @@ type Collector struct {
 	state      *wire.SiteState
 	visibleCut kv.Timestamp
 
-	sources     []*source
+	sources []*source
+	// sweeper is nil unless the tombstones need attention.
+	sweeper     *sweeper
 	assignedAt  time.Duration
 	commitCount int
 }
 
+// task paces one sequence of gateway calls.
+type task struct {
+	// isBusy is set while a job or a gateway call is in flight.
+	isBusy   bool
+	nextStep time.Duration
+}
+
 // source is the collector's position in one shard's lost batches.
 type source struct {
+	task
 	*wire.LostSource
 	// mergedSequence is the last batch whose rows are committed, and mergedCount counts such batches.
 	mergedSequence uint64
@@ -62,9 +72,6 @@ type source struct {
 	sequence   uint64
 	batchCount uint32
 	rows       []*pb.Mutation
-	// isBusy is set while a job or a gateway call is in flight.
-	isBusy   bool
-	nextStep time.Duration
 }
 
 // NewCollector returns the actor that wraps target, the gateway of node self.
@@ -83,7 +90,7 @@ func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
 		return
 	case *wire.SiteState:
 		if message.Mode.Version != c.state.GetMode().GetVersion() {
-			c.sources, c.visibleCut = nil, 0
+			c.sources, c.sweeper, c.visibleCut = nil, nil, 0
 		}
 		c.state = message
 	case *wire.SiteProgress:
@@ -97,9 +104,10 @@ func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (c *Collector) Tick() {
 	if c.env.Now()-c.assignedAt >= assignmentTimeout {
-		c.sources = nil
+		c.sources, c.sweeper = nil, nil
 	}
 	c.advanceSources()
+	c.advanceSweep()
 	c.Gateway.Tick()
 }
 
@@ -111,7 +119,7 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 	for _, s := range c.sources {
 		known[s.ID()] = s
 	}
-	progress := &wire.MergeProgress{Timeline: assignment.Timeline}
+	progress := &wire.MergeProgress{Timeline: assignment.Timeline, FinishedTombstones: c.assignSweep(assignment.Tombstones)}
 	c.sources, c.assignedAt = nil, c.env.Now()
 	for _, assigned := range assignment.Sources {
 		s := known[assigned.ID()]
@@ -223,14 +231,18 @@ func (c *Collector) commitRows(s *source) {
 		byteCount += len(s.rows[rowCount].Value)
 	}
 	c.commitCount++
-	c.callGateway(s, &pb.Request{Commit: &pb.CommitRequest{
-		TransactionId: newTransactionID(c.GetEpoch(), c.env.Random()),
-		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: s.rows[:rowCount],
-	}}, func(response *pb.Response) {
+	c.callGateway(&s.task, c.newCommitRequest(s.rows[:rowCount]), func(response *pb.Response) {
 		if c.commitCount--; response.Error == nil {
 			s.rows = s.rows[rowCount:]
 		}
 	})
+}
+
+func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {
+	return &pb.Request{Commit: &pb.CommitRequest{
+		TransactionId: newTransactionID(c.GetEpoch(), c.env.Random()),
+		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: mutations,
+	}}
 }
 
 // placeBarrier takes a fresh timestamp. It does so even if nothing was written,
@@ -238,14 +250,14 @@ func (c *Collector) commitRows(s *source) {
 func (c *Collector) placeBarrier(s *source) {
 	sequence := s.mergedSequence
 	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline}}
-	c.callGateway(s, &pb.Request{Begin: request}, func(response *pb.Response) {
+	c.callGateway(&s.task, &pb.Request{Begin: request}, func(response *pb.Response) {
 		if response.Error == nil {
 			s.barrier, s.barrierSequence = kv.Timestamp(response.Begin.ReadPoint.Timestamp), sequence
 		}
 	})
 }
 
-func (c *Collector) callGateway(s *source, request *pb.Request, done func(*pb.Response)) {
+func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Response)) {
 	s.isBusy = true
 	sink := gateway.SinkFunc(func(response *pb.Response) {
 		// The gateway may not be called from within Reply.

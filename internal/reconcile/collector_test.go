@@ -1,10 +1,13 @@
 package reconcile
 
 import (
+	"bytes"
 	"testing"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -33,4 +36,30 @@ func TestCollectorStartsOverWithNewLeader(t *testing.T) {
 	requireFetch(3)
 	assignLeader(3)
 	requireFetch(0)
+}
+
+func TestSweeperFindsPendingEntryAtAnyPageBoundary(t *testing.T) {
+	const entryCount = 3
+	for pendingIndex := range entryCount + 1 {
+		var rows []*pb.Row
+		for index := range entryCount {
+			id := entryID{timestamp: kv.Timestamp(index + 1)}
+			for shard := range byte(2) {
+				rows = append(rows, &pb.Row{Key: append(id.getPrefix(), 0, shard, 0, 0)})
+			}
+			if index != pendingIndex {
+				rows = append(rows, &pb.Row{Key: id.getMarkKey(), Value: []byte{byte(pb.LostTransaction_APPLIED)}})
+			}
+		}
+		for boundary := 1; boundary < len(rows); boundary++ {
+			s := &sweeper{}
+			isSettled := s.skipSettledEntries(&pb.ScanResponse{Rows: rows[:boundary], NextKey: rows[boundary].Key}) &&
+				s.skipSettledEntries(&pb.ScanResponse{Rows: rows[boundary:]})
+			pendingPrefix := entryID{timestamp: kv.Timestamp(pendingIndex + 1)}.getPrefix()
+			if isSettled != (pendingIndex == entryCount) || !isSettled && !bytes.HasPrefix(s.remaining.Start, pendingPrefix) {
+				t.Fatalf("with entry %d pending and a page of %d rows, the log is settled: %t, and the search resumes at %q",
+					pendingIndex, boundary, isSettled, s.remaining.Start)
+			}
+		}
+	}
 }

@@ -104,9 +104,12 @@ func decodeChunk(row *pb.Row) (*wire.LostChunk, error) {
 	return chunk, nil
 }
 
-// appendMutations appends the public form of packed to mutations.
+// appendMutations appends the public form of packed to mutations, without the tombstones that the shard added.
 func appendMutations(mutations []*pb.Mutation, packed kv.Mutations) []*pb.Mutation {
 	for source := range packed.All() {
+		if kv.IsSystemKey(source.Key) {
+			continue
+		}
 		mutation := &pb.Mutation{Kind: pb.Mutation_DELETE, Key: source.Key}
 		switch source.Kind {
 		case kv.Put:

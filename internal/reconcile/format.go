@@ -12,6 +12,8 @@
 //   - A shard discards a lost batch only after both sites hold its rows.
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that there is no mark.
+//   - From a fork until none of its entries can be pending, deletions leave tombstones.
+//     Without them, an absent key counts as deleted since the fork.
 //   - This package's own transactions never become entries. If a failover loses
 //     an apply, it loses the mark with it, and the original entry is pending again.
 package reconcile

@@ -8,14 +8,13 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
 	defaultPageSize = 1000
 	// MaxPageSize bounds the entries of one list or settle request.
 	MaxPageSize = 10_000
-	// keysPerRead bounds one Get request.
-	keysPerRead = 1000
 )
 
 // Log reads and settles the reconciliation log. It is safe for concurrent use.
@@ -23,6 +22,8 @@ type Log struct {
 	// Call serves one request on the primary, with access to system keys. A
 	// response with an error comes back as a gRPC status error.
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
+	// GetTimelines returns the site's history.
+	GetTimelines func(context.Context) ([]*wire.Timeline, error)
 }
 
 // InvalidRequestError reports a request that is malformed or too large.
@@ -121,42 +122,4 @@ func (log Log) readEntries(ctx context.Context, keys kv.Range, limit int) (entri
 	}
 	entries, err = DecodeEntries(rows)
 	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, err
-}
-
-func (log Log) findChangedKeys(ctx context.Context, entries []*pb.LostTransaction) error {
-	var keys [][]byte
-	for _, entry := range entries {
-		for _, mutation := range entry.Mutations {
-			keys = append(keys, mutation.Key)
-		}
-	}
-	versions, err := log.readVersions(ctx, keys)
-	if err != nil {
-		return err
-	}
-	for _, entry := range entries {
-		for index, mutation := range entry.Mutations {
-			if versions[index] > entry.ForkTimestamp {
-				entry.ChangedKeys = append(entry.ChangedKeys, mutation.Key)
-			}
-		}
-		versions = versions[len(entry.Mutations):]
-	}
-	return nil
-}
-
-// readVersions returns the latest version of each key, or zero if it is absent.
-func (log Log) readVersions(ctx context.Context, keys [][]byte) ([]uint64, error) {
-	versions := make([]uint64, 0, len(keys))
-	for len(versions) < len(keys) {
-		rest := keys[len(versions):]
-		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: rest[:min(len(rest), keysPerRead)]}})
-		if err != nil {
-			return nil, err
-		}
-		for _, value := range response.Get.Values {
-			versions = append(versions, value.Version)
-		}
-	}
-	return versions, nil
 }

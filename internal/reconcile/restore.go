@@ -24,7 +24,7 @@ func (log Log) Restore(ctx context.Context, rows []*pb.Row) error {
 
 // convertRestoredRow returns the value to store for row. Versions are not
 // comparable between deployments, so the fork timestamp becomes zero, and every
-// existing key counts as changed since the fork.
+// key counts as changed since the fork.
 func convertRestoredRow(row *pb.Row) ([]byte, error) {
 	if !bytes.HasPrefix(row.Key, []byte(keyPrefix)) {
 		return nil, fmt.Errorf("key %.80q is not in the reconciliation log", row.Key)

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
@@ -29,10 +31,14 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 		return nil, InvalidRequestError{fmt.Errorf("the request has %d IDs, and the limit is %d", len(request.Ids), MaxPageSize)}
 	}
 	response := &pb.SettleLostTransactionsResponse{Errors: make([]string, len(request.Ids))}
+	timelines, err := log.GetTimelines(ctx)
+	if err != nil {
+		return nil, err
+	}
 	// A window of entries is in memory at a time.
 	for first := 0; first < len(request.Ids); first += settleConcurrency {
 		end := min(first+settleConcurrency, len(request.Ids))
-		for offset, err := range log.settleWindow(ctx, request, request.Ids[first:end]) {
+		for offset, err := range log.settleWindow(ctx, request, request.Ids[first:end], timelines) {
 			if err != nil {
 				response.Errors[first+offset] = status.Convert(err).Message()
 			}
@@ -42,7 +48,7 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 }
 
 // settleWindow settles entries concurrently, except those whose order matters.
-func (log Log) settleWindow(ctx context.Context, request *pb.SettleLostTransactionsRequest, ids []string) []error {
+func (log Log) settleWindow(ctx context.Context, request *pb.SettleLostTransactionsRequest, ids []string, timelines []*wire.Timeline) []error {
 	entries, errs := make([]*pb.LostTransaction, len(ids)), make([]error, len(ids))
 	var group errgroup.Group
 	for index, id := range ids {
@@ -58,7 +64,9 @@ func (log Log) settleWindow(ctx context.Context, request *pb.SettleLostTransacti
 			continue
 		}
 		if request.State == pb.LostTransaction_APPLIED {
-			if hasConflict(running, entry.Mutations) {
+			// Without tombstones, an Add needs a condition on its own key, which excludes other Adds.
+			addsCommute := request.Overwrite || failover.HasTombstonesSince(timelines, kv.Timestamp(entry.ForkTimestamp))
+			if hasConflict(running, entry.Mutations, addsCommute) {
 				_ = group.Wait()
 				clear(running)
 			}
@@ -75,10 +83,10 @@ func (log Log) settleWindow(ctx context.Context, request *pb.SettleLostTransacti
 	return errs
 }
 
-// hasConflict reports whether mutations write a key in running. Adds commute.
-func hasConflict(running map[string]pb.Mutation_Kind, mutations []*pb.Mutation) bool {
+// hasConflict reports whether mutations write a key in running.
+func hasConflict(running map[string]pb.Mutation_Kind, mutations []*pb.Mutation, addsCommute bool) bool {
 	for _, mutation := range mutations {
-		if kind, exists := running[string(mutation.Key)]; exists && (kind != pb.Mutation_ADD || mutation.Kind != pb.Mutation_ADD) {
+		if kind, exists := running[string(mutation.Key)]; exists && (!addsCommute || kind != pb.Mutation_ADD || mutation.Kind != pb.Mutation_ADD) {
 			return true
 		}
 	}
@@ -109,8 +117,10 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 	}
 	err := retryCommit(func() error { return log.commitSettlement(ctx, entry, request) })
 	switch failure := getFailure(err); {
-	case failure.GetCode() == pb.Error_CONDITION_FAILED && kv.IsSystemKey(failure.Key):
+	case failure.GetCode() == pb.Error_CONDITION_FAILED && KeyRange().Contains(failure.Key):
 		return errors.New("the entry has just been applied or dismissed by another request")
+	case failure.GetCode() == pb.Error_CONDITION_FAILED:
+		return errors.New("one of the entry's keys has just been written or deleted; nothing was applied")
 	case failure.GetCode() == pb.Error_OUTCOME_UNKNOWN:
 		return fmt.Errorf("%s; repeating the request is safe", failure.Message)
 	}
@@ -167,27 +177,4 @@ func (log Log) commit(ctx context.Context, conditions []*pb.Condition, mutations
 		ReadPoint:     &pb.ReadPoint{Timeline: point.Timeline}, Conditions: conditions, Mutations: mutations,
 	}})
 	return err
-}
-
-// requireUnchangedKeys returns the conditions that keep entry from overwriting a
-// write made since the fork. An Add overwrites nothing.
-func (log Log) requireUnchangedKeys(ctx context.Context, entry *pb.LostTransaction) ([]*pb.Condition, error) {
-	var keys [][]byte
-	for _, mutation := range entry.Mutations {
-		if mutation.Kind != pb.Mutation_ADD {
-			keys = append(keys, mutation.Key)
-		}
-	}
-	versions, err := log.readVersions(ctx, keys)
-	if err != nil {
-		return nil, err
-	}
-	conditions := make([]*pb.Condition, len(keys))
-	for index, key := range keys {
-		if versions[index] > entry.ForkTimestamp {
-			return nil, fmt.Errorf("key %q has changed since the fork; pass --overwrite to replace its value", key)
-		}
-		conditions[index] = &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: key, Version: versions[index]}
-	}
-	return conditions, nil
 }

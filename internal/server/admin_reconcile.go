@@ -8,13 +8,20 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 func (a adminService) getReconciliationLog() reconcile.Log {
-	return reconcile.Log{Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-		return a.server.frontend.callGateway(ctx, request, true)
-	}}
+	return reconcile.Log{
+		Call: func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+			return a.server.frontend.callGateway(ctx, request, true)
+		},
+		GetTimelines: func(ctx context.Context) ([]*wire.Timeline, error) {
+			return queryAgent(ctx, a.server, func(agent *control.Agent) []*wire.Timeline { return agent.GetState().GetTimelines() })
+		},
+	}
 }
 
 func convertLogError(err error) error {

@@ -39,9 +39,19 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 		return
 	}
 	t := &transaction{id: id, request: request, coordinator: from, claim: newClaim(request)}
+	if l.isRecordingDeletions() {
+		t.claim.Mutations = t.claim.Mutations.WithTombstones()
+	}
 	l.transactions[id] = t
 	l.replica.worker.recordActivity()
 	l.tryVote(t, nil)
+}
+
+// isRecordingDeletions reports whether deletions must leave tombstones. The log
+// can be on a timeline that this node has not heard of yet, which may need them.
+func (l *leader) isRecordingDeletions() bool {
+	w := l.replica.worker
+	return w.isRecordingDeletions || w.site.GetMode().GetTimeline() != l.mode.Timeline
 }
 
 func (l *leader) isLogSaturated() bool {

@@ -57,6 +57,8 @@ type Worker struct {
 	site        *wire.SiteState
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
+	// isRecordingDeletions is derived from site.
+	isRecordingDeletions bool
 
 	epochs    epochRequests
 	reporting reportingState
@@ -169,6 +171,7 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 
 func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site, w.remoteNodes = site, site.ListRemoteNodes()
+	w.isRecordingDeletions = site.GetTombstoneState() == wire.Timeline_RECORDING
 	w.host.SetNodes(site.ListLocalNodes())
 	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())
 	for _, r := range w.replicas {

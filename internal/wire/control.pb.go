@@ -809,11 +809,13 @@ func (x *LostSource) GetRemote() bool {
 }
 
 // LostSources goes from a primary's control leader to the collector on its
-// gateway's loop, periodically while there are any.
+// gateway's loop, periodically while it has work.
 type LostSources struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timeline      uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Sources       []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Sources  []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// Set while neither site can add an entry to the reconciliation log.
+	Tombstones    Timeline_TombstoneState `protobuf:"varint,3,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -862,14 +864,23 @@ func (x *LostSources) GetSources() []*LostSource {
 	return nil
 }
 
+func (x *LostSources) GetTombstones() Timeline_TombstoneState {
+	if x != nil {
+		return x.Tombstones
+	}
+	return Timeline_NONE
+}
+
 // MergeProgress answers LostSources. Each batch_count is the number of the
 // source's batches that are in the reconciliation log.
 type MergeProgress struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timeline      uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	Sources       []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Sources  []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
+	// LostSources.tombstones, once that state may end.
+	FinishedTombstones Timeline_TombstoneState `protobuf:"varint,3,opt,name=finished_tombstones,json=finishedTombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"finished_tombstones,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *MergeProgress) Reset() {
@@ -914,6 +925,13 @@ func (x *MergeProgress) GetSources() []*LostSource {
 		return x.Sources
 	}
 	return nil
+}
+
+func (x *MergeProgress) GetFinishedTombstones() Timeline_TombstoneState {
+	if x != nil {
+		return x.FinishedTombstones
+	}
+	return Timeline_NONE
 }
 
 // LostChunk is a value in the reconciliation log: a piece of one shard's part of a lost transaction.
@@ -1179,13 +1197,17 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
 	"batchCount\x12\x16\n" +
-	"\x06remote\x18\x04 \x01(\bR\x06remote\"^\n" +
+	"\x06remote\x18\x04 \x01(\bR\x06remote\"\xa6\x01\n" +
 	"\vLostSources\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
-	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\"`\n" +
+	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12F\n" +
+	"\n" +
+	"tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
+	"tombstones\"\xb9\x01\n" +
 	"\rMergeProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
-	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\"\xeb\x01\n" +
+	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
+	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\"\xeb\x01\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -1244,8 +1266,9 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*SiteProgress)(nil),                // 19: plimsoll.wire.SiteProgress
 	(*SiteSummary)(nil),                 // 20: plimsoll.wire.SiteSummary
 	(*Member)(nil),                      // 21: plimsoll.wire.Member
-	(*plimsollv1.ProcedureRequest)(nil), // 22: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 23: plimsoll.v1.Procedure
+	(Timeline_TombstoneState)(0),        // 22: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil), // 23: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 24: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	16, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
@@ -1262,14 +1285,16 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	9,  // 11: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
 	10, // 12: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
 	10, // 13: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	10, // 14: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	22, // 15: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	23, // 16: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	22, // 14: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	10, // 15: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	22, // 16: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	23, // 17: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	24, // 18: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

@@ -187,6 +187,59 @@ func (Refill) EnumDescriptor() ([]byte, []int) {
 	return file_internal_wire_site_proto_rawDescGZIP(), []int{2}
 }
 
+// Tombstones tell `reconcile apply` which keys were deleted after a fork. The
+// primary's history decides; a standby's copy can be at an earlier state.
+type Timeline_TombstoneState int32
+
+const (
+	Timeline_NONE Timeline_TombstoneState = 0
+	// No commit that this fork has lost is pending, and the tombstones are being deleted.
+	Timeline_OBSOLETE Timeline_TombstoneState = 1
+	// Every deletion above fork_timestamp leaves a tombstone.
+	Timeline_RECORDING Timeline_TombstoneState = 2
+)
+
+// Enum value maps for Timeline_TombstoneState.
+var (
+	Timeline_TombstoneState_name = map[int32]string{
+		0: "NONE",
+		1: "OBSOLETE",
+		2: "RECORDING",
+	}
+	Timeline_TombstoneState_value = map[string]int32{
+		"NONE":      0,
+		"OBSOLETE":  1,
+		"RECORDING": 2,
+	}
+)
+
+func (x Timeline_TombstoneState) Enum() *Timeline_TombstoneState {
+	p := new(Timeline_TombstoneState)
+	*p = x
+	return p
+}
+
+func (x Timeline_TombstoneState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Timeline_TombstoneState) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_wire_site_proto_enumTypes[3].Descriptor()
+}
+
+func (Timeline_TombstoneState) Type() protoreflect.EnumType {
+	return &file_internal_wire_site_proto_enumTypes[3]
+}
+
+func (x Timeline_TombstoneState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Timeline_TombstoneState.Descriptor instead.
+func (Timeline_TombstoneState) EnumDescriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{1, 0}
+}
+
 type Fence_Cause int32
 
 const (
@@ -234,11 +287,11 @@ func (x Fence_Cause) String() string {
 }
 
 func (Fence_Cause) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_wire_site_proto_enumTypes[3].Descriptor()
+	return file_internal_wire_site_proto_enumTypes[4].Descriptor()
 }
 
 func (Fence_Cause) Type() protoreflect.EnumType {
-	return &file_internal_wire_site_proto_enumTypes[3]
+	return &file_internal_wire_site_proto_enumTypes[4]
 }
 
 func (x Fence_Cause) Number() protoreflect.EnumNumber {
@@ -331,7 +384,8 @@ type Timeline struct {
 	// Zero for the first timeline.
 	ForkTimestamp uint64 `protobuf:"varint,2,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// It began with a switchover, so it contains every commit of its parent.
-	Lossless      bool `protobuf:"varint,3,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Lossless      bool                    `protobuf:"varint,3,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Tombstones    Timeline_TombstoneState `protobuf:"varint,4,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -385,6 +439,13 @@ func (x *Timeline) GetLossless() bool {
 		return x.Lossless
 	}
 	return false
+}
+
+func (x *Timeline) GetTombstones() Timeline_TombstoneState {
+	if x != nil {
+		return x.Tombstones
+	}
+	return Timeline_NONE
 }
 
 type Member struct {
@@ -1630,11 +1691,18 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
-	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\"]\n" +
+	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\"\xde\x01\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
-	"\blossless\x18\x03 \x01(\bR\blossless\"\xa6\x01\n" +
+	"\blossless\x18\x03 \x01(\bR\blossless\x12F\n" +
+	"\n" +
+	"tombstones\x18\x04 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
+	"tombstones\"7\n" +
+	"\x0eTombstoneState\x12\b\n" +
+	"\x04NONE\x10\x00\x12\f\n" +
+	"\bOBSOLETE\x10\x01\x12\r\n" +
+	"\tRECORDING\x10\x02\"\xa6\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
@@ -1780,60 +1848,62 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 	return file_internal_wire_site_proto_rawDescData
 }
 
-var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
 	(Refill)(0),                  // 2: plimsoll.wire.Refill
-	(Fence_Cause)(0),             // 3: plimsoll.wire.Fence.Cause
-	(*Mode)(nil),                 // 4: plimsoll.wire.Mode
-	(*Timeline)(nil),             // 5: plimsoll.wire.Timeline
-	(*Member)(nil),               // 6: plimsoll.wire.Member
-	(*Placement)(nil),            // 7: plimsoll.wire.Placement
-	(*SiteState)(nil),            // 8: plimsoll.wire.SiteState
-	(*Fence)(nil),                // 9: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 10: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 11: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 12: plimsoll.wire.SiteProgress
-	(*ShardBacklog)(nil),         // 13: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 14: plimsoll.wire.Liveness
-	(*ConnectionLost)(nil),       // 15: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 16: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 17: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 18: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 19: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 20: plimsoll.v1.Procedure
+	(Timeline_TombstoneState)(0), // 3: plimsoll.wire.Timeline.TombstoneState
+	(Fence_Cause)(0),             // 4: plimsoll.wire.Fence.Cause
+	(*Mode)(nil),                 // 5: plimsoll.wire.Mode
+	(*Timeline)(nil),             // 6: plimsoll.wire.Timeline
+	(*Member)(nil),               // 7: plimsoll.wire.Member
+	(*Placement)(nil),            // 8: plimsoll.wire.Placement
+	(*SiteState)(nil),            // 9: plimsoll.wire.SiteState
+	(*Fence)(nil),                // 10: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 11: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 12: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 13: plimsoll.wire.SiteProgress
+	(*ShardBacklog)(nil),         // 14: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 15: plimsoll.wire.Liveness
+	(*ConnectionLost)(nil),       // 16: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 17: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 18: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 19: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 20: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 21: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
-	4,  // 1: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
-	5,  // 2: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
-	6,  // 3: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
-	7,  // 4: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
-	7,  // 5: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
-	1,  // 6: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	9,  // 7: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	10, // 8: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	20, // 9: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	20, // 10: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	11, // 11: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	3,  // 12: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 13: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	5,  // 14: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	7,  // 15: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 16: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	9,  // 17: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	7,  // 18: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	7,  // 19: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	13, // 20: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	2,  // 21: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	18, // 22: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	3,  // 1: plimsoll.wire.Timeline.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	5,  // 2: plimsoll.wire.SiteState.mode:type_name -> plimsoll.wire.Mode
+	6,  // 3: plimsoll.wire.SiteState.timelines:type_name -> plimsoll.wire.Timeline
+	7,  // 4: plimsoll.wire.SiteState.members:type_name -> plimsoll.wire.Member
+	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
+	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
+	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
+	10, // 8: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	11, // 9: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	21, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	21, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	12, // 12: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	4,  // 13: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 14: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 15: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 16: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 17: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	10, // 18: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	8,  // 19: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 20: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	14, // 21: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	2,  // 22: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	19, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -1846,7 +1916,7 @@ func file_internal_wire_site_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,

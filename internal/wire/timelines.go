@@ -23,3 +23,11 @@ func FindLowestFork(descendants []*Timeline) kv.Timestamp {
 	}
 	return lowest
 }
+
+// GetTombstoneState returns the most demanding state among the site's timelines.
+func (state *SiteState) GetTombstoneState() (highest Timeline_TombstoneState) {
+	for _, timeline := range state.Timelines {
+		highest = max(highest, timeline.Tombstones)
+	}
+	return highest
+}
