@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"bytes"
 	"fmt"
 	"slices"
@@ -131,7 +132,7 @@ func TestPinReachesAllReplicasAndAwaitsLeaders(t *testing.T) {
 func TestCollectDigestsReportsDeadReplicas(t *testing.T) {
 	h := newHarness(t)
 	var digests []ReplicaDigest
-	h.gateway.CollectDigests(77, func(result []ReplicaDigest) { digests = result })
+	h.gateway.CollectDigests(t.Context(), 77, func(result []ReplicaDigest) { digests = result })
 	for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
 		if pin.To != 3 {
 			h.deliver(pin.To, &wire.ReadResult{RequestId: pin.Message.RequestId})
@@ -145,5 +146,56 @@ func TestCollectDigestsReportsDeadReplicas(t *testing.T) {
 	requireEqual(t, "digest count", len(digests), 3*testShardCount)
 	for _, digest := range digests {
 		requireEqual(t, "has failed", digest.Failure != "", digest.Node == 3)
+	}
+}
+
+// answerDigestPage answers the pin and then the page request of every replica.
+func answerDigestPage(h *harness, expectedStart, nextKey string) {
+	h.Helper()
+	for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
+		h.deliver(pin.To, &wire.ReadResult{RequestId: pin.Message.RequestId})
+	}
+	for _, request := range takeMessages[*wire.Digest](h, 3*testShardCount) {
+		requireEqual(h, "start key", string(request.Message.StartKey), expectedStart)
+		digest := string(request.Message.PreviousDigest) + "page "
+		h.deliver(request.To, &wire.DigestResult{RequestId: request.Message.RequestId, Digest: []byte(digest), RowCount: 2, NextKey: []byte(nextKey)})
+	}
+}
+
+func TestCollectDigestsTimesOutPerPage(t *testing.T) {
+	h := newHarness(t)
+	var digests []ReplicaDigest
+	h.gateway.CollectDigests(t.Context(), 77, func(result []ReplicaDigest) { digests = result })
+	for _, page := range [][2]string{{"", "m"}, {"m", "t"}, {"t", ""}} {
+		h.env.Clock += digestTimeout * 2 / 3
+		answerDigestPage(h, page[0], page[1])
+		h.gateway.Tick()
+	}
+	requireEqual(t, "digest count", len(digests), 3*testShardCount)
+	for _, digest := range digests {
+		requireEqual(t, "failure", digest.Failure, "")
+		requireEqual(t, "digest", string(digest.Digest), "page page page ")
+		requireEqual(t, "row count", digest.RowCount, 6)
+	}
+}
+
+func TestCollectDigestsFailsIfPagesAreMissing(t *testing.T) {
+	for name, interrupt := range map[string]func(h *harness, cancel func()){
+		"cancellation": func(h *harness, cancel func()) { cancel(); answerDigestPage(h, "m", "t") },
+		"timeout":      func(h *harness, _ func()) { h.env.Clock += digestTimeout; h.gateway.Tick() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			var digests []ReplicaDigest
+			h.gateway.CollectDigests(ctx, 77, func(result []ReplicaDigest) { digests = result })
+			answerDigestPage(h, "", "m")
+			interrupt(h, cancel)
+			requireEqual(t, "digest count", len(digests), 3*testShardCount)
+			for _, digest := range digests {
+				requireEqual(t, "has failed", digest.Failure != "", true)
+			}
+		})
 	}
 }

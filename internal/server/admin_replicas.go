@@ -28,7 +28,7 @@ func (a adminService) CollectDigests(ctx context.Context, request *pb.CollectDig
 		return nil, status.Error(codes.InvalidArgument, "timestamp is 0, and must come from PinSnapshot")
 	}
 	return callLoop(ctx, a.server.runtime, actor.Gateway, func(reply func(*pb.CollectDigestsResponse, error)) {
-		a.server.node.Gateway.CollectDigests(kv.Timestamp(request.Timestamp), func(digests []gateway.ReplicaDigest) {
+		a.server.node.Gateway.CollectDigests(ctx, kv.Timestamp(request.Timestamp), func(digests []gateway.ReplicaDigest) {
 			response := &pb.CollectDigestsResponse{}
 			for _, digest := range digests {
 				response.Digests = append(response.Digests, &pb.ReplicaDigest{

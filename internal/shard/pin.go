@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"encoding/binary"
 	"slices"
 	"time"
 
@@ -78,25 +77,24 @@ func (p *pin) maybeClose() {
 	}
 }
 
-// runOnPin runs job on a snapshot that is pinned at timestamp, and then done.
-func (r *replica) runOnPin(from kv.NodeID, request wire.Message, timestamp kv.Timestamp, job func(*storage.Snapshot) error, done func()) {
-	r.waitUntilApplied(timestamp, func() {
-		i := slices.IndexFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == timestamp })
-		switch {
-		case i < 0:
-			r.worker.reject(from, request, wire.Failure_FAILURE_EXPIRED)
-		case r.jobCount >= maxJobCount:
-			r.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
-		default:
-			p := r.pins[i]
-			p.jobCount++
-			r.runJob(func() error { return job(p.snapshot) }, func() {
-				p.jobCount--
-				p.maybeClose()
-				done()
-			})
-		}
+// startPinJob runs job on a snapshot that is pinned at timestamp, and then done. It
+// returns why it cannot, or FAILURE_NONE.
+func (r *replica) startPinJob(timestamp kv.Timestamp, job func(*storage.Snapshot) error, done func()) wire.Failure {
+	i := slices.IndexFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == timestamp })
+	switch {
+	case i < 0 || r.isClosed:
+		return wire.Failure_FAILURE_EXPIRED
+	case r.jobCount >= maxJobCount:
+		return wire.Failure_FAILURE_OVERLOADED
+	}
+	p := r.pins[i]
+	p.jobCount++
+	r.runJob(func() error { return job(p.snapshot) }, func() {
+		p.jobCount--
+		p.maybeClose()
+		done()
 	})
+	return wire.Failure_FAILURE_NONE
 }
 
 func (r *replica) readPinned(from kv.NodeID, request *wire.Read) {
@@ -105,7 +103,11 @@ func (r *replica) readPinned(from kv.NodeID, request *wire.Read) {
 		return
 	}
 	rd := r.newRead(from, request, nil)
-	r.runOnPin(from, request, kv.Timestamp(request.Timestamp), rd.readSnapshot, rd.finish)
+	r.waitUntilApplied(rd.at, func() {
+		if failure := r.startPinJob(rd.at, rd.readSnapshot, rd.finish); failure != wire.Failure_FAILURE_NONE {
+			rd.fail(failure)
+		}
+	})
 }
 
 // readSnapshot performs the whole read on snapshot. It blocks.
@@ -120,13 +122,4 @@ func (rd *read) readSnapshot(snapshot *storage.Snapshot) error {
 		}
 	}
 	return nil
-}
-
-func (r *replica) receiveDigest(from kv.NodeID, request *wire.Digest) {
-	result := &wire.DigestResult{Shard: request.Shard, RequestId: request.RequestId}
-	r.runOnPin(from, request, kv.Timestamp(request.Timestamp), func(snapshot *storage.Snapshot) error {
-		digest, rowCount, err := snapshot.Digest()
-		result.Digest, result.RowCount = binary.BigEndian.AppendUint64(nil, digest), rowCount
-		return err
-	}, func() { r.worker.env.Send(from, result) })
 }

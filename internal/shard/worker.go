@@ -65,6 +65,7 @@ type Worker struct {
 	published publishedStats
 	budgets   budgets
 	diffPacer rowdiff.Pacer
+	digests   []pendingDigest
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
 	nextCheckpoint time.Duration
 	maintenance    time.Duration // when it is next due

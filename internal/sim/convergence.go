@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"bytes"
 	"fmt"
 	"slices"
@@ -217,7 +218,7 @@ func (s *simulation) compareReplicas(c *client) (finalState, error) {
 	for _, site := range s.scenario.deployment.Sites {
 		i := drawElement(s, s.listMembers(site.Name)...).instance
 		collected := awaitResult(c.process, 3*time.Second, func(complete func([]gateway.ReplicaDigest)) {
-			i.loops[actor.Gateway].Post(func() { i.node.Gateway.CollectDigests(kv.Timestamp(point.Timestamp), complete) })
+			i.loops[actor.Gateway].Post(func() { i.node.Gateway.CollectDigests(context.Background(), kv.Timestamp(point.Timestamp), complete) })
 		})
 		if len(collected) == 0 || slices.ContainsFunc(collected, func(digest gateway.ReplicaDigest) bool { return digest.Failure != "" }) {
 			return finalState{}, fmt.Errorf("site %s returned the digests %+v at %v", site.Name, collected, kv.Timestamp(point.Timestamp))

@@ -148,11 +148,10 @@ func TestDiffBytesFollowMissedBytes(t *testing.T) {
 	})
 }
 
-func computeDigest(t *testing.T, store *storage.Store) uint64 {
+func computeDigest(t *testing.T, store *storage.Store) string {
 	frozen := store.Freeze()
 	defer frozen.Close()
-	digest, _, err := frozen.Digest()
-	requireNoError(t, err)
+	digest, _ := digestPages(t, frozen, 1<<20)
 	return digest
 }
 

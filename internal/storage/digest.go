@@ -1,8 +1,8 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
-	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -28,10 +28,33 @@ func (hasher *rowHasher) add(row kv.Row) {
 	hasher.rowCount++
 }
 
-// Digest returns a hash of all keys, values and versions, and the number of rows.
-// Replicas with equal rows have equal digests, wherever their checkpoints are.
-func (snapshot *Snapshot) Digest() (digest, rowCount uint64, err error) {
-	return snapshot.digestRange(kv.Range{}, math.MaxUint64)
+// PageDigest is the result of Snapshot.DigestPage.
+type PageDigest struct {
+	// Digest covers the keys, values and versions of this page and all earlier ones.
+	Digest []byte
+	// RowCount counts the rows of this page.
+	RowCount uint64
+	// NextKey starts the next page. It is nil after the last.
+	NextKey []byte
+}
+
+// DigestPage hashes the rows from start until their keys and values reach byteLimit,
+// continuing previousDigest. Replicas with equal rows have equal pages and digests,
+// wherever their checkpoints are.
+func (snapshot *Snapshot) DigestPage(start, previousDigest []byte, byteLimit int) (page PageDigest, err error) {
+	hasher := newRowHasher()
+	_, _ = hasher.digest.Write(previousDigest) // Writes to a hash do not fail.
+	err = snapshot.visitRows(kv.Range{Start: start}, func(row kv.Row) bool {
+		if byteLimit <= 0 {
+			page.NextKey = bytes.Clone(row.Key)
+			return false
+		}
+		hasher.add(row)
+		byteLimit -= len(row.Key) + len(row.Value)
+		return true
+	})
+	page.Digest, page.RowCount = hasher.digest.Sum(nil), hasher.rowCount
+	return page, err
 }
 
 // digestRange hashes the first rowLimit rows of r.

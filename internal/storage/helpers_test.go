@@ -158,3 +158,15 @@ func (h history) getCommits(after, upTo kv.Timestamp) history {
 		return commit.Timestamp <= after || commit.Timestamp > upTo
 	})
 }
+
+// digestPages returns the digest and the row count of all pages of snapshot.
+func digestPages(t testContext, snapshot *storage.Snapshot, pageBytes int) (digest string, rowCount uint64) {
+	var page storage.PageDigest
+	for isFirst := true; isFirst || page.NextKey != nil; isFirst = false {
+		var err error
+		page, err = snapshot.DigestPage(page.NextKey, page.Digest, pageBytes)
+		requireNoError(t, err)
+		rowCount += page.RowCount
+	}
+	return string(page.Digest), rowCount
+}

@@ -254,8 +254,8 @@ func (model *storeModel) beginPin(t *rapid.T) {
 	at := drawTimestamp(t, model.store.CheckpointTimestamp(), model.closed)
 	snapshot, _ := model.store.Pin(at)
 	expectedRows := model.history.getRows(at)
-	expectedDigest, _, err := snapshot.Digest()
-	requireNoError(t, err)
+	pageBytes := rapid.IntRange(1, 100).Draw(t, "pageBytes")
+	expectedDigest, _ := digestPages(t, snapshot, pageBytes)
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
 		defer snapshot.Close()
 		for _, key := range modelKeys {
@@ -270,8 +270,7 @@ func (model *storeModel) beginPin(t *rapid.T) {
 			defer newer.Close()
 			snapshot = newer
 		}
-		digest, rowCount, err := snapshot.Digest()
-		requireNoError(t, err)
+		digest, rowCount := digestPages(t, snapshot, pageBytes)
 		requireEqual(t, "Digest", digest, expectedDigest)
 		requireEqual(t, "Digest row count", int(rowCount), len(expectedRows))
 	})

@@ -661,14 +661,17 @@ func (x *Pin) GetPinId() uint64 {
 	return 0
 }
 
-// Digest asks one replica for the digest of a pinned snapshot.
+// Digest asks one replica for the digest of the next page of a pinned snapshot.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Timestamp     uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Timestamp uint64                 `protobuf:"varint,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The next_key and digest of the previous page. Both are empty for the first.
+	StartKey       []byte `protobuf:"bytes,4,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	PreviousDigest []byte `protobuf:"bytes,5,opt,name=previous_digest,json=previousDigest,proto3" json:"previous_digest,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Digest) Reset() {
@@ -722,13 +725,31 @@ func (x *Digest) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *Digest) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *Digest) GetPreviousDigest() []byte {
+	if x != nil {
+		return x.PreviousDigest
+	}
+	return nil
+}
+
 type DigestResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Failure       Failure                `protobuf:"varint,3,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
-	Digest        []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
-	RowCount      uint64                 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Failure   Failure                `protobuf:"varint,3,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
+	// Covers this page and all earlier ones.
+	Digest []byte `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The rows of this page.
+	RowCount uint64 `protobuf:"varint,5,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// Empty after the last page.
+	NextKey       []byte `protobuf:"bytes,6,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -796,6 +817,13 @@ func (x *DigestResult) GetRowCount() uint64 {
 		return x.RowCount
 	}
 	return 0
+}
+
+func (x *DigestResult) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
 }
 
 // Prepare is one shard's part of a commit request. The leader answers with a Vote.
@@ -1503,19 +1531,22 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x15\n" +
 	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x15\n" +
-	"\x06pin_id\x18\x06 \x01(\x06R\x05pinId\"[\n" +
+	"\x06pin_id\x18\x06 \x01(\x06R\x05pinId\"\xa1\x01\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x1c\n" +
-	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\"\xaa\x01\n" +
+	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1b\n" +
+	"\tstart_key\x18\x04 \x01(\fR\bstartKey\x12'\n" +
+	"\x0fprevious_digest\x18\x05 \x01(\fR\x0epreviousDigest\"\xc5\x01\n" +
 	"\fDigestResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x05 \x01(\x04R\browCount\"\xd5\x03\n" +
+	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xd5\x03\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
