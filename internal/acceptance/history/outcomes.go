@@ -1,0 +1,140 @@
+package history
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+// evidence is what the end of the run shows about one attempt.
+type evidence struct {
+	// finalVersion is the version of its markers in the final state, or zero.
+	finalVersion Timestamp
+	entry        *LostEntry
+}
+
+// determineOutcomes fills c.commits, and checks each answer against the evidence (P1, P2, P8).
+func (c *checker) determineOutcomes() {
+	finalVersions := map[string]Timestamp{}
+	for _, row := range c.FinalRows {
+		finalVersions[row.Key] = row.Version
+	}
+	entries := c.indexEntriesByMarker()
+	for operationIndex := range c.Operations {
+		operation := &c.Operations[operationIndex]
+		for attemptIndex := range operation.Attempts {
+			attempt := &operation.Attempts[attemptIndex]
+			markers := listMarkers(attempt.Mutations)
+			if len(markers) == 0 {
+				continue
+			}
+			var found evidence
+			for _, marker := range markers {
+				if finalVersions[marker] != finalVersions[markers[0]] {
+					c.addViolation(Atomicity, "%v has the final version %d in %q and %d in %q",
+						operation, finalVersions[markers[0]], markers[0], finalVersions[marker], marker)
+				}
+				found = evidence{max(found.finalVersion, finalVersions[marker]), cmp.Or(found.entry, entries[marker])}
+				delete(entries, marker)
+			}
+			c.determineOutcome(operation, attemptIndex, found)
+		}
+	}
+	for marker, entry := range entries {
+		c.addViolation(Reconciliation, "entry %s has the marker %q, which no client sent", entry.TransactionID, marker)
+	}
+}
+
+func (c *checker) indexEntriesByMarker() map[string]*LostEntry {
+	entries := map[string]*LostEntry{}
+	for index := range c.LostEntries {
+		entry := &c.LostEntries[index]
+		markers := listMarkers(entry.Mutations)
+		if len(markers) == 0 {
+			c.addViolation(Reconciliation, "entry %s has no marker, so no client sent it", entry.TransactionID)
+		}
+		for _, marker := range markers {
+			if other := entries[marker]; other != nil {
+				c.addViolation(Reconciliation, "entries %s and %s both export %q", other.TransactionID, entry.TransactionID, marker)
+			}
+			entries[marker] = entry
+		}
+	}
+	return entries
+}
+
+func listMarkers(mutations []Mutation) []string {
+	var markers []string
+	for _, mutation := range mutations {
+		if strings.HasPrefix(mutation.Key, MarkerPrefix) {
+			markers = append(markers, mutation.Key)
+		}
+	}
+	return markers
+}
+
+func (c *checker) determineOutcome(operation *Operation, attemptIndex int, found evidence) {
+	committed := commit{operation: operation, attempt: &operation.Attempts[attemptIndex]}
+	isLast := attemptIndex == len(operation.Attempts)-1
+	switch {
+	case isLast && operation.Outcome == Succeeded:
+		committed.Position = operation.Commit
+		c.checkAcknowledgedCommit(committed, found)
+	case found.entry != nil:
+		committed.Position = found.entry.Commit
+	case found.finalVersion != 0:
+		committed.Position = c.locateFinalVersion(found.finalVersion)
+	default:
+		return
+	}
+	if isLast && operation.Outcome == Unknown {
+		c.report.UnknownCommitted++
+	} else if !isLast || operation.Outcome != Succeeded {
+		c.addViolation(Atomicity, "attempt %d of %v was reported as not committed, and committed at %v", attemptIndex+1, operation, committed.Position)
+	}
+	c.report.Commits++
+	c.commits = append(c.commits, committed)
+	if found.entry != nil {
+		c.checkLostEntry(committed, found)
+	}
+}
+
+func (c *checker) checkAcknowledgedCommit(committed commit, found evidence) {
+	if c.includes(c.FinalTimeline, committed.Position) {
+		if found.finalVersion != committed.Timestamp {
+			c.addViolation(Durability, "%v was acknowledged at %v, and its markers have the final version %d", committed.operation, committed.Position, found.finalVersion)
+		}
+		return
+	}
+	c.report.LostAcknowledged++
+	if found.entry == nil {
+		c.addViolation(Reconciliation, "%v was acknowledged at %v, above a fork, and has no entry", committed.operation, committed.Position)
+	}
+}
+
+func (c *checker) checkLostEntry(committed commit, found evidence) {
+	c.report.LostCommits++
+	entry, operation := found.entry, committed.operation
+	switch {
+	case c.includes(c.FinalTimeline, entry.Commit):
+		c.addViolation(Reconciliation, "%v has an entry at %v, which no fork has cut off", operation, entry.Commit)
+	case entry.Commit != committed.Position || entry.TransactionID != operation.TransactionID:
+		c.addViolation(Reconciliation, "%v at %v has the entry %s at %v", operation, committed.Position, entry.TransactionID, entry.Commit)
+	case !entry.IsComplete || !slices.Equal(sortMutations(entry.Mutations), sortMutations(committed.attempt.Mutations)):
+		c.addViolation(Reconciliation, "%v wrote %.40v, and its entry (complete: %t) has %.40v", operation, committed.attempt.Mutations, entry.IsComplete, entry.Mutations)
+	}
+	switch {
+	case entry.IsApplied && found.finalVersion > c.ApplyTimestamp:
+		// The model now has the mutations once, so a second application shows in the counters.
+		c.report.AppliedEntries++
+		committed.Position, committed.isApplied = Position{c.FinalTimeline, found.finalVersion}, true
+		c.commits = append(c.commits, committed)
+	case entry.IsApplied || found.finalVersion != 0:
+		c.addViolation(Reconciliation, "the entry of %v (applied: %t) has markers with the final version %d; applying began at %d",
+			operation, entry.IsApplied, found.finalVersion, c.ApplyTimestamp)
+	}
+}
+
+func sortMutations(mutations []Mutation) []Mutation {
+	return slices.SortedFunc(slices.Values(mutations), func(a, b Mutation) int { return cmp.Compare(a.Key, b.Key) })
+}
