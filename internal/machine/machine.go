@@ -3,13 +3,17 @@ package machine
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 )
 
-// assumedMemoryBytes is used on a system that does not report its memory.
-const assumedMemoryBytes = 4 << 30
+// These values are used on a system that does not report its own.
+const (
+	assumedMemoryBytes   = 4 << 30
+	assumedOpenFileLimit = 1024
+)
 
 // GetMemoryBytes returns the physical memory, or this process's cgroup limit if that is lower.
 func GetMemoryBytes() int64 {
@@ -21,6 +25,15 @@ func GetMemoryBytes() int64 {
 		total = min(total, limit)
 	}
 	return int64(total)
+}
+
+// GetOpenFileLimit returns how many files this process may open.
+func GetOpenFileLimit() int {
+	var limit unix.Rlimit
+	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {
+		return assumedOpenFileLimit
+	}
+	return int(min(limit.Cur, math.MaxInt32))
 }
 
 // DiskSpace is the size of a file system.

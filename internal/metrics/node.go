@@ -66,6 +66,7 @@ func (s scrape) collectEngine(stats pebblebase.Stats) {
 	s.addGauge("base_read_amplification", "Highest number of sorted runs in one shard.", float64(stats.MaxReadAmplification))
 	s.addCounter("block_cache_hits_total", "Block reads served from memory.", float64(stats.CacheHits))
 	s.addCounter("block_cache_misses_total", "Block reads passed to the file system.", float64(stats.CacheMisses))
+	s.addCounter("base_disk_reads_total", "Block reads that missed the page cache too.", float64(stats.DiskReadCount))
 }
 
 func (s scrape) collectTransport(source *transport.Transport) {

@@ -15,6 +15,8 @@ const (
 	maxDefaultWorkerCount = 16
 	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
 	diffBudgetPercent = 5
+	// maxOpenTableCount covers about 4 TB of tables that serve reads.
+	maxOpenTableCount = 1 << 16
 )
 
 // budgets divides a node's resources among its parts.

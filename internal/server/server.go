@@ -207,6 +207,8 @@ func (s *server) openStorage(options Options) error {
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
+		// Half of the descriptors are left to connections and the log.
+		MaxOpenTableCount: min(machine.GetOpenFileLimit()/2, maxOpenTableCount),
 	})
 	if err != nil {
 		return err

@@ -3,10 +3,12 @@ package shard
 import "github.com/jinhai-freight/plimsoll/internal/storage"
 
 const (
-	// maxRunningLoads gives a shard that reads from disk some parallelism.
-	maxRunningLoads = 4
-	// maxLoadKeyCount splits the queue, unless one request needs more keys.
-	maxLoadKeyCount = 64
+	// maxRunningLoads is a shard's queue depth at the disk. At 1 ms per read, it allows
+	// several times the reads of one of 64 shards at 150,000 commits per second.
+	maxRunningLoads = 16
+	// maxLoadKeyCount splits the queue, unless one request needs more keys. The keys
+	// of a load are read one after the other.
+	maxLoadKeyCount = 8
 )
 
 // loadQueue batches a replica's reads of the base, which run in the background.

@@ -1,8 +1,8 @@
 package sim
 
 import (
-	"context"
 	"bytes"
+	"context"
 	"fmt"
 	"slices"
 	"time"

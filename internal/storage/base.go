@@ -25,7 +25,7 @@ type Engine interface {
 
 // Base is the durable, single-version table of one replica. It is safe for
 // concurrent use. Any method of it, its views and its batches may block, except
-// View.Timestamp and View.Close.
+// View.Timestamp, View.EstimateBytes and View.Close.
 type Base interface {
 	// NewView returns the state after the last committed Batch.
 	NewView() (View, error)
@@ -41,6 +41,8 @@ type Base interface {
 type View interface {
 	// Timestamp returns the checkpoint timestamp of the view.
 	Timestamp() kv.Timestamp
+	// EstimateBytes returns about how many stored bytes a scan of all rows reads.
+	EstimateBytes() int64
 	// ReadMeta returns all metadata, ascending by Key.
 	ReadMeta() ([]Meta, error)
 	// Get visits each of the ascending keys that exists.

@@ -21,10 +21,10 @@ const (
 	// filterGrowthFactor is the capacity of a new filter relative to its keys.
 	filterGrowthFactor = 4
 	filterWordBytes    = 8
-	// maxFilterBytes and scannedBytesPerKey bound the scan that builds a filter, and so
-	// the delay of its checkpoint, to a few seconds.
-	maxFilterBytes     = 16 << 20
-	scannedBytesPerKey = 512
+	// maxFilterBytes and storedBytesPerKey bound the scan that builds a filter, and so
+	// the delay of its checkpoint, to a few seconds. A larger base is not scanned at all.
+	maxFilterBytes    = 16 << 20
+	storedBytesPerKey = 160
 )
 
 // keyFilter answers reads of absent keys, such as the condition of every insert,
@@ -85,17 +85,15 @@ func (filter *keyFilter) rebuildIfNeeded(view View) error {
 	}
 	filter.bloom = nil
 	// An abandoned scan is repeated only with twice its limit.
-	if keyLimit <= 2*filter.minKeyCount {
+	if keyLimit <= 2*filter.minKeyCount || view.EstimateBytes() > int64(keyLimit)*storedBytesPerKey {
 		return nil
 	}
 	var hashes []uint64
-	remainingBytes := keyLimit * scannedBytesPerKey
 	err := view.Scan(kv.Range{}, func(row kv.Row) bool {
 		hashes = append(hashes, xxhash.Sum64(row.Key))
-		remainingBytes -= len(row.Key) + len(row.Value)
-		return len(hashes) <= keyLimit && remainingBytes >= 0
+		return len(hashes) <= keyLimit
 	})
-	if err != nil || len(hashes) > keyLimit || remainingBytes < 0 {
+	if err != nil || len(hashes) > keyLimit {
 		filter.minKeyCount = keyLimit
 		return err
 	}

@@ -11,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+// maxShortAuditRowCount is read well within the lifetime of an ordinary snapshot.
+const maxShortAuditRowCount = 2 * accountsAtUnitScale
+
 // Audit scans all accounts of site at one snapshot, and records a violation
 // unless all are present and their balances sum to zero. It returns an error
 // only if the scan fails.
@@ -19,6 +22,7 @@ func (w *Workload) Audit(ctx context.Context, site Site) error {
 	// The limit lets the store allocate once, and still exposes a surplus row.
 	rows, err := w.store.Scan(ctx, ScanRequest{
 		Site: site, Start: accounts.Start, End: accounts.End, Shard: AllShards, Limit: int(w.accounts.count()) + 1,
+		IsLong: w.accounts.count() > maxShortAuditRowCount,
 	})
 	if err != nil {
 		return fmt.Errorf("audit the %s: %w", site, err)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"math/rand/v2"
 	"sync"
 
@@ -164,21 +165,31 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 	if request.Shard != AllShards {
 		keyRange = keyRange.InShard(request.Shard)
 	}
-	view := s.scanner.View
-	if request.Site == Standby {
-		view = s.scanner.ViewStandby
-	}
 	rows := make([]client.Row, 0, request.Limit)
-	err := view(ctx, func(txn *client.Txn) error {
+	collectRows := func(scanned iter.Seq2[client.Row, error]) error {
 		rows = rows[:0]
-		for row, err := range txn.Scan(keyRange) {
+		for row, err := range scanned {
 			if err != nil {
 				return err
 			}
 			rows = append(rows, row)
 		}
 		return nil
-	})
+	}
+	if request.IsLong {
+		snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby})
+		if err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
+		err = collectRows(snapshot.Scan(ctx, keyRange))
+		return rows, err
+	}
+	view := s.scanner.View
+	if request.Site == Standby {
+		view = s.scanner.ViewStandby
+	}
+	err := view(ctx, func(txn *client.Txn) error { return collectRows(txn.Scan(keyRange)) })
 	return rows, err
 }
 

@@ -61,4 +61,6 @@ type ScanRequest struct {
 	Shard      int
 	// Limit is the maximum row count. Zero means no limit.
 	Limit int
+	// IsLong pins the snapshot, for a scan that may outlast an ordinary one.
+	IsLong bool
 }

@@ -121,6 +121,13 @@ type state struct {
 
 func (s *state) Timestamp() kv.Timestamp { return s.timestamp }
 
+func (s *state) EstimateBytes() (byteCount int64) {
+	for _, row := range s.rows {
+		byteCount += int64(len(row.Key) + len(row.Value))
+	}
+	return byteCount
+}
+
 func (s *state) ReadMeta() ([]storage.Meta, error) {
 	var meta []storage.Meta
 	for _, key := range slices.Sorted(maps.Keys(s.meta)) {

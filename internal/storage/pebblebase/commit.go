@@ -48,7 +48,7 @@ func (b *base) commit(written *batch, timestamp kv.Timestamp, meta []storage.Met
 	b.state.Store(next)
 	b.deleteObsoleteFiles(previous, next)
 	for _, open := range b.listViews() {
-		open.closeIdleIterator()
+		open.closeIdleIterators()
 	}
 	return nil
 }

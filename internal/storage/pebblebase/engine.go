@@ -38,7 +38,7 @@ import (
 const (
 	defaultCacheBytes      = 64 << 20
 	defaultDiffBudgetBytes = 1 << 30
-	maxOpenTableCount      = 4096
+	defaultOpenTableCount  = 4096
 	destroyedSuffix        = ".destroyed"
 )
 
@@ -46,6 +46,8 @@ const (
 type Options struct {
 	// CacheBytes is the size of the block cache that all shards share.
 	CacheBytes int64
+	// MaxOpenTableCount bounds the file descriptors of all shards. Reopening a table costs several disk reads.
+	MaxOpenTableCount int
 	// DiffBudgetBytes bounds the changed-key lists. Open shards get equal shares.
 	DiffBudgetBytes int64
 	// DiffBudgetPercent raises a shard's share to this percentage of its tables. A copy
@@ -71,6 +73,8 @@ type Engine struct {
 	scheduler *compactionScheduler
 	// writtenBytes counts the bytes of batches and compactions.
 	writtenBytes atomic.Uint64
+	// diskReadCount counts the block reads that missed the page cache.
+	diskReadCount atomic.Uint64
 	// temporaryCount numbers the files of uncommitted batches.
 	temporaryCount atomic.Uint64
 
@@ -95,11 +99,11 @@ func Open(directory string, options Options) (*Engine, error) {
 		directory: directory,
 		options:   options,
 		cache:     pebble.NewCache(options.CacheBytes),
-		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), maxOpenTableCount),
+		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), cmp.Or(options.MaxOpenTableCount, defaultOpenTableCount)),
 		scheduler: newCompactionScheduler(options.CompactionConcurrency),
 		bases:     map[kv.ShardID]*base{},
 	}
-	engine.options.FS = bufferedFS{options.FS, &engine.writtenBytes}
+	engine.options.FS = bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, &engine.writtenBytes}
 	return engine, nil
 }
 
@@ -224,6 +228,8 @@ type Stats struct {
 	TableBytes, KeyListBytes uint64
 	// WrittenBytes counts the bytes that batches and compactions wrote since Open.
 	WrittenBytes uint64
+	// DiskReadCount counts the block reads that missed the page cache, except those of compactions.
+	DiskReadCount uint64
 	// CompactionDebtBytes estimates the compaction work that is due.
 	CompactionDebtBytes uint64
 	// PendingCompactionCount is the compactions that run or wait for a slot.
@@ -238,7 +244,7 @@ type Stats struct {
 func (engine *Engine) GetStats() Stats {
 	cache := engine.cache.Metrics()
 	stats := Stats{WrittenBytes: engine.writtenBytes.Load(), CacheBytes: cache.Size, CacheHits: cache.Hits, CacheMisses: cache.Misses}
-	stats.PendingCompactionCount = engine.scheduler.countPending()
+	stats.DiskReadCount, stats.PendingCompactionCount = engine.diskReadCount.Load(), engine.scheduler.countPending()
 	for _, b := range engine.listOpenBases() {
 		b.addStats(&stats)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -61,6 +62,9 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID) *pebble.Options {
 		},
 	}
 	options.Experimental.CompactionScheduler = engine.scheduler.newClient()
+	// Pebble's default hands a scan to the kernel's read-ahead, which may be many MiB.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	// Reads must not trigger rewrites: the row cache absorbs repeated reads.
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {

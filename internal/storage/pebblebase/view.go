@@ -3,6 +3,7 @@ package pebblebase
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -10,6 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
+
+// maxIdleIteratorCount covers the concurrent reads of a shard that reads from disk.
+const maxIdleIteratorCount = 8
 
 // view implements storage.View.
 type view struct {
@@ -19,12 +23,14 @@ type view struct {
 	mutex sync.Mutex
 	// snapshot is nil once the view is released.
 	snapshot *pebble.Snapshot
-	// idleIterator keeps its tables open between reads. It does not outlive the next
+	// idleIterators keep their tables open between reads. They do not outlive the next
 	// commit, because an iterator prevents the deletion of compacted tables.
-	idleIterator *pebble.Iterator
+	idleIterators []*pebble.Iterator
 }
 
 func (v *view) Timestamp() kv.Timestamp { return v.state.Timestamp }
+
+func (v *view) EstimateBytes() int64 { return v.base.tableBytes.Load() }
 
 func (v *view) ReadMeta() ([]storage.Meta, error) {
 	if !v.base.beginUse() {
@@ -71,31 +77,32 @@ func (v *view) takeIterator() (*pebble.Iterator, error) {
 	if v.snapshot == nil {
 		return nil, storage.ErrClosed
 	}
-	if iterator := v.idleIterator; iterator != nil {
-		v.idleIterator = nil
+	if count := len(v.idleIterators); count > 0 {
+		iterator := v.idleIterators[count-1]
+		v.idleIterators = slices.Delete(v.idleIterators, count-1, count)
 		return iterator, nil
 	}
 	return v.snapshot.NewIter(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
 }
 
-// keepIterator makes iterator the idle one, unless there is one already or the base
+// keepIterator makes iterator an idle one, unless there are enough already or the base
 // has had a commit since stateBefore.
 func (v *view) keepIterator(iterator *pebble.Iterator, stateBefore *state) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.snapshot == nil || v.idleIterator != nil || stateBefore != v.base.state.Load() {
+	if v.snapshot == nil || len(v.idleIterators) >= maxIdleIteratorCount || stateBefore != v.base.state.Load() {
 		return false
 	}
-	v.idleIterator = iterator
+	v.idleIterators = append(v.idleIterators, iterator)
 	return true
 }
 
-func (v *view) closeIdleIterator() {
+func (v *view) closeIdleIterators() {
 	v.mutex.Lock()
-	iterator := v.idleIterator
-	v.idleIterator = nil
+	iterators := v.idleIterators
+	v.idleIterators = nil
 	v.mutex.Unlock()
-	if iterator != nil {
+	for _, iterator := range iterators {
 		// Close repeats the last read error, and an idle iterator has none.
 		_ = iterator.Close()
 	}
@@ -184,7 +191,7 @@ func (v *view) release() error {
 	if snapshot == nil {
 		return nil
 	}
-	v.closeIdleIterator()
+	v.closeIdleIterators()
 	v.base.viewMutex.Lock()
 	delete(v.base.views, v)
 	v.base.viewMutex.Unlock()
