@@ -171,18 +171,13 @@ func TestMissingEpochIsFetchedWithBegin(t *testing.T) {
 	requireEqual(t, "ID epoch", id.Epoch(), kv.Timestamp(fakeReadTimestamp).Epoch())
 }
 
-func TestMaxAttemptsAndRetryBudgetEndRetries(t *testing.T) {
+func TestMaxAttemptsEndsRetries(t *testing.T) {
 	cluster := startFakeCluster(t)
 	cluster.modify(func() { cluster.script = failCommits(-1, &pb.Error{Code: pb.Error_THROTTLED}) })
 	db := cluster.openClient(t, Config{MaxAttempts: 3})
 	result, err := commitPut(newTestContext(t), db, []byte("key"))
 	_ = requireErrorKind(t, err, ErrThrottled)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 3)
-
-	db.pool.retryBudget.tokens.Store(-1 << 40)
-	result, err = commitPut(newTestContext(t), db, []byte("key"))
-	_ = requireErrorKind(t, err, ErrThrottled)
-	requireEqual(t, "AttemptCount with an empty budget", result.AttemptCount, 1)
 }
 
 func TestLimitsAreCheckedBeforeSending(t *testing.T) {

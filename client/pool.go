@@ -62,7 +62,7 @@ func startPool(config Config) *pool {
 	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool), sendLimiter: wakeup.NewLimiter(batchesPerSecond)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
-	p.retryBudget.deposit(maxRetryTokens)
+	p.retryBudget.tokenCount = maxRetryTokens
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, address := range config.Endpoints {
@@ -199,6 +199,7 @@ func (p *pool) publishRoutes() {
 func (p *pool) runTicks() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	defer p.retryBudget.close()
 	var connections []*connection
 	for {
 		select {
@@ -214,7 +215,7 @@ func (p *pool) runTicks() {
 			conn.tick(refresh)
 			successCount += conn.successCount.Swap(0)
 		}
-		p.retryBudget.deposit(retryTokensPerTick + successCount/successesPerRetryToken)
+		p.retryBudget.tick(successCount)
 	}
 }
 

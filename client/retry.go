@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"sync/atomic"
 	"time"
 )
 
@@ -18,30 +17,7 @@ const (
 
 	// maxExpiredRetries stops a transaction that always outlives its snapshot.
 	maxExpiredRetries = 3
-
-	// Throttled requests are retried at most 500 times a second plus once per 10
-	// successes, after an initial burst.
-	maxRetryTokens         = 10_000
-	retryTokensPerTick     = 25
-	successesPerRetryToken = 10
 )
-
-// retryBudget is a token bucket that keeps retries from multiplying an overload.
-// Other retries need no token: a node failure must cost time only.
-type retryBudget struct{ tokens atomic.Int64 }
-
-// deposit has a single caller at a time, so the bucket never exceeds its capacity.
-func (budget *retryBudget) deposit(count int64) {
-	budget.tokens.Add(min(count, maxRetryTokens-budget.tokens.Load()))
-}
-
-func (budget *retryBudget) withdraw() bool {
-	if budget.tokens.Add(-1) >= 0 {
-		return true
-	}
-	budget.tokens.Add(1)
-	return false
-}
 
 // retrier holds the retry state of one operation.
 type retrier struct {
@@ -52,6 +28,8 @@ type retrier struct {
 	failureCount, conflictCount, unavailableCount, throttledCount, expiredCount int
 	firstFailureTime                                                            time.Time
 	lastFailure                                                                 *Error
+	// hasToken means that the last attempt was paid from the retry budget.
+	hasToken bool
 }
 
 // waitForRetry sleeps before the next attempt and returns nil, or returns the
@@ -61,7 +39,10 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		// The previous failure explains why the context ran out.
 		failure = r.lastFailure
 	}
-	r.lastFailure = failure
+	if r.hasToken && failure.is(ErrThrottled) {
+		r.client.pool.retryBudget.recordRefusedRetry()
+	}
+	r.lastFailure, r.hasToken = failure, failure.is(ErrThrottled) && !r.unlimited
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstFailureTime = time.Now()
 	}
@@ -69,17 +50,28 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 	if !retryable {
 		return failure
 	}
-	if ctx.Err() == nil && r.isExhausted(ctx, failure) {
+	if ctx.Err() == nil && r.isExhausted(ctx) {
 		return failure
 	}
-	if !sleep(ctx, delay) {
+	mayRetry := sleep(ctx, delay) && (!r.hasToken || r.acquireToken(ctx))
+	if ctx.Err() == nil && r.client.pool.ctx.Err() != nil {
+		return newClientClosedError()
+	}
+	if !mayRetry {
 		failure.Cause = ctx.Err()
 		return failure
 	}
-	if r.client.pool.ctx.Err() != nil {
-		return newClientClosedError()
-	}
 	return nil
+}
+
+// acquireToken waits until the deadline of ctx or, without one, until RetryTimeout.
+func (r *retrier) acquireToken(ctx context.Context) bool {
+	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, r.firstFailureTime.Add(r.client.config.RetryTimeout))
+		defer cancel()
+	}
+	return r.client.pool.retryBudget.acquireToken(ctx)
 }
 
 func (r *retrier) computeDelay(failure *Error) (delay time.Duration, retryable bool) {
@@ -102,18 +94,12 @@ func (r *retrier) computeDelay(failure *Error) (delay time.Duration, retryable b
 	}
 }
 
-func (r *retrier) isExhausted(ctx context.Context, failure *Error) bool {
+func (r *retrier) isExhausted(ctx context.Context) bool {
 	config := &r.client.config
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline && time.Since(r.firstFailureTime) >= config.RetryTimeout {
 		return true
 	}
-	if r.unlimited {
-		return false
-	}
-	if config.MaxAttempts > 0 && r.failureCount >= config.MaxAttempts {
-		return true
-	}
-	return failure.is(ErrThrottled) && !r.client.pool.retryBudget.withdraw()
+	return !r.unlimited && config.MaxAttempts > 0 && r.failureCount >= config.MaxAttempts
 }
 
 // computeBackoff returns a random delay between half of and the whole of

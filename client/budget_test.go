@@ -1,0 +1,125 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// startTokenWaiters calls acquireToken count times, in order, and returns the indexes of those that have succeeded.
+func startTokenWaiters(ctx context.Context, budget *retryBudget, count int) (granted chan int) {
+	granted = make(chan int, count)
+	for index := range count {
+		go func() {
+			if budget.acquireToken(ctx) {
+				granted <- index
+			}
+		}()
+		synctest.Wait()
+	}
+	return granted
+}
+
+func TestAdmittedRetriesDrainBacklogInOrderAtRisingRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget retryBudget
+		granted := startTokenWaiters(t.Context(), &budget, 6*retryTokensPerTick)
+		for tickCount, firstIndex := 1, 0; tickCount <= 3; tickCount++ {
+			budget.tick(0)
+			synctest.Wait()
+			grantedCount := len(granted)
+			requireEqual(t, "granted tokens", grantedCount, tickCount*retryTokensPerTick)
+			for range grantedCount {
+				if index := <-granted; index < firstIndex || index >= firstIndex+grantedCount {
+					t.Fatalf("tick %d served waiter %d, expected %d waiters from %d", tickCount, index, grantedCount, firstIndex)
+				}
+			}
+			firstIndex += grantedCount
+		}
+	})
+}
+
+func TestRefusedRetriesAreBoundedBySuccesses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var budget retryBudget
+		defer budget.close()
+		granted := startTokenWaiters(t.Context(), &budget, 1000)
+		for range 3 {
+			budget.tick(50 * successesPerRetryToken)
+			synctest.Wait()
+			requireEqual(t, "granted tokens", len(granted), retryTokensPerTick+50)
+			for len(granted) > 0 {
+				<-granted
+				budget.recordRefusedRetry()
+			}
+		}
+	})
+}
+
+func TestLastingShortageFailsRetriesAtOnceUntilItEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := retryBudget{tokenCount: -retryTokensPerTick * int64(maxShortageTicks+1)}
+		startTokenWaiters(t.Context(), &budget, 1)
+		for range maxShortageTicks {
+			requireEqual(t, "waiter count during the shortage", len(budget.waiters), 1)
+			budget.tick(0)
+		}
+		requireEqual(t, "waiter count after maxShortageTicks", len(budget.waiters), 0)
+		requireEqual(t, "acquireToken under overload", budget.acquireToken(t.Context()), false)
+		budget.tick(0)
+		requireEqual(t, "allowsWaiting after a tick with a refusal", budget.allowsWaiting(), false)
+		budget.tick(0)
+		requireEqual(t, "allowsWaiting after a tick without one", budget.allowsWaiting(), true)
+	})
+}
+
+// setRetryTokenCount also accepts a debt, which the ticks repay.
+func setRetryTokenCount(db *Client, count int64) {
+	budget := &db.pool.retryBudget
+	budget.mutex.Lock()
+	defer budget.mutex.Unlock()
+	budget.tokenCount = count
+}
+
+func TestThrottledCommitWaitsForRetryToken(t *testing.T) {
+	_, db := startScriptedClient(t, failCommits(1, &pb.Error{Code: pb.Error_THROTTLED}))
+	setRetryTokenCount(db, -4*retryTokensPerTick)
+	result, err := commitPut(newTestContext(t), db, []byte("key"))
+	requireNoError(t, err)
+	requireEqual(t, "AttemptCount", result.AttemptCount, 2)
+}
+
+func TestWaitForRetryTokenEndsWithContextRetryTimeoutOrClose(t *testing.T) {
+	cluster := startFakeCluster(t)
+	cluster.modify(func() { cluster.script = failCommits(-1, &pb.Error{Code: pb.Error_THROTTLED}) })
+	db := cluster.openClient(t, Config{RetryTimeout: 100 * time.Millisecond})
+	setRetryTokenCount(db, -1<<40)
+	result, err := commitPut(t.Context(), db, []byte("key"))
+	_ = requireErrorKind(t, err, ErrThrottled)
+	requireEqual(t, "AttemptCount", result.AttemptCount, 1)
+
+	failWhileWaiting := func(interrupt func(cancel context.CancelFunc)) error {
+		ctx, cancel := context.WithCancel(newTestContext(t))
+		defer cancel()
+		errs := make(chan error)
+		go func() {
+			_, err := commitPut(ctx, db, []byte("key"))
+			errs <- err
+		}()
+		budget := &db.pool.retryBudget
+		waitUntil(t, "a waiter", func() bool {
+			budget.mutex.Lock()
+			defer budget.mutex.Unlock()
+			return len(budget.waiters) == 1
+		})
+		interrupt(cancel)
+		return <-errs
+	}
+	err = failWhileWaiting(func(cancel context.CancelFunc) { cancel() })
+	requireEqual(t, "the error matches context.Canceled", errors.Is(requireErrorKind(t, err, ErrThrottled), context.Canceled), true)
+	_ = requireErrorKind(t, failWhileWaiting(func(context.CancelFunc) { _ = db.Close() }), ErrClosed)
+}
