@@ -32,11 +32,11 @@ groups:
           summary: Both sites report the primary role.
 
       - alert: PlimsollShardsUnderReplicated
-        expr: plimsoll_site_under_replicated_shards > 0
+        expr: plimsoll_site_under_replicated_shards + plimsoll_site_lagging_control_replicas > 0
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} sees {{ $value }} shards with a replica behind or missing."
+          summary: "{{ $labels.instance }} sees {{ $value }} shards or control replicas with a copy behind or missing."
 
       - alert: PlimsollStandbyLagHigh
         expr: plimsoll_standby_lag_seconds > plimsoll_standby_lag_limit_seconds / 5 and plimsoll_standby_limit_lifted == 0

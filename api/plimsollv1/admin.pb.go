@@ -86,9 +86,11 @@ type SiteStatus struct {
 	// On a primary: those of them that the reconciliation log does not have yet.
 	UnmergedLostBatchCount uint64 `protobuf:"varint,17,opt,name=unmerged_lost_batch_count,json=unmergedLostBatchCount,proto3" json:"unmerged_lost_batch_count,omitempty"`
 	// Empty if the deployment has one site.
-	OtherSite     string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	OtherSite string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
+	// Nodes that should host a current voter of the control group, and do not.
+	LaggingControlNodes []uint32 `protobuf:"varint,19,rep,packed,name=lagging_control_nodes,json=laggingControlNodes,proto3" json:"lagging_control_nodes,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -245,6 +247,13 @@ func (x *SiteStatus) GetOtherSite() string {
 		return x.OtherSite
 	}
 	return ""
+}
+
+func (x *SiteStatus) GetLaggingControlNodes() []uint32 {
+	if x != nil {
+		return x.LaggingControlNodes
+	}
+	return nil
 }
 
 type NodeStatus struct {
@@ -826,7 +835,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xee\x05\n" +
+	"\x10GetStatusRequest\"\xa2\x06\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -848,7 +857,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x10lost_batch_count\x18\x10 \x01(\x04R\x0elostBatchCount\x129\n" +
 	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
 	"\n" +
-	"other_site\x18\x12 \x01(\tR\totherSite\"\xa2\x01\n" +
+	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
+	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\"\xa2\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +

@@ -169,6 +169,7 @@ func listSiteProblems(site *plimsollv1.SiteStatus) []string {
 	leaderless, degraded := adminclient.FindLeaderlessShards(site), adminclient.FindDegradedShards(site)
 	addProblem(len(leaderless) > 0, "has no leader for %s", formatShardList(leaderless))
 	addProblem(len(degraded) > 0, "has fewer than %d current replicas of %s", site.GetReplicaCount(), formatShardList(degraded))
+	addProblem(len(site.GetLaggingControlNodes()) > 0, "has no current control replica on node %s", formatIDs(site.GetLaggingControlNodes()))
 	if standby := site.GetStandby(); site.GetRole() == plimsollv1.SiteRole_PRIMARY {
 		addProblem(standby.GetWritesRefused(), "refuses writes because of standby lag")
 	}

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -150,6 +151,29 @@ func TestStatusAnswersWithoutQuorum(t *testing.T) {
 	s.advance(2 * time.Second)
 	if status := s.nodes[2].agent.GetStatus(); status.Available || status.ControlLeader != 0 || status.Nodes[0].Alive || len(status.Shards) != testShardCount {
 		t.Fatalf("a site without a quorum has status %v", status)
+	}
+}
+
+// An operator stops the next node as soon as the status shows no problem.
+func TestWipedNodeIsReportedUntilItsControlReplicaCanVote(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	leader, wiped, other := s.getLeader(), s.nodes[1], s.nodes[2]
+	wiped.isPaused = true
+	s.advance(time.Second)
+	s.wipe(wiped)
+	if nodes := other.agent.GetStatus().LaggingControlNodes; !slices.Equal(nodes, []uint32{2}) {
+		t.Fatalf("LaggingControlNodes is %v, expected [2]", nodes)
+	}
+	for stepCount := 0; len(leader.agent.GetStatus().LaggingControlNodes) > 0; stepCount++ {
+		if s.advance(10 * time.Millisecond); stepCount == 500 {
+			t.Fatalf("node 2 is still lagging after 5 s: %v", leader.agent.GetStatus())
+		}
+	}
+	s.wipe(leader)
+	leader.isPaused = true
+	s.advance(2 * time.Second)
+	if s.fetchEpoch() == 0 {
+		t.Fatal("the two remaining nodes issue no epoch")
 	}
 }
 

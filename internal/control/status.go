@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -113,6 +114,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
+	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListCurrentVoters())
 	for shard := range l.table {
 		entry := &l.table[shard]
 		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)

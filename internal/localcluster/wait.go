@@ -64,12 +64,15 @@ func (c *Cluster) WaitUntilWritable(ctx context.Context, ids ...kv.NodeID) error
 	})
 }
 
-// WaitUntilSynchronized is WaitUntilAvailable, and also waits until every shard
-// has its full number of current replicas, so that another node can be stopped.
+// WaitUntilSynchronized is WaitUntilAvailable, and also waits until every shard and the
+// control group have all of their replicas current, so that another node can be stopped.
 func (c *Cluster) WaitUntilSynchronized(ctx context.Context, ids ...kv.NodeID) error {
 	return c.WaitUntil(ctx, ids, func(status *plimsollv1.SiteStatus) error {
 		if shards := adminclient.FindDegradedShards(status); len(shards) > 0 {
 			return fmt.Errorf("reports fewer than %d current replicas of shards %v", status.GetReplicaCount(), shards)
+		}
+		if nodes := status.GetLaggingControlNodes(); len(nodes) > 0 {
+			return fmt.Errorf("reports no current control replica on nodes %v", nodes)
 		}
 		return checkAvailable(status)
 	})

@@ -30,6 +30,7 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 	s.addGauge("site_dead_nodes", "Nodes of the site that this node considers dead.", deadCount)
 	s.addGauge("site_leaderless_shards", "Shards without a leader.", leaderlessCount)
 	s.addGauge("site_under_replicated_shards", "Shards with fewer current voters than the site's replica count.", underReplicatedCount)
+	s.addGauge("site_lagging_control_replicas", "Voters of the control group that are behind or missing.", float64(len(status.LaggingControlNodes)))
 	if status.Standby != nil && status.Role == pb.SiteRole_PRIMARY {
 		s.collectStandby(status.Standby)
 	}

@@ -40,6 +40,9 @@ type leaderState struct {
 	applicant uint64
 	// membershipIndex is the index of the last membership change proposed.
 	membershipIndex uint64
+	// promoted is the last voter that was added, at the heartbeatCount promotedAt.
+	promoted   uint64
+	promotedAt int
 }
 
 type synchronizedFollower struct {
@@ -96,7 +99,7 @@ func (r *Replica) updateSynchronized() {
 // it is not promoted and no other replica is removed in its favor.
 func (r *Replica) MarkStateLost() { r.lacksState = true }
 
-// recordHeartbeatResponse ignores the answer of a follower that has called MarkStateLost.
+// recordHeartbeatResponse ignores the answer of a follower that has called MarkStateLost, or still suspects its disk.
 func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
 	if response.Reject {
 		delete(r.leader.answeredHeartbeats, response.From)
@@ -109,6 +112,18 @@ func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
 func (r *Replica) IsSynchronized(replicaID uint64) bool {
 	return replicaID == r.id && !r.lacksState ||
 		slices.ContainsFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == replicaID })
+}
+
+// ListCurrentVoters returns the nodes whose voters could elect a successor to this
+// leader. A new voter counts once a heartbeat has told the others of its promotion.
+func (r *Replica) ListCurrentVoters() (nodes []uint32) {
+	for _, voter := range r.applied.Voters {
+		isAnnounced := voter != r.leader.promoted || r.leader.heartbeatCount > r.leader.promotedAt+1
+		if isAnnounced && r.IsSynchronized(voter) {
+			nodes = append(nodes, uint32(NodeOfReplica(voter)))
+		}
+	}
+	return nodes
 }
 
 // maybeTransferLeadership hands over to the most preferred follower that has

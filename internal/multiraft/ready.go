@@ -119,6 +119,9 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	}
 	membership := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
+	if change.GetType() == raftpb.ConfChangeAddNode {
+		r.leader.promoted, r.leader.promotedAt = change.GetNodeId(), r.leader.heartbeatCount
+	}
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
 	state := r.loggedState
@@ -173,7 +176,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
 	}
-	if r.lacksState && message.GetType() == raftpb.MsgHeartbeatResp {
+	if message.GetType() == raftpb.MsgHeartbeatResp && (r.lacksState || r.check != nil && r.check.isSuspect) {
 		message.Reject = new(true)
 	}
 	r.host.env.Send(NodeOfReplica(message.GetTo()), encodeRaftMessage(r.group, message))

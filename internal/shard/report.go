@@ -76,12 +76,9 @@ func (l *leader) buildReport() *wire.ShardReport {
 		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
 	position := r.raft.AppliedPosition()
+	report.Synchronized = r.raft.ListCurrentVoters()
 	for _, voter := range position.Voters {
-		node := uint32(multiraft.NodeOfReplica(voter))
-		report.Voters = append(report.Voters, node)
-		if r.raft.IsSynchronized(voter) {
-			report.Synchronized = append(report.Synchronized, node)
-		}
+		report.Voters = append(report.Voters, uint32(multiraft.NodeOfReplica(voter)))
 	}
 	for _, learner := range position.Learners {
 		report.Learners = append(report.Learners, uint32(multiraft.NodeOfReplica(learner)))

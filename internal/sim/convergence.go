@@ -113,7 +113,7 @@ func (s *simulation) checkReplicas(site string) error {
 	state := members[0].instance.node.Agent.GetState()
 	for _, m := range members {
 		status := m.instance.node.Agent.GetStatus()
-		if !status.Available || status.MembershipProcedure.GetState() == pb.Procedure_RUNNING || m.instance.node.Agent.GetState().Version != state.Version {
+		if !status.Available || len(status.LaggingControlNodes) > 0 || status.MembershipProcedure.GetState() == pb.Procedure_RUNNING || m.instance.node.Agent.GetState().Version != state.Version {
 			return fmt.Errorf("node %d has the status {%v}", m.settings.ID, status)
 		}
 		for _, shard := range status.Shards {

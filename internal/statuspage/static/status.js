@@ -155,6 +155,7 @@ function listSiteAlerts({ status, samples }) {
   else if (!status.available) addAlert("down", `not available through node ${status.node_id}`);
   if (deadNodes.length > 0) addAlert("degraded", `no heartbeat from node ${deadNodes.join(", ")}`);
   if (countShards("degraded") > 0) addAlert("degraded", `${formatQuantity(countShards("degraded"), "shard")} with a replica behind or missing`);
+  if (status.lagging_control_nodes?.length > 0) addAlert("degraded", `no current control replica on node ${status.lagging_control_nodes.join(", ")}`);
   if (status.role !== "PRIMARY" || !status.standby) return alerts;
   const { lag_ms, lag_limit_ms, limit_lifted_reason, writes_refused } = status.standby;
   const cause = describePin(status.standby);
