@@ -264,6 +264,8 @@ type NodeStatus struct {
 	CommitCount   uint64 `protobuf:"varint,3,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	ElectionCount uint64 `protobuf:"varint,4,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	CatchUpBytes  uint64 `protobuf:"varint,5,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
+	// The node's log is much slower than its peers', so it hands over its leaderships.
+	SlowDisk      bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -331,6 +333,13 @@ func (x *NodeStatus) GetCatchUpBytes() uint64 {
 		return x.CatchUpBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
+	}
+	return false
 }
 
 type ShardStatus struct {
@@ -858,14 +867,15 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
 	"\n" +
 	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
-	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\"\xa2\x01\n" +
+	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\"\xbf\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12!\n" +
 	"\fcommit_count\x18\x03 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x04 \x01(\x04R\relectionCount\x12$\n" +
-	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\"\xfc\x01\n" +
+	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x12\x1b\n" +
+	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\"\xfc\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +

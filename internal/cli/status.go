@@ -268,6 +268,9 @@ func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) 
 		if node.GetAlive() {
 			state = "up"
 		}
+		if node.GetSlowDisk() {
+			state += ", slow disk"
+		}
 		if id == site.GetControlLeader() {
 			state += ", control leader"
 		}

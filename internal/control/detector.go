@@ -20,10 +20,6 @@ const (
 	firstContactTimeout = time.Second
 	// maxClockStep bounds how far one tick advances the detector's clock.
 	maxClockStep = 3 * actor.TickInterval
-	// stallThreshold is the duration of one log write at which a node hands over its leaderships.
-	stallThreshold = 500 * time.Millisecond
-	// stallHoldTime is how long a node keeps draining after a stall.
-	stallHoldTime = 3 * time.Second
 )
 
 // detector decides which nodes of the site are dead or draining.
@@ -41,7 +37,7 @@ type detector struct {
 	controlLiveness *wire.Liveness
 
 	clock, lastTick, nextHeartbeat time.Duration
-	syncStall, stalledUntil        time.Duration
+	disk                           diskHealth
 	isStopping                     bool
 	// isDiskSpaceLow makes the node drain, because a leader without space refuses its shard's writes.
 	isDiskSpaceLow bool
@@ -96,33 +92,17 @@ func (d *detector) tick() bool {
 	now := d.env.Now()
 	d.clock += min(now-d.lastTick, maxClockStep)
 	d.lastTick = now
+	stats := d.log.GetStats()
+	d.disk.recordSample(stats)
 	if now < d.nextHeartbeat {
 		return false
 	}
 	d.nextHeartbeat = now + heartbeatInterval
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
-	stats := d.log.GetStats()
+	d.updateDiskHealth(stats)
 	d.isDiskSpaceLow = stats.LowSpace
-	if d.syncStall = stats.SyncStall; d.syncStall >= stallThreshold && !d.isStallShared() {
-		d.stalledUntil = d.clock + stallHoldTime
-	}
 	return true
-}
-
-// isStallShared reports whether most live peers are stalled too, as on a shared
-// disk. Moving leaderships would then only add elections.
-func (d *detector) isStallShared() bool {
-	liveCount, stalledCount := 0, 0
-	for _, p := range d.peers {
-		if d.clock < p.aliveUntil {
-			liveCount++
-			if time.Duration(p.last.GetSyncStallMs())*time.Millisecond >= stallThreshold/4 {
-				stalledCount++
-			}
-		}
-	}
-	return 2*stalledCount > liveCount
 }
 
 // recordHeartbeat reports whether p was silent before, and should be answered at once.
@@ -161,7 +141,7 @@ func (d *detector) updateLiveness() bool {
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
-	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.clock < d.stalledUntil || isWithdrawn
+	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || isWithdrawn
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	if d.liveness.Withdrawn == isWithdrawn && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
@@ -212,7 +192,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	a.env.Send(p.node, &wire.Heartbeat{
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
 		HearsOtherSite: d.hearsOtherSite(),
-		SyncStallMs:    uint32(d.syncStall.Milliseconds()), StateVersion: a.getStateVersion(),
+		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 	})
 }
@@ -225,7 +205,7 @@ func (a *Agent) publishLiveness() {
 	}
 	liveness := a.detector.liveness
 	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers,
-		"withdrawn", liveness.Withdrawn)
+		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock))
 	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
 	if liveness.Draining != wasDraining {

@@ -83,30 +83,3 @@ func TestOneWayPartitionIsDetectedAtBothEnds(t *testing.T) {
 	s.requireDead(s.nodes[0])
 	s.requireDead(s.nodes[1])
 }
-
-func TestStalledDiskDrainsUnlessStallIsShared(t *testing.T) {
-	s := newSite(t, config.Primary, 3)
-	stall := func(nodes ...*testNode) {
-		for elapsed := time.Duration(0); elapsed < 2*stallThreshold; elapsed += heartbeatInterval {
-			for _, n := range nodes {
-				n.log.Stats.SyncStall = elapsed
-			}
-			s.advance(heartbeatInterval)
-		}
-		for _, n := range nodes {
-			n.log.Stats.SyncStall = 0
-		}
-	}
-	stall(s.nodes...)
-	if liveness := getLast[*wire.Liveness](s.nodes[0]); liveness.Draining || len(liveness.DrainingPeers) > 0 {
-		t.Fatalf("a shared stall gave %v", liveness)
-	}
-	stall(s.nodes[0])
-	if peers := getLast[*wire.Liveness](s.nodes[1]).DrainingPeers; !slices.Equal(peers, []uint32{1}) || s.getLeader().id == 1 {
-		t.Fatalf("draining peers are %v and node %d leads, expected node 1 to hand over", peers, s.getLeader().id)
-	}
-	s.advance(stallHoldTime + heartbeatInterval)
-	if getLast[*wire.Liveness](s.nodes[0]).Draining {
-		t.Fatal("node 1 still drains after its disk has recovered")
-	}
-}

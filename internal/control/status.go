@@ -95,12 +95,13 @@ func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {
 func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range a.localNodes {
-		counters := a.getCounters()
+		counters, hasSlowDisk := a.getCounters(), a.detector.disk.isSlow(a.detector.clock)
 		if p := a.detector.findPeer(node); p != nil {
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes()}
+			hasSlowDisk = p.last.GetSlowDisk() && !a.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
-			Id: uint32(node), Alive: !a.detector.isDead(node),
+			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 		})
 	}

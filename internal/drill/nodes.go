@@ -135,11 +135,14 @@ func runPartialPartition(t *trial) {
 func runSlowDisk(t *trial) {
 	t.report.stallTargetMs = silenceStallTargetMs
 	node := t.selectNode(t.primarySite)
-	slowDiskFault.inject(t, node)
-	t.waitForMetric(slowDiskDelayMs/2*time.Millisecond.Seconds(), []kv.NodeID{node}, "log_sync_stall_seconds")
-	t.measureResolution(t.getTime(), node)
+	t.failPrimaryNode(slowDiskFault, node)
 	t.report.Details["commits_per_second_while_slow"] = t.measureCommitRate(t.options.FaultDuration)
+	t.waitForStatus(t.listPeers(node)[0], "a slow disk that leads nothing", func(status *pb.SiteStatus) bool {
+		isSlow := func(other *pb.NodeStatus) bool { return kv.NodeID(other.Id) == node && other.SlowDisk }
+		return slices.ContainsFunc(status.Nodes, isSlow) && countLedShards(status, node) == 0 && kv.NodeID(status.ControlLeader) != node
+	})
 	slowDiskFault.heal(t, node)
+	t.waitUntilLeading(node)
 }
 
 func runRestartSite(t *trial) {

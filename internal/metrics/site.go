@@ -14,10 +14,13 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 		return
 	}
 	s.addGauge("site_info", "The node's site and its role.", 1, "site", status.Site, "role", strings.ToLower(status.Role.String()))
-	var deadCount, leaderlessCount, underReplicatedCount float64
+	var deadCount, slowDiskCount, leaderlessCount, underReplicatedCount float64
 	for _, node := range status.Nodes {
 		if !node.Alive {
 			deadCount++
+		}
+		if node.SlowDisk {
+			slowDiskCount++
 		}
 	}
 	for _, shard := range status.Shards {
@@ -28,6 +31,7 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 		}
 	}
 	s.addGauge("site_dead_nodes", "Nodes of the site that this node considers dead.", deadCount)
+	s.addGauge("site_slow_disk_nodes", "Nodes of the site that hand over their leaderships because of a slow disk.", slowDiskCount)
 	s.addGauge("site_leaderless_shards", "Shards without a leader.", leaderlessCount)
 	s.addGauge("site_under_replicated_shards", "Shards with fewer current voters than the site's replica count.", underReplicatedCount)
 	s.addGauge("site_lagging_control_replicas", "Voters of the control group that are behind or missing.", float64(len(status.LaggingControlNodes)))

@@ -63,7 +63,10 @@ type simulation struct {
 }
 
 // Run executes one seed. Runs share nothing, so they may execute in parallel.
-func Run(options Options) (result Result) {
+func Run(options Options) Result { return runScript(options, (*simulation).injectFaults) }
+
+// runScript executes a run whose first phase is injectFaults.
+func runScript(options Options, injectFaults func(*simulation, *process)) (result Result) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}}
 	s.logger = s.newLogger()
 	defer func() {
@@ -80,7 +83,7 @@ func Run(options Options) (result Result) {
 	s.createDeployment()
 	isFinished := false
 	s.startProcess(func(p *process) {
-		s.runPhases(p)
+		s.runPhases(p, injectFaults)
 		isFinished = true
 	})
 	for !isFinished {
@@ -89,9 +92,9 @@ func Run(options Options) (result Result) {
 	return result
 }
 
-func (s *simulation) runPhases(p *process) {
+func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *process)) {
 	clients := s.startClients()
-	s.injectFaults(p)
+	injectFaults(s, p)
 	s.healFaults()
 	s.waitForRoles(p)
 	for _, rollBack := range s.faults.rollbacks {

@@ -285,9 +285,10 @@ func (*ControlSnapshotRequest) Descriptor() ([]byte, []int) {
 type Heartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The sender has recently had a heartbeat from the receiver.
-	HearsReceiver bool   `protobuf:"varint,1,opt,name=hears_receiver,json=hearsReceiver,proto3" json:"hears_receiver,omitempty"`
-	Draining      bool   `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	SyncStallMs   uint32 `protobuf:"varint,3,opt,name=sync_stall_ms,json=syncStallMs,proto3" json:"sync_stall_ms,omitempty"`
+	HearsReceiver bool `protobuf:"varint,1,opt,name=hears_receiver,json=hearsReceiver,proto3" json:"hears_receiver,omitempty"`
+	Draining      bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
+	// How long a write to the sender's log takes.
+	WriteLatencyMs uint32 `protobuf:"varint,3,opt,name=write_latency_ms,json=writeLatencyMs,proto3" json:"write_latency_ms,omitempty"`
 	// Zero if the sender has lost its state.
 	StateVersion  uint64 `protobuf:"varint,4,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	CommitCount   uint64 `protobuf:"varint,5,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
@@ -299,8 +300,10 @@ type Heartbeat struct {
 	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
 	// The sender has recently had a beacon directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sender drains because its disk is much slower than its peers'.
+	SlowDisk      bool `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -347,9 +350,9 @@ func (x *Heartbeat) GetDraining() bool {
 	return false
 }
 
-func (x *Heartbeat) GetSyncStallMs() uint32 {
+func (x *Heartbeat) GetWriteLatencyMs() uint32 {
 	if x != nil {
-		return x.SyncStallMs
+		return x.WriteLatencyMs
 	}
 	return 0
 }
@@ -399,6 +402,13 @@ func (x *Heartbeat) GetPartitionRole() PartitionRole {
 func (x *Heartbeat) GetHearsOtherSite() bool {
 	if x != nil {
 		return x.HearsOtherSite
+	}
+	return false
+}
+
+func (x *Heartbeat) GetSlowDisk() bool {
+	if x != nil {
+		return x.SlowDisk
 	}
 	return false
 }
@@ -1154,11 +1164,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x8a\x03\n" +
+	"\x16ControlSnapshotRequest\"\xad\x03\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
-	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\"\n" +
-	"\rsync_stall_ms\x18\x03 \x01(\rR\vsyncStallMs\x12#\n" +
+	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
+	"\x10write_latency_ms\x18\x03 \x01(\rR\x0ewriteLatencyMs\x12#\n" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fcommit_count\x18\x05 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12$\n" +
@@ -1166,7 +1176,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x04dead\x18\b \x03(\rR\x04dead\x12C\n" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
-	" \x01(\bR\x0ehearsOtherSite\"C\n" +
+	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
+	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +

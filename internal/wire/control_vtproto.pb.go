@@ -88,13 +88,14 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r := new(Heartbeat)
 	r.HearsReceiver = m.HearsReceiver
 	r.Draining = m.Draining
-	r.SyncStallMs = m.SyncStallMs
+	r.WriteLatencyMs = m.WriteLatencyMs
 	r.StateVersion = m.StateVersion
 	r.CommitCount = m.CommitCount
 	r.ElectionCount = m.ElectionCount
 	r.CatchUpBytes = m.CatchUpBytes
 	r.PartitionRole = m.PartitionRole
 	r.HearsOtherSite = m.HearsOtherSite
+	r.SlowDisk = m.SlowDisk
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -586,6 +587,16 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SlowDisk {
+		i--
+		if m.SlowDisk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.HearsOtherSite {
 		i--
 		if m.HearsOtherSite {
@@ -641,8 +652,8 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.SyncStallMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SyncStallMs))
+	if m.WriteLatencyMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteLatencyMs))
 		i--
 		dAtA[i] = 0x18
 	}
@@ -1423,8 +1434,8 @@ func (m *Heartbeat) SizeVT() (n int) {
 	if m.Draining {
 		n += 2
 	}
-	if m.SyncStallMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SyncStallMs))
+	if m.WriteLatencyMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteLatencyMs))
 	}
 	if m.StateVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StateVersion))
@@ -1449,6 +1460,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionRole))
 	}
 	if m.HearsOtherSite {
+		n += 2
+	}
+	if m.SlowDisk {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2207,9 +2221,9 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 			m.Draining = bool(v != 0)
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncStallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLatencyMs", wireType)
 			}
-			m.SyncStallMs = 0
+			m.WriteLatencyMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2219,7 +2233,7 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SyncStallMs |= uint32(b&0x7F) << shift
+				m.WriteLatencyMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2415,6 +2429,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HearsOtherSite = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4487,9 +4521,9 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Draining = bool(v != 0)
 		case 3:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SyncStallMs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteLatencyMs", wireType)
 			}
-			m.SyncStallMs = 0
+			m.WriteLatencyMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4499,7 +4533,7 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SyncStallMs |= uint32(b&0x7F) << shift
+				m.WriteLatencyMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4695,6 +4729,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HearsOtherSite = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlowDisk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SlowDisk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1192,7 +1192,7 @@ func (x *ShardBacklog) GetTimestamp() uint64 {
 type Liveness struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Dead  []uint32               `protobuf:"varint,1,rep,packed,name=dead,proto3" json:"dead,omitempty"`
-	// This node is stopping, or its disk is stalled or nearly full: it hands over its leaderships.
+	// This node is stopping, or its disk is slow or nearly full: it hands over its leaderships.
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
 	// Live peers that are draining, and should not become leaders.
 	DrainingPeers []uint32 `protobuf:"varint,3,rep,packed,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`

@@ -1,0 +1,110 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+)
+
+const (
+	// latencySampleCount is the number of heartbeat intervals whose median is the write latency.
+	latencySampleCount = 10
+	// A disk is slow if its write latency is at least minSlowLatency, and slowDiskRatio
+	// times that of its peers. It recovers below half of either limit.
+	minSlowLatency = 20 * time.Millisecond
+	slowDiskRatio  = 4
+	// slowDiskTimeout is how long a disk must be slow. It exceeds the time by which
+	// the reports of nodes on one shared disk can differ.
+	slowDiskTimeout = time.Second
+	// stallThreshold is the duration at which a single write makes a disk slow at once.
+	stallThreshold = 500 * time.Millisecond
+	// A disk counts as slow for a hold time after it has recovered. That time doubles
+	// whenever the disk is slow again within maxDiskHoldTime.
+	minDiskHoldTime = 3 * time.Second
+	maxDiskHoldTime = 30 * time.Second
+)
+
+// diskHealth decides whether the node's log is so much slower than its peers'
+// that the node should not lead. A leader waits for its own disk, and a group
+// does not wait for its slowest follower. If most disks are slow, as when nodes
+// share one, moving leaderships would only add elections.
+//
+// Times are on the detector's clock.
+type diskHealth struct {
+	// peak is the longest write seen in the current heartbeat interval, and lastPeak in the previous one.
+	peak, lastPeak time.Duration
+	// peaks is a ring of the recent intervals in which the log was written.
+	peaks     [latencySampleCount]time.Duration
+	nextIndex int
+	// position is the log's position at the end of the previous interval.
+	position uint64
+	// latency is the median of peaks, which a burst of slow writes does not move.
+	latency time.Duration
+
+	// unsuspectedAt is when latency was last within the limits.
+	unsuspectedAt       time.Duration
+	slowUntil, holdTime time.Duration
+}
+
+// recordSample must be called at every tick, because a write that has finished leaves no trace in stats.
+func (h *diskHealth) recordSample(stats wal.Stats) { h.peak = max(h.peak, stats.SyncStall) }
+
+// endInterval updates latency. An interval without writes says nothing about the disk.
+func (h *diskHealth) endInterval(stats wal.Stats) {
+	if h.peak > 0 || stats.Position != h.position {
+		h.peaks[h.nextIndex], h.nextIndex = h.peak, (h.nextIndex+1)%len(h.peaks)
+		sorted := h.peaks
+		slices.Sort(sorted[:])
+		h.latency = sorted[len(sorted)/2]
+	}
+	h.lastPeak, h.peak, h.position = h.peak, 0, stats.Position
+}
+
+// updateVerdict compares the disk with peerLatency, which most peers do not exceed.
+func (h *diskHealth) updateVerdict(peerLatency, now time.Duration) {
+	limit := max(minSlowLatency, slowDiskRatio*peerLatency)
+	if h.latency < limit {
+		h.unsuspectedAt = now
+	}
+	isStalled := h.lastPeak >= max(stallThreshold, limit)
+	switch {
+	case h.isSlow(now):
+		if isStalled || h.latency >= limit/2 {
+			h.slowUntil = now + h.holdTime
+		}
+	case isStalled || now-h.unsuspectedAt >= slowDiskTimeout:
+		if now-h.slowUntil >= maxDiskHoldTime {
+			h.holdTime = 0
+		}
+		h.holdTime = min(max(2*h.holdTime, minDiskHoldTime), maxDiskHoldTime)
+		h.slowUntil = now + h.holdTime
+	}
+}
+
+func (h *diskHealth) isSlow(now time.Duration) bool { return now < h.slowUntil }
+
+// getReportedLatency includes a stall in progress, so that peers can tell that their own is shared.
+func (h *diskHealth) getReportedLatency() time.Duration {
+	if h.lastPeak >= stallThreshold/slowDiskRatio {
+		return max(h.latency, h.lastPeak)
+	}
+	return h.latency
+}
+
+// updateDiskHealth runs once per heartbeat interval.
+func (d *detector) updateDiskHealth(stats wal.Stats) {
+	d.disk.endInterval(stats)
+	latencies := make([]time.Duration, 0, len(d.peers))
+	for _, p := range d.peers {
+		if p.last != nil && d.clock < p.aliveUntil {
+			latencies = append(latencies, time.Duration(p.last.WriteLatencyMs)*time.Millisecond)
+		}
+	}
+	if len(latencies) == 0 {
+		d.disk.unsuspectedAt = d.clock
+		return
+	}
+	slices.Sort(latencies)
+	d.disk.updateVerdict(latencies[len(latencies)/2], d.clock)
+}
