@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -63,7 +64,10 @@ func corruptLog(t *trial, node kv.NodeID) {
 }
 
 // corruptLogAtRandom may hit entries that are read only for replay, for a peer, or never.
-func corruptLogAtRandom(t *trial, node kv.NodeID) { t.flipLogBits(node, t.random.Int64N) }
+// The number of segments depends on timing, so it must not affect the later draws of t.random.
+func corruptLogAtRandom(t *trial, node kv.NodeID) {
+	t.flipLogBits(node, rand.New(rand.NewPCG(t.random.Uint64(), 0)).Int64N)
+}
 
 // flipLogBits kills node, and flips one bit in each of its log segments.
 func (t *trial) flipLogBits(node kv.NodeID, selectOffset func(size int64) int64) {
