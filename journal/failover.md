@@ -107,6 +107,20 @@ again behind a standby's outdated copy of the flag.
 A first version put a "key exists" condition on every `add`. Its shared lock conflicts with the other applies' `Add`s
 on the same account, so the condition is on the tombstone instead.
 
+## Rejoining with a destroyed shard
+
+A promoted site has one replica per shard at first, so one lost disk destroys shards. Its rejoin then waited for ever:
+for those shards' fence, and for the prepares that name them.
+
+| Option | Verdict |
+|---|---|
+| Re-form the shard empty, as a primary shard | It answers every query with a refusal, so a commit that was acknowledged is aborted and exported nowhere. |
+| Commit what all survivors have prepared | A client's resolution could be told "committed" for a transaction that aborted. |
+| Export every prepare at the fork, without resolving | One shard exports the commit and another an unknown outcome, for a transaction that the survivors could decide. |
+| **Resolve among the survivors; the rest stays prepared, and the fork record exports it** | Chosen. "Unresolvable" is a flag in the leader's memory that any gateway derives again, so it needs no record. |
+
+The operator names nodes, not "whatever has no leader": a site that has just started has no leaders at all.
+
 ## First measured times
 
 Both sites on one 32-core AMD EPYC virtual machine that other work kept at a load average of 30 to 100; 64

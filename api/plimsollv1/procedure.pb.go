@@ -299,7 +299,8 @@ type ProcedureRequest struct {
 	DryRun bool `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// PROMOTE requires it. For SWITCHOVER it accepts a standby with fewer replicas.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
-	// For ATTACH_STANDBY and ADD_NODES. REMOVE_NODES uses only the IDs.
+	// For ATTACH_STANDBY and ADD_NODES. REMOVE_NODES uses only the IDs, and so does
+	// REJOIN, for the nodes whose disks are lost.
 	Nodes []*NodeDescription `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For SET_REPLICA_COUNT.
 	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`

@@ -94,9 +94,12 @@ type LostTransaction struct {
 	Mutations     []*Mutation `protobuf:"bytes,10,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	// The keys of mutations that have been written or deleted since the fork. A pending entry
 	// also lists its absent keys if the record of deletions does not reach back to the fork.
-	ChangedKeys   [][]byte `protobuf:"bytes,11,rep,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChangedKeys [][]byte `protobuf:"bytes,11,rep,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
+	// The shards that are not missing had voted yes, and the others were destroyed, so the
+	// transaction may have aborted. commit_timestamp is then fork_timestamp + 1.
+	OutcomeUnknown bool `protobuf:"varint,12,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostTransaction) Reset() {
@@ -204,6 +207,13 @@ func (x *LostTransaction) GetChangedKeys() [][]byte {
 		return x.ChangedKeys
 	}
 	return nil
+}
+
+func (x *LostTransaction) GetOutcomeUnknown() bool {
+	if x != nil {
+		return x.OutcomeUnknown
+	}
+	return false
 }
 
 type ListLostTransactionsRequest struct {
@@ -654,7 +664,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xfa\x03\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xa3\x04\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -667,7 +677,8 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x0emissing_shards\x18\t \x03(\rR\rmissingShards\x123\n" +
 	"\tmutations\x18\n" +
 	" \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12!\n" +
-	"\fchanged_keys\x18\v \x03(\fR\vchangedKeys\"G\n" +
+	"\fchanged_keys\x18\v \x03(\fR\vchangedKeys\x12'\n" +
+	"\x0foutcome_unknown\x18\f \x01(\bR\x0eoutcomeUnknown\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +

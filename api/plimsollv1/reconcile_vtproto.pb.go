@@ -33,6 +33,7 @@ func (m *LostTransaction) CloneVT() *LostTransaction {
 	r.CommitUnixMs = m.CommitUnixMs
 	r.State = m.State
 	r.Complete = m.Complete
+	r.OutcomeUnknown = m.OutcomeUnknown
 	if rhs := m.TransactionId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -265,6 +266,16 @@ func (m *LostTransaction) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OutcomeUnknown {
+		i--
+		if m.OutcomeUnknown {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
 	}
 	if len(m.ChangedKeys) > 0 {
 		for iNdEx := len(m.ChangedKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -811,6 +822,9 @@ func (m *LostTransaction) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.OutcomeUnknown {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1306,6 +1320,26 @@ func (m *LostTransaction) UnmarshalVT(dAtA []byte) error {
 			m.ChangedKeys = append(m.ChangedKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ChangedKeys[len(m.ChangedKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2507,6 +2541,26 @@ func (m *LostTransaction) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ChangedKeys = append(m.ChangedKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutcomeUnknown", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OutcomeUnknown = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

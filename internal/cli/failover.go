@@ -134,13 +134,27 @@ func newRejoinCommand(a *app) *cobra.Command {
 
 Every shard rolls back to the fork and moves its later commits to the
 reconciliation log. The command waits until the site has caught up; only what it
-missed crosses the link. See the lost commits with "plimsoll reconcile list".`,
+missed crosses the link. See the lost commits with "plimsoll reconcile list".
+
+If every replica of a shard is gone, name their nodes with --lost. That shard's
+part of the lost commits is given up, and a transaction that only it could have
+decided is exported as "outcome unknown". The shard is refilled once those nodes
+have started with empty disks, or have been removed.`,
 		Args: cobra.NoArgs,
 	}
+	var lost []string
 	p := newProcedureCommand(a, pb.ProcedureKind_REJOIN, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+		ids, err := parseNodeIDs(lost)
+		if err != nil {
+			return "", err
+		}
+		for _, id := range ids {
+			p.request.Nodes = append(p.request.Nodes, &pb.NodeDescription{Id: uint32(id)})
+		}
 		return p.findSite(ctx, "fenced", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_FENCED), hasRole(pb.SiteRole_STANDBY))
 	})
 	command.Flags().StringVar(&p.site, "site", "", "`name` of the site that becomes the standby (default: the fenced one)")
+	command.Flags().StringSliceVar(&lost, "lost", nil, "`IDs` of the site's nodes whose disks are gone")
 	p.onSuccess = a.reportLostTransactions
 	return command
 }

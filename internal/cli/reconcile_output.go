@@ -17,16 +17,17 @@ const commitTimeLayout = "2006-01-02T15:04:05.000Z"
 
 // lostRecord is the JSON form of an entry. 64-bit integers are strings, because JavaScript numbers have only 53 bits.
 type lostRecord struct {
-	ID              string               `json:"id"`
-	TransactionID   string               `json:"transaction_id"`
-	Timeline        string               `json:"timeline"`
-	CommitTimestamp uint64               `json:"commit_timestamp,string"`
-	CommitTime      string               `json:"commit_time"`
-	State           string               `json:"state"`
-	IsComplete      bool                 `json:"complete"`
-	MissingShards   []uint32             `json:"missing_shards,omitempty"`
-	ChangedKeyCount int                  `json:"changed_key_count"`
-	Mutations       []lostMutationRecord `json:"mutations"`
+	ID               string               `json:"id"`
+	TransactionID    string               `json:"transaction_id"`
+	Timeline         string               `json:"timeline"`
+	CommitTimestamp  uint64               `json:"commit_timestamp,string"`
+	CommitTime       string               `json:"commit_time"`
+	State            string               `json:"state"`
+	IsComplete       bool                 `json:"complete"`
+	IsOutcomeUnknown bool                 `json:"outcome_unknown,omitempty"`
+	MissingShards    []uint32             `json:"missing_shards,omitempty"`
+	ChangedKeyCount  int                  `json:"changed_key_count"`
+	Mutations        []lostMutationRecord `json:"mutations"`
 }
 
 type lostMutationRecord struct {
@@ -64,7 +65,8 @@ func newLostRecord(entry *plimsollv1.LostTransaction, includesValues bool) lostR
 	record := lostRecord{
 		ID: entry.Id, TransactionID: hex.EncodeToString(entry.TransactionId), Timeline: fmt.Sprintf("%016x", entry.Timeline),
 		CommitTimestamp: entry.CommitTimestamp, CommitTime: formatCommitTime(entry.CommitUnixMs), State: strings.ToLower(entry.State.String()),
-		IsComplete: entry.Complete, MissingShards: entry.MissingShards, ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
+		IsComplete: entry.Complete, IsOutcomeUnknown: entry.OutcomeUnknown, MissingShards: entry.MissingShards,
+		ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
 	}
 	// ChangedKeys is in the order of Mutations.
 	changedKeys := entry.ChangedKeys
@@ -98,7 +100,9 @@ func (listing lostListing) writeText(w io.Writer, summary *plimsollv1.LostTransa
 	var rows [][]string
 	for _, record := range listing.Transactions {
 		state := record.State
-		if !record.IsComplete {
+		if record.IsOutcomeUnknown {
+			state += ", outcome unknown"
+		} else if !record.IsComplete {
 			state += ", incomplete"
 		}
 		rows = append(rows, []string{record.ID, record.CommitTime, state, fmt.Sprint(record.ChangedKeyCount), describeLostMutations(record.Mutations)})

@@ -14,6 +14,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/placement"
 )
 
 const (
@@ -27,6 +28,8 @@ type recoverCommand struct {
 	lostNodes       []uint32
 	isForced, isDry bool
 	clientConfig    client.Config
+	// skippedShards are destroyed shards of a former primary, which only its rejoin can re-form.
+	skippedShards []uint32
 }
 
 func newRecoverCommand(a *app) *cobra.Command {
@@ -78,11 +81,20 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	switch description := describeRecovery(plan); {
-	case len(plan.DestroyedShards) > 0 && survivors[0].Status.Role != pb.SiteRole_STANDBY:
-		return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", formatShardList(plan.DestroyedShards))
+	site := survivors[0].Status
+	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, formatIDs(r.lostNodes))
+	nextStep := "Use `plimsoll node remove` to replace the lost replicas"
+	if len(plan.DestroyedShards) > 0 && site.Role != pb.SiteRole_STANDBY {
+		if !r.isSuperseded(ctx, site) {
+			return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", formatShardList(plan.DestroyedShards))
+		}
+		r.skippedShards = plan.DestroyedShards
+		nextStep = fmt.Sprintf("No replica of %s survives: run `plimsoll rejoin --lost` with the same nodes", formatShardList(plan.DestroyedShards))
+		outcome = "the other groups have leaders. " + nextStep
+	}
+	switch description := r.describeRecovery(plan); {
 	case description == "":
-		return r.printLine(plan, "Every group still has a majority. Use `plimsoll node remove` to replace the lost replicas.")
+		return r.printLine(plan, "Every group with a surviving replica has a majority. %s.", nextStep)
 	case r.isDry:
 		return r.printLine(plan, "Dry run: %s.", description)
 	case !r.isForced:
@@ -93,7 +105,21 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err := r.reformGroups(ctx); err != nil {
 		return err
 	}
-	return r.printLine(plan, "Done: site %q is available. Wipe or remove node %s, and run `plimsoll verify`.", survivors[0].Status.Site, formatIDs(r.lostNodes))
+	return r.printLine(plan, "Done: %s.", outcome)
+}
+
+// isSuperseded reports whether the other site is the primary of a timeline that site does not have.
+func (r *recoverCommand) isSuperseded(ctx context.Context, site *pb.SiteStatus) bool {
+	return slices.ContainsFunc(adminclient.FetchAllStatuses(ctx, r.clientConfig), func(reply adminclient.Reply) bool {
+		return reply.Status.GetRole() == pb.SiteRole_PRIMARY && reply.Status.Site != site.Site && !slices.Contains(site.Timelines, reply.Status.Timeline)
+	})
+}
+
+func (r *recoverCommand) isRecovered(reply adminclient.Reply) bool {
+	if len(r.skippedShards) == 0 {
+		return reply.Status.Available
+	}
+	return reply.Status.ControlLeader != 0 && len(placement.Subtract(adminclient.FindLeaderlessShards(reply.Status), r.skippedShards)) == 0
 }
 
 // reformGroups repeats the order, which expires, until the site is available.
@@ -103,7 +129,7 @@ func (r *recoverCommand) reformGroups(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(survivors, func(reply adminclient.Reply) bool { return reply.Status.Available }) {
+		if slices.ContainsFunc(survivors, r.isRecovered) {
 			return nil
 		}
 		for _, survivor := range survivors {
@@ -141,9 +167,9 @@ func (r *recoverCommand) sendOrder(ctx context.Context, endpoint string, isDry b
 }
 
 // describeRecovery returns "" if no group has to be re-formed.
-func describeRecovery(plan *pb.ReformGroupsResponse) string {
+func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string {
 	var groups []string
-	if shards := slices.Concat(plan.MinorityShards, plan.DestroyedShards); len(shards) > 0 {
+	if shards := slices.Concat(plan.MinorityShards, placement.Subtract(plan.DestroyedShards, r.skippedShards)); len(shards) > 0 {
 		groups = append(groups, formatShardList(shards))
 	}
 	if plan.ControlGroup {

@@ -95,7 +95,7 @@ func (l *leader) flush() {
 }
 
 func (l *leader) aggregateShards() {
-	l.shards = l.table.aggregate(l.state.Mode, l.detector, l.env.Now())
+	l.shards = l.table.aggregate(l.state, l.detector, l.env.Now())
 }
 
 func (l *leader) maybeProposeCut() {

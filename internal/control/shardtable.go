@@ -53,15 +53,17 @@ func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
 	return entry.leader
 }
 
-// aggregate summarizes the reports under mode.
-func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duration) failover.Shards {
+// aggregate summarizes the reports under the Mode of state.
+func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
+	mode := state.Mode
 	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
-			if shards.LeaderlessCount++; shards.LeaderlessCount == 1 {
-				shards.FirstLeaderless = shard
-			}
+			shards.Leaderless = append(shards.Leaderless, shard)
+		}
+		if state.IsDestroyed(shard) {
+			continue
 		}
 		if entry.GetModeVersion() != mode.Version || entry.Timeline != mode.Timeline {
 			if shards.PendingCount++; shards.PendingCount == 1 {
@@ -88,7 +90,7 @@ func (table shardTable) aggregate(mode *wire.Mode, d *detector, now time.Duratio
 			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
 		}
 	}
-	if shards.PendingCount > 0 {
+	if shards.PendingCount > 0 || len(state.DestroyedShards) == len(table) {
 		shards.Complete, shards.Applied = 0, 0
 	}
 	return shards

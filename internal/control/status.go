@@ -111,7 +111,7 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 func (l *leader) buildStatus() *pb.SiteStatus {
 	pin := l.findPin()
 	status := &pb.SiteStatus{
-		Available: l.shards.PendingCount == 0 && l.shards.LeaderlessCount == 0,
+		Available: l.shards.PendingCount == 0 && len(l.shards.Leaderless) == 0,
 		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
@@ -166,8 +166,8 @@ func (l *leader) findShardPin() *wire.CutPin {
 	}
 	isStandby := l.state.Mode.Role.IsStandby()
 	switch silence := l.link.getSilence(l.env.Now()); {
-	case l.shards.LeaderlessCount > 0:
-		return newPin(l.shards.FirstLeaderless, "has no leader")
+	case len(l.shards.Leaderless) > 0:
+		return newPin(l.shards.Leaderless[0], "has no leader")
 	case l.shards.PendingCount > 0:
 		return newPin(l.shards.FirstPending, "has not applied the site's role yet")
 	case isStandby && silence >= failover.LinkTimeout:

@@ -9,7 +9,8 @@
 //
 // Invariants:
 //   - The timeline changes only while every shard has applied a fenced Mode and
-//     has no transaction in doubt.
+//     has no transaction in doubt. A rejoin excepts the shards that an operator has
+//     declared destroyed, and the transactions that only they could resolve.
 //   - A standby's fork timestamp is at or above every cut that it has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
@@ -37,11 +38,10 @@ type Shards struct {
 	// of them. The timestamps below are meaningful only if there are none.
 	PendingCount int
 	FirstPending kv.ShardID
-	// LeaderlessCount shards have no live leader; FirstLeaderless is one of them.
-	LeaderlessCount int
-	FirstLeaderless kv.ShardID
-	InDoubtCount    int
-	LostBatchCount  int
+	// Leaderless lists the shards without a live leader. No other field covers a destroyed shard.
+	Leaderless     []kv.ShardID
+	InDoubtCount   int
+	LostBatchCount int
 	// FetchingCount standby shards are fetching a row diff.
 	FetchingCount int
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
@@ -122,7 +122,8 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 // or nil if nothing changes. An error is a refusal.
 func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Observation) (*wire.SiteState, *pb.Procedure, error) {
 	t := &transition{Observation: observation, state: state}
-	if t.isRunning(request.Kind) {
+	// A rejoin that still waits for its shards can be told that some are destroyed.
+	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
 		return nil, state.SiteProcedure, nil
 	}
 	var start func(*pb.ProcedureRequest) (*pb.Procedure, error)
@@ -201,6 +202,8 @@ func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, f
 	state := t.edit()
 	state.Timelines = timelines
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
+	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
+	state.LostNodes, state.DestroyedShards = nil, nil
 	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp
 }
 
@@ -218,12 +221,14 @@ func (t *transition) isRunning(kind pb.ProcedureKind) bool {
 func (t *transition) beginProcedure(kind pb.ProcedureKind, plan string) *pb.Procedure {
 	state := t.edit()
 	state.SiteProcedure = &pb.Procedure{Id: state.Version, Kind: kind, State: pb.Procedure_RUNNING, Message: plan}
-	t.ProcedureTime = 0
+	state.LostNodes, state.DestroyedShards, t.ProcedureTime = nil, nil, 0
 	return state.SiteProcedure
 }
 
 func (t *transition) finishProcedure(result pb.Procedure_State, format string, arguments ...any) {
-	procedure := t.edit().SiteProcedure
+	state := t.edit()
+	procedure := state.SiteProcedure
+	state.LostNodes, state.DestroyedShards = nil, nil
 	procedure.State, procedure.Message = result, fmt.Sprintf(format, arguments...)
 }
 
@@ -261,8 +266,8 @@ func (t *transition) requireLink() error {
 }
 
 func (t *transition) requireShardLeaders() error {
-	if t.Shards.LeaderlessCount > 0 {
-		return fmt.Errorf("%d shards of site %q have no leader, shard %d among them", t.Shards.LeaderlessCount, t.state.Site, t.Shards.FirstLeaderless)
+	if shards := t.Shards.Leaderless; len(shards) > 0 {
+		return fmt.Errorf("%d shards of site %q have no leader, shard %d among them", len(shards), t.state.Site, shards[0])
 	}
 	if t.Shards.PendingCount > 0 {
 		return fmt.Errorf("%d shards of site %q have not applied its role yet, shard %d among them", t.Shards.PendingCount, t.state.Site, t.Shards.FirstPending)

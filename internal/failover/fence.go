@@ -18,7 +18,7 @@ func (t *transition) fence(cause wire.Fence_Cause) {
 
 // recordDrainedFence replicates that the fenced site's last commit is final.
 func (t *transition) recordDrainedFence() {
-	if t.state.Fence != nil && !t.state.Fence.Drained && t.isDrained() {
+	if t.state.Fence != nil && !t.state.Fence.Drained && t.isDrained() && len(t.state.DestroyedShards) == 0 {
 		fence := t.edit().Fence
 		fence.Drained, fence.LastCommitTimestamp, fence.WallTime = true, uint64(t.Shards.LastCommit), t.WallTime.UnixNano()
 	}

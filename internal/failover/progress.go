@@ -2,11 +2,15 @@ package failover
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// leaderlessHintDelay keeps the advice about lost disks out of a rejoin that only waits for elections.
+const leaderlessHintDelay = 2 * time.Second
 
 // DescribeStep returns what the running site procedure is waiting for.
 func DescribeStep(state *wire.SiteState, observation Observation) string {
@@ -15,6 +19,13 @@ func DescribeStep(state *wire.SiteState, observation Observation) string {
 
 func (t *transition) describeStep() string {
 	switch cause := t.state.Fence.GetCause(); {
+	case t.isRunning(pb.ProcedureKind_REJOIN) && t.ProcedureTime >= leaderlessHintDelay && t.Shards.PendingCount > 0 && len(t.Shards.Leaderless) > 0:
+		remedy := "run `plimsoll rejoin --lost` or, for a shard that has a replica left, `plimsoll node recover`"
+		if t.getRole().IsStandby() {
+			remedy = "start their nodes with empty disks, or run `plimsoll node remove`"
+		}
+		return fmt.Sprintf("waiting for %d shards without a leader, shard %d among them; if their disks are lost, %s",
+			len(t.Shards.Leaderless), t.Shards.Leaderless[0], remedy)
 	case t.Shards.PendingCount > 0:
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:

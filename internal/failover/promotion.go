@@ -50,6 +50,9 @@ func (t *transition) requirePromotable() error {
 	if err := t.requireShardLeaders(); err != nil {
 		return err
 	}
+	if len(t.state.DestroyedShards) > 0 {
+		return fmt.Errorf("site %q is rejoining without %d destroyed shards", t.state.Site, len(t.state.DestroyedShards))
+	}
 	if t.getRole().IsPrimary() {
 		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
 			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")

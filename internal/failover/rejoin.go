@@ -3,13 +3,15 @@ package failover
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-func (t *transition) startRejoin(*pb.ProcedureRequest) (*pb.Procedure, error) {
+func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requireLink(); err != nil {
 		return nil, err
 	}
@@ -20,10 +22,18 @@ func (t *transition) startRejoin(*pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requireLaterPrimary(); err != nil {
 		return nil, err
 	}
+	lostNodes, err := t.listLostNodes(request)
+	if err != nil {
+		return nil, err
+	}
 	procedure := t.beginProcedure(pb.ProcedureKind_REJOIN, fmt.Sprintf(
 		"site %q moves its commits above timestamp %v to the reconciliation log and becomes the standby; its last commit is at %v",
 		t.state.Site, divergence, t.Shards.LastCommit))
 	procedure.ForkTimestamp = uint64(divergence)
+	if len(lostNodes) > 0 && t.getRole().IsPrimary() {
+		t.edit().LostNodes = lostNodes
+		procedure.Message += fmt.Sprintf("; it gives up the later commits of the shards that only nodes %v had", lostNodes)
+	}
 	switch t.getRole() {
 	case wire.Role_ROLE_PRIMARY:
 		if relation == sibling {
@@ -36,6 +46,32 @@ func (t *transition) startRejoin(*pb.ProcedureRequest) (*pb.Procedure, error) {
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	}
 	return procedure, nil
+}
+
+func (t *transition) listLostNodes(request *pb.ProcedureRequest) (lostNodes []uint32, err error) {
+	for _, node := range request.Nodes {
+		if t.state.FindMember(node.Id).GetSite() != t.state.Site {
+			return nil, fmt.Errorf("lost node %d is not a member of site %q", node.Id, t.state.Site)
+		}
+		lostNodes = append(lostNodes, node.Id)
+	}
+	return lostNodes, nil
+}
+
+// isOnLostNodes reports whether all replicas of group are on nodes that the operator has declared lost.
+func (t *transition) isOnLostNodes(group *wire.Placement) bool {
+	return len(t.state.LostNodes) > 0 && len(placement.Subtract(group.Nodes, t.state.LostNodes)) == 0
+}
+
+// recordDestroyedShards gives up the shards of lost nodes. One that has a leader is evidently not lost.
+func (t *transition) recordDestroyedShards() {
+	for _, shard := range t.Shards.Leaderless {
+		if t.isOnLostNodes(t.state.Shards[shard]) && !t.state.IsDestroyed(shard) {
+			state := t.edit()
+			state.DestroyedShards = append(state.DestroyedShards, uint32(shard))
+			slices.Sort(state.DestroyedShards)
+		}
+	}
 }
 
 func (t *transition) requireLaterPrimary() error {
@@ -63,5 +99,7 @@ func (t *transition) advanceRejoin() {
 		}
 	case t.isDrained():
 		t.followRemote()
+	default:
+		t.recordDestroyedShards()
 	}
 }

@@ -144,6 +144,9 @@ func (g *Gateway) countVotes(t *transaction) {
 	highestVote, counts := t.summarizeVotes()
 	switch {
 	case counts[wire.TxnState_TXN_STATE_UNKNOWN] > 0:
+		if len(g.site.GetDestroyedShards()) > 0 {
+			g.maybeReportUnresolvable(t)
+		}
 	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
 		// A commit is forgotten only after every participant has decided, so one
 		// that is still undecided aborts. The client cannot be told which it was (C4).
@@ -154,6 +157,23 @@ func (g *Gateway) countVotes(t *transaction) {
 	default:
 		g.decide(t, outcome{commitTimestamp: highestVote})
 	}
+}
+
+// maybeReportUnresolvable tells the participants if only destroyed shards could decide t.
+// They stay prepared, so that every gateway reaches the same result.
+func (g *Gateway) maybeReportUnresolvable(t *transaction) {
+	mayAnswer := func(p participant) bool {
+		return p.state == wire.TxnState_TXN_STATE_UNKNOWN && !g.site.IsDestroyed(p.shard)
+	}
+	if !t.mayDecide || slices.ContainsFunc(t.participants, mayAnswer) {
+		return
+	}
+	for index := range t.participants {
+		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_PREPARED {
+			g.router.sendToLeader(p.shard, &wire.Decide{Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Unresolvable: true})
+		}
+	}
+	g.reportOutcome(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "a shard of the transaction has been destroyed")})
 }
 
 // handleMissingVote handles an answer that says nothing about the transaction.

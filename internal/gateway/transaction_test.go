@@ -112,6 +112,25 @@ func TestInDoubtResolution(t *testing.T) {
 	}
 }
 
+func TestDestroyedShardLeavesTransactionUnresolvableUnlessSurvivorKnows(t *testing.T) {
+	for _, second := range []wire.TxnState{prepared, committed} {
+		h := newHarness(t, withStandbySite)
+		site := h.gateway.site.CloneVT()
+		site.DestroyedShards = []uint32{2}
+		h.deliver(1, site)
+		id := kv.NewTxnID(5000, 0, 1)
+		inDoubt := newInDoubt(id)
+		inDoubt.Participants = kv.ShardList(inDoubt.Participants).Append(2)
+		h.deliver(1, inDoubt)
+		h.deliverVote(id, 0, prepared, 9)
+		takeMessages[*wire.Decide](h, 0)
+		h.deliverVote(id, 1, second, 12)
+		for _, decision := range takeMessages[*wire.Decide](h, 2) {
+			requireEqual(t, "unresolvable after "+second.String(), decision.Message.Unresolvable, second == prepared)
+		}
+	}
+}
+
 func TestResolveWithClientKeysNeverDecides(t *testing.T) {
 	h := newHarness(t)
 	id, request := h.newCommit(0, 1, 2)

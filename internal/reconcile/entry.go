@@ -63,7 +63,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			return nil, err
 		}
 		entry.Timeline, entry.ForkTimestamp, participants = chunk.Timeline, chunk.ForkTimestamp, chunk.Participants
-		entry.CommitUnixMs = time.Unix(0, chunk.WallTime).UnixMilli()
+		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
 		if shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:])); shard != current.shard {
 			current = part{shard: shard}
 		}
@@ -85,6 +85,8 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 			}
 		}
 	}
+	// A yes vote on every shard is a commit.
+	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
 	return entry, nil
 }
 

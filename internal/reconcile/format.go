@@ -113,12 +113,17 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit 
 		// The transaction only read from this shard, but the row shows that nothing is missing.
 		chunks = [][]byte{nil}
 	}
+	id := entryID{commit.Timestamp, commit.ID}
+	if lost.OutcomeUnknown {
+		// Each shard has its own vote, and the parts must share one entry.
+		id.timestamp = kv.Timestamp(lost.ForkTimestamp) + 1
+	}
 	for index, data := range chunks {
-		key := entryID{commit.Timestamp, commit.ID}.getPrefix()
+		key := id.getPrefix()
 		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
 		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
 			FormatVersion: formatVersion, Timeline: lost.Batch.Timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
-			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data,
+			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown,
 		})})
 	}
 	return rows

@@ -30,6 +30,10 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 	id, commitTimestamp := request.TxnID(), kv.Timestamp(request.CommitTimestamp)
 	t := l.transactions[id]
 	switch {
+	case request.Unresolvable:
+		if t != nil && t.phase == phasePrepared {
+			t.isUnresolvable = true
+		}
 	case t != nil && t.vote != 0 && t.isCrossShard():
 		if commitTimestamp < t.vote {
 			// Only a client that reuses a committed ID with other keys causes a commit
@@ -91,4 +95,17 @@ func (l *leader) sweepInDoubt() {
 		t.isReported, t.resolveAt = true, now+resolutionDelay
 		w.env.Send(w.config.Node, &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Participants: prepare.Participants, Timeline: l.replica.state.Mode().Timeline})
 	}
+}
+
+// countResolvable returns the number of undecided prepares that a drain has to wait for.
+func (l *leader) countResolvable() int {
+	count := l.replica.state.InDoubtCount()
+	if len(l.replica.worker.site.DestroyedShards) > 0 {
+		for prepare := range l.replica.state.ListPrepares() {
+			if t := l.transactions[prepare.ID]; t.isUnresolvable && t.phase == phasePrepared {
+				count--
+			}
+		}
+	}
+	return count
 }

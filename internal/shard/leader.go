@@ -171,7 +171,7 @@ func (l *leader) maybeProposeMode() {
 	if mode.GetVersion() <= l.mode.Version || isPending {
 		return
 	}
-	if isFork := mode.Timeline != l.mode.Timeline; isFork && l.replica.state.InDoubtCount() > 0 {
+	if isFork := mode.Timeline != l.mode.Timeline; isFork && !mode.ExportsPrepares && l.replica.state.InDoubtCount() > 0 {
 		return
 	}
 	l.mode = mode

@@ -61,7 +61,7 @@ func (l *leader) isReportDue() bool {
 	return last == nil || l.env.Now() >= l.nextReport ||
 		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
 		last.BaseStale != state.IsStale() || last.Refill != l.getRefillProgress() ||
-		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(state.InDoubtCount())
+		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(l.countResolvable())
 }
 
 func (l *leader) buildReport() *wire.ShardReport {
@@ -71,7 +71,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
 		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetWallTime(state.Complete()),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
-		InDoubtCount: uint32(state.InDoubtCount()), BacklogBytes: uint64(state.BacklogBytes()),
+		InDoubtCount: uint32(l.countResolvable()), BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(len(state.LostBatches())),
 		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}

@@ -49,6 +49,8 @@ type transaction struct {
 	// resolveAt is when a prepared transaction is next reported as in doubt.
 	resolveAt  time.Duration
 	isReported bool
+	// isUnresolvable means that every other participant is prepared or destroyed.
+	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.
 	waiters []func()
 }

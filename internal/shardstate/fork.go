@@ -32,6 +32,9 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		if mode.ExportsPrepares {
+			s.savePrepares(forkTimestamp)
+		}
 		if err := s.fork(forkTimestamp, mode.Role); err != nil {
 			return err
 		}
@@ -59,7 +62,7 @@ func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 		s.outcomes.remove(commit.ID)
 	}
 	s.dropMarksAbove(forkTimestamp)
-	s.saveRolledBack(rolledBack, forkTimestamp)
+	s.saveCommits(rolledBack, forkTimestamp)
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {
 			s.saveLost(batch, forkTimestamp)
@@ -92,8 +95,24 @@ func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 	return nil
 }
 
-// saveRolledBack packs commits, which are in commit order, into lost batches.
-func (s *State) saveRolledBack(commits []kv.Commit, forkTimestamp kv.Timestamp) {
+// savePrepares moves the undecided prepares into lost batches. Their votes are above
+// forkTimestamp, because each has held the shard's resolved timestamp below it.
+func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
+	var commits []kv.Commit
+	for prepare := range s.ListPrepares() {
+		commits = append(commits, prepare.Commit)
+	}
+	firstIndex := len(s.lost)
+	s.saveCommits(commits, forkTimestamp)
+	for _, lost := range s.lost[firstIndex:] {
+		lost.OutcomeUnknown = true
+	}
+	clear(s.prepares)
+	s.prepareQueue = nil
+}
+
+// saveCommits packs commits, which ascend by timestamp, into lost batches.
+func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
 	// The scratch of the state may hold the entry that is being applied.
 	var scratch wire.Scratch
 	var encoded []byte

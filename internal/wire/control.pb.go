@@ -956,9 +956,10 @@ type LostChunk struct {
 	Participants []byte `protobuf:"bytes,5,opt,name=participants,proto3" json:"participants,omitempty"`
 	ChunkCount   uint32 `protobuf:"varint,6,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
 	// The part's chunks concatenate to a kv.Mutations.
-	Data          []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Data           []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
+	OutcomeUnknown bool   `protobuf:"varint,8,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostChunk) Reset() {
@@ -1038,6 +1039,13 @@ func (x *LostChunk) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *LostChunk) GetOutcomeUnknown() bool {
+	if x != nil {
+		return x.OutcomeUnknown
+	}
+	return false
 }
 
 // ProcedureCall goes to the control leader, and is repeated until it is answered.
@@ -1218,7 +1226,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\rMergeProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
-	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\"\xeb\x01\n" +
+	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\"\x94\x02\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -1227,7 +1235,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fparticipants\x18\x05 \x01(\fR\fparticipants\x12\x1f\n" +
 	"\vchunk_count\x18\x06 \x01(\rR\n" +
 	"chunkCount\x12\x12\n" +
-	"\x04data\x18\a \x01(\fR\x04data\"k\n" +
+	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
+	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\"k\n" +
 	"\rProcedureCall\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.plimsoll.v1.ProcedureRequestR\arequest\x12!\n" +
 	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\"e\n" +

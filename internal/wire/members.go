@@ -55,3 +55,9 @@ func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
 	}
 	return members, nil
 }
+
+// IsDestroyed reports whether a running rejoin has given up shard. state may be nil.
+func (state *SiteState) IsDestroyed(shard kv.ShardID) bool {
+	_, found := slices.BinarySearch(state.GetDestroyedShards(), uint32(shard))
+	return found
+}

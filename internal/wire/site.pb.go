@@ -307,7 +307,7 @@ func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
 // higher version than its own appends it to its log. That record is the fence
 // record or, if the timeline changes, the fork record. The control group changes
 // the timeline only while every shard has applied a fenced Mode and has no
-// transaction in doubt.
+// transaction in doubt that can still be resolved.
 type Mode struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Starts at 1.
@@ -316,8 +316,11 @@ type Mode struct {
 	Timeline uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Where this site's previous timeline and this one diverge.
 	ForkTimestamp uint64 `protobuf:"varint,4,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The fork was made without some shards, so prepares can be undecided. They
+	// become lost batches whose outcome is unknown.
+	ExportsPrepares bool `protobuf:"varint,5,opt,name=exports_prepares,json=exportsPrepares,proto3" json:"exports_prepares,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Mode) Reset() {
@@ -376,6 +379,13 @@ func (x *Mode) GetForkTimestamp() uint64 {
 		return x.ForkTimestamp
 	}
 	return 0
+}
+
+func (x *Mode) GetExportsPrepares() bool {
+	if x != nil {
+		return x.ExportsPrepares
+	}
+	return false
 }
 
 type Timeline struct {
@@ -586,8 +596,11 @@ type SiteState struct {
 	Control      *Placement   `protobuf:"bytes,7,opt,name=control,proto3" json:"control,omitempty"`
 	ReplicaCount uint32       `protobuf:"varint,8,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	// Why the lag limit is lifted. Empty while it is enforced.
-	LimitLiftedReason string     `protobuf:"bytes,9,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
-	LimitState        LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
+	LimitLiftedReason string `protobuf:"bytes,9,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
+	// The shards that a rejoin does not wait for, because all their disks are lost.
+	// Ascending, and empty from the fork on.
+	DestroyedShards []uint32   `protobuf:"varint,20,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
+	LimitState      LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
 	// The current timeline's epochs are above this value.
 	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
@@ -604,8 +617,10 @@ type SiteState struct {
 	MembershipProcedure *plimsollv1.Procedure `protobuf:"bytes,18,opt,name=membership_procedure,json=membershipProcedure,proto3" json:"membership_procedure,omitempty"`
 	// Set exactly while membership_procedure is running.
 	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The nodes that the running rejoin has been told are lost. Empty from the fork on.
+	LostNodes     []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteState) Reset() {
@@ -701,6 +716,13 @@ func (x *SiteState) GetLimitLiftedReason() string {
 	return ""
 }
 
+func (x *SiteState) GetDestroyedShards() []uint32 {
+	if x != nil {
+		return x.DestroyedShards
+	}
+	return nil
+}
+
 func (x *SiteState) GetLimitState() LimitState {
 	if x != nil {
 		return x.LimitState
@@ -767,6 +789,13 @@ func (x *SiteState) GetMembershipProcedure() *plimsollv1.Procedure {
 func (x *SiteState) GetMembershipTarget() *MembershipTarget {
 	if x != nil {
 		return x.MembershipTarget
+	}
+	return nil
+}
+
+func (x *SiteState) GetLostNodes() []uint32 {
+	if x != nil {
+		return x.LostNodes
 	}
 	return nil
 }
@@ -1452,13 +1481,14 @@ type ShardReport struct {
 	AppliedTimestamp uint64 `protobuf:"varint,6,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
 	AppliedWallTime  int64  `protobuf:"varint,7,opt,name=applied_wall_time,json=appliedWallTime,proto3" json:"applied_wall_time,omitempty"`
 	// The primary's wall times before every commit above complete_timestamp, and after that timestamp was issued.
-	EarliestWallTime    int64    `protobuf:"varint,15,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
-	CompleteWallTime    int64    `protobuf:"varint,16,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
-	LastCommitTimestamp uint64   `protobuf:"varint,8,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
-	InDoubtCount        uint32   `protobuf:"varint,9,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
-	Voters              []uint32 `protobuf:"varint,10,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners            []uint32 `protobuf:"varint,11,rep,packed,name=learners,proto3" json:"learners,omitempty"`
-	Synchronized        []uint32 `protobuf:"varint,12,rep,packed,name=synchronized,proto3" json:"synchronized,omitempty"`
+	EarliestWallTime    int64  `protobuf:"varint,15,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
+	CompleteWallTime    int64  `protobuf:"varint,16,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
+	LastCommitTimestamp uint64 `protobuf:"varint,8,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
+	// Without the prepares that only a destroyed shard could resolve.
+	InDoubtCount uint32   `protobuf:"varint,9,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
+	Voters       []uint32 `protobuf:"varint,10,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners     []uint32 `protobuf:"varint,11,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Synchronized []uint32 `protobuf:"varint,12,rep,packed,name=synchronized,proto3" json:"synchronized,omitempty"`
 	// On a standby: the bytes received and not yet applied.
 	BacklogBytes uint64 `protobuf:"varint,13,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// The number of LostBatch values that the shard holds.
@@ -1686,12 +1716,13 @@ var File_internal_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\"\x8c\x01\n" +
+	"\x18internal/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\"\xb7\x01\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
-	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\"\xde\x01\n" +
+	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\x12)\n" +
+	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\xde\x01\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
@@ -1710,7 +1741,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9d\a\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xe7\a\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -1720,7 +1751,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\a \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
-	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12:\n" +
+	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12)\n" +
+	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x12:\n" +
 	"\vlimit_state\x18\n" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
 	"limitState\x12\x1f\n" +
@@ -1733,7 +1765,9 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x11rejected_timeline\x18\x10 \x01(\x06R\x10rejectedTimeline\x12=\n" +
 	"\x0esite_procedure\x18\x11 \x01(\v2\x16.plimsoll.v1.ProcedureR\rsiteProcedure\x12I\n" +
 	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12L\n" +
-	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\"\xc1\x02\n" +
+	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
+	"\n" +
+	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\"\xc1\x02\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +

@@ -223,9 +223,11 @@ type LostBatch struct {
 	ForkTimestamp uint64 `protobuf:"varint,2,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// Its timeline is the one that was left. Commits at or below fork_timestamp
 	// were not lost and must be skipped.
-	Batch         *ChangeBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Batch *ChangeBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
+	// The batch holds undecided prepares, with their votes as timestamps.
+	OutcomeUnknown bool `protobuf:"varint,4,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *LostBatch) Reset() {
@@ -277,6 +279,13 @@ func (x *LostBatch) GetBatch() *ChangeBatch {
 		return x.Batch
 	}
 	return nil
+}
+
+func (x *LostBatch) GetOutcomeUnknown() bool {
+	if x != nil {
+		return x.OutcomeUnknown
+	}
+	return false
 }
 
 // FetchLost asks a shard leader for its first lost batches above a sequence
@@ -432,11 +441,12 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\tstream_id\x18\x05 \x01(\x06R\bstreamId\x12\x1e\n" +
 	"\n" +
 	"subscriber\x18\x06 \x01(\rR\n" +
-	"subscriber\"\x80\x01\n" +
+	"subscriber\"\xa9\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
-	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\"\x8b\x01\n" +
+	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
+	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\x8b\x01\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

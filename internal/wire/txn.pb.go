@@ -1156,8 +1156,10 @@ type Decide struct {
 	IdLow  uint64                 `protobuf:"fixed64,3,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	// Zero means abort.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In place of a decision: every participant is prepared or destroyed.
+	Unresolvable  bool `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -1216,6 +1218,13 @@ func (x *Decide) GetCommitTimestamp() uint64 {
 		return x.CommitTimestamp
 	}
 	return 0
+}
+
+func (x *Decide) GetUnresolvable() bool {
+	if x != nil {
+		return x.Unresolvable
+	}
+	return false
 }
 
 // InDoubt asks the local gateway to resolve a prepared transaction. It is
@@ -1579,12 +1588,13 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.plimsoll.wire.TxnStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\x120\n" +
 	"\afailure\x18\x06 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x10\n" +
-	"\x03key\x18\a \x01(\fR\x03key\"y\n" +
+	"\x03key\x18\a \x01(\fR\x03key\"\x9d\x01\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12)\n" +
-	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\"y\n" +
+	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\"\n" +
+	"\funresolvable\x18\x05 \x01(\bR\funresolvable\"y\n" +
 	"\aInDoubt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
