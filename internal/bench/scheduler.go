@@ -21,6 +21,10 @@ const (
 	batchInterval    = time.Millisecond
 	// maxSleep bounds the time until the scheduler notices Stop or a completion.
 	maxSleep = 10 * time.Millisecond
+	// A thread wakes late, so at light load the scheduler polls the clock for the
+	// last 1/wakeupMarginDivisor of an interval, or at most maxWakeupMargin.
+	wakeupMarginDivisor = 16
+	maxWakeupMargin     = 250 * time.Microsecond
 	// maxStartsPerRound keeps a scheduler that is behind collecting completions.
 	maxStartsPerRound = 256
 	// maxStartDelay is how late an operation may start. A later one is dropped as a miss.
@@ -165,7 +169,12 @@ func (s *scheduler) sleepUntilNextStart() {
 	isLightLoad := s.intervalNanoseconds*preciseRateLimit >= float64(time.Second)
 	if !isLightLoad || runtime.GOMAXPROCS(0) <= 2 || s.inFlightCount >= s.session.options.MaxInFlight {
 		time.Sleep(max(remaining, batchInterval))
-	} else if remaining > 0 {
+		return
+	}
+	// The goroutines that send the operation run on this thread, instead of waking another.
+	runtime.Gosched()
+	margin := min(maxWakeupMargin, time.Duration(s.intervalNanoseconds)/wakeupMarginDivisor)
+	if remaining = min(s.getNextStart()-s.Elapsed()-margin, maxSleep); remaining > 0 {
 		// An idle Go runtime rounds timers up to a millisecond, which is as much as
 		// a commit takes at light load. This sleep is precise, but occupies a thread.
 		timeout := unix.NsecToTimeval(int64(remaining))

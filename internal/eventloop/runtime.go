@@ -43,6 +43,9 @@ type Config struct {
 	ObserveSiteState func(state *wire.SiteState)
 }
 
+// alignmentPeriod is the interval of a busy shard's close records. It divides those of other periodic work.
+const alignmentPeriod = 2 * actor.TickInterval
+
 // ErrStopped is the cause of a Runtime that Stop ended.
 var ErrStopped = errors.New("the node is stopping")
 
@@ -65,7 +68,7 @@ type Runtime struct {
 
 // New creates a loop for each actor. The loops queue events until Start is called.
 func New(config Config) *Runtime {
-	r := &Runtime{config: config, startTime: time.Now()}
+	r := &Runtime{config: config, startTime: alignStartTime(time.Now())}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
@@ -73,6 +76,15 @@ func New(config Config) *Runtime {
 		r.loops[id] = newLoop(r, actor.ID(id))
 	}
 	return r
+}
+
+// alignStartTime returns the origin of the node's clock. Periodic work runs at
+// multiples of its interval, so a shared phase makes all nodes do it in one burst,
+// which fewer requests meet. The phase within a paced batch stays random: a message
+// would otherwise wait a whole interval at every hop.
+func alignStartTime(now time.Time) time.Time {
+	phase := time.Duration(now.UnixNano()) % alignmentPeriod
+	return now.Add(-phase.Truncate(maxBatchInterval))
 }
 
 // GetLoop returns the Env of an actor.
@@ -92,6 +104,7 @@ func (r *Runtime) Start(actors []actor.Actor) {
 
 // sendTicks ticks all loops from one timer, so that an idle node wakes once per interval.
 func (r *Runtime) sendTicks() {
+	time.Sleep(actor.TickInterval - r.Now()%actor.TickInterval)
 	ticker := time.NewTicker(actor.TickInterval)
 	defer ticker.Stop()
 	var pacing pacer

@@ -56,15 +56,31 @@ type epochFetcher struct {
 	expired kv.Epoch
 }
 
-func (f *epochFetcher) hasDemand() bool {
-	return !f.isPaused && (f.waiting.length > 0 || len(f.waitingWorkers) > 0)
+func (f *epochFetcher) hasDemand(now time.Duration) bool {
+	return !f.isPaused && (f.waiting.length > 0 || slices.ContainsFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
+		return request.NotBefore <= int64(now)
+	}))
 }
 
 func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
 	f.waitingWorkers = slices.DeleteFunc(f.waitingWorkers, func(older *wire.FreshEpochRequest) bool {
+		if older.Worker == request.Worker {
+			request.NotBefore = min(request.NotBefore, older.NotBefore)
+		}
 		return older.Worker == request.Worker
 	})
 	f.waitingWorkers = append(f.waitingWorkers, request)
+}
+
+// serveDueWorkers assigns the requests that are due to the fetch that is starting.
+func (f *epochFetcher) serveDueWorkers() {
+	f.waitingWorkers = slices.DeleteFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
+		isDue := request.NotBefore <= int64(f.startTime)
+		if isDue {
+			f.servedWorkers = append(f.servedWorkers, request)
+		}
+		return isDue
+	})
 }
 
 // reset forgets the timeline's epochs and the fetch in flight. Workers keep waiting.
@@ -127,7 +143,7 @@ func (g *Gateway) awaitFreshEpoch(call *Call) { g.epochs.waiting.pushBack(&call.
 func (g *Gateway) isFetchDue() bool {
 	f := &g.epochs
 	isBusy := g.overload.callCount-f.waiting.length >= busyCallCount
-	return f.hasDemand() && (!isBusy || g.env.Now()-f.startTime >= f.busyInterval)
+	return f.hasDemand(g.env.Now()) && (!isBusy || g.env.Now()-f.startTime >= f.busyInterval)
 }
 
 func (g *Gateway) startEpochFetch() {
@@ -142,7 +158,7 @@ func (g *Gateway) startEpochFetch() {
 		f.served.pushBack(&call.waitLink, call)
 		g.announceBoundRead(call)
 	})
-	f.servedWorkers, f.waitingWorkers = f.waitingWorkers, f.servedWorkers[:0]
+	f.serveDueWorkers()
 	g.sendEpochRequest()
 }
 

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -21,8 +22,9 @@ const (
 
 // epochRequests is a worker's conversation with the gateway's epoch fetcher.
 type epochRequests struct {
-	sequence     uint64
-	lastRequest  time.Duration
+	sequence uint64
+	// lastClose is when the latest fetch for close records is or was due.
+	lastClose    time.Duration
 	lastActivity time.Duration
 }
 
@@ -30,10 +32,11 @@ func (w *Worker) recordActivity() { w.epochs.lastActivity = w.env.Now() }
 
 // requestFreshEpoch asks for an epoch that is issued after this call. It returns
 // the lowest sequence number of a FreshEpoch that qualifies.
-func (w *Worker) requestFreshEpoch() uint64 {
+func (w *Worker) requestFreshEpoch() uint64 { return w.requestEpochAt(0) }
+
+func (w *Worker) requestEpochAt(notBefore time.Duration) uint64 {
 	w.epochs.sequence++
-	w.epochs.lastRequest = w.env.Now()
-	w.env.Send(w.config.Node, &wire.FreshEpochRequest{Worker: uint32(w.config.Actor), Sequence: w.epochs.sequence})
+	w.env.Send(w.config.Node, &wire.FreshEpochRequest{Worker: uint32(w.config.Actor), Sequence: w.epochs.sequence, NotBefore: int64(notBefore)})
 	return w.epochs.sequence
 }
 
@@ -43,9 +46,10 @@ func (w *Worker) maybeRequestEpoch() {
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
 	}
-	// All workers of a node close in the same tick, and share one fetch and one log sync.
-	if w.site.GetMode().GetRole().IsPrimary() && now.Truncate(interval) > w.epochs.lastRequest {
-		w.requestFreshEpoch()
+	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
+	if due := (now + actor.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {
+		w.epochs.lastClose = due
+		w.requestEpochAt(due)
 	}
 }
 

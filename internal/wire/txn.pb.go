@@ -1354,9 +1354,11 @@ func (x *Leaders) GetTerms() []uint64 {
 // FreshEpochRequest asks the local gateway for an epoch from a fetch sent after
 // this request arrived. The gateway keeps only each worker's newest request.
 type FreshEpochRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
-	Sequence      uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Worker   uint32                 `protobuf:"varint,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	Sequence uint64                 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The earliest start of the fetch, in nanoseconds on the node's clock.
+	NotBefore     int64 `protobuf:"varint,3,opt,name=not_before,json=notBefore,proto3" json:"not_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1401,6 +1403,13 @@ func (x *FreshEpochRequest) GetWorker() uint32 {
 func (x *FreshEpochRequest) GetSequence() uint64 {
 	if x != nil {
 		return x.Sequence
+	}
+	return 0
+}
+
+func (x *FreshEpochRequest) GetNotBefore() int64 {
+	if x != nil {
+		return x.NotBefore
 	}
 	return 0
 }
@@ -1602,10 +1611,12 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\"7\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\x04R\x05terms\"G\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms\"f\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x9a\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
+	"\n" +
+	"not_before\x18\x03 \x01(\x03R\tnotBefore\"\x9a\x01\n" +
 	"\n" +
 	"FreshEpoch\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
