@@ -36,6 +36,8 @@ break_rule "T1 join the fetch in flight" gateway/epoch.go \
 	'{ g.epochs.waiting.pushBack(' '{ if g.epochs.isInFlight { g.epochs.served.pushBack(&call.waitLink, call); return }; g.epochs.waiting.pushBack('
 break_rule "T1 trust the sequencer without a majority" gateway/epoch.go \
 	'> len(leader.Voters)/2' '> 0'
+break_rule "T1 a late prepare has an old epoch" gateway/early.go \
+	'prepare.StartTimestamp = uint64(epoch.Timestamp())' ''
 break_rule "T2 reads do not raise max_ts" shard/read.go \
 	'round, max(l.maxTimestamp, rd.at)' 'round, l.maxTimestamp'
 break_rule "T2 decisions do not raise max_ts" shard/decide.go \

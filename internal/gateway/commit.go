@@ -17,6 +17,8 @@ type outcomeHandler interface {
 type commitOperation struct {
 	transaction transaction
 	hasID       bool
+	// isEarly means that Call.timestamp is not from a fresh epoch.
+	isEarly bool
 	// prepares is parallel to transaction.participants.
 	prepares []wire.Prepare
 	// result.CommitTimestamp is set once the transaction has committed.
@@ -27,7 +29,15 @@ type commitOperation struct {
 // and then neither decided nor acknowledged. Stats.HeldCount counts them.
 func (g *Gateway) HoldCommits(count int) { g.holdCount = count }
 
-func (*commitOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
+func (commit *commitOperation) start(g *Gateway, call *Call) {
+	if commit.isEarly = commit.canPrepareEarly(g, call); !commit.isEarly {
+		g.acquireTimestamp(call)
+		return
+	}
+	call.timestamp = g.epochs.newest.Timestamp()
+	commit.ensureLateParticipant(g)
+	commit.resume(g, call)
+}
 
 func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	if commit.result.CommitTimestamp != 0 {
@@ -102,7 +112,12 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
 			prepare.LeaderToken = binding.GetLeaderToken()
 		}
-		g.router.startExchange(&t.participants[index].exchange, prepare)
+		if p := &t.participants[index]; !commit.isEarly || !p.isLate {
+			g.router.startExchange(&p.exchange, prepare)
+		}
+	}
+	if commit.isEarly {
+		g.epochs.waitingCommits = append(g.epochs.waitingCommits, commit)
 	}
 }
 

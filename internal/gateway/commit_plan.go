@@ -46,6 +46,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	}
 	packWrites(writes, shards, commit.prepares)
 	p.splitReads(request, ranges, shards, commit.prepares)
+	commit.markLateParticipants(writes, shards)
 
 	call.operation, call.readPoint = commit, request.ReadPoint
 	if hasReads(request) {

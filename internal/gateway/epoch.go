@@ -36,6 +36,8 @@ type epochSample struct {
 type epochFetcher struct {
 	waiting, served               list[Call]
 	waitingWorkers, servedWorkers []*wire.FreshEpochRequest
+	// These commits have sent all but their late prepares.
+	waitingCommits, servedCommits []*commitOperation
 
 	isInFlight          bool
 	sequence            uint64
@@ -56,8 +58,10 @@ type epochFetcher struct {
 	expired kv.Epoch
 }
 
+func (f *epochFetcher) countWaitingCalls() int { return f.waiting.length + len(f.waitingCommits) }
+
 func (f *epochFetcher) hasDemand(now time.Duration) bool {
-	return !f.isPaused && (f.waiting.length > 0 || slices.ContainsFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
+	return !f.isPaused && (f.countWaitingCalls() > 0 || slices.ContainsFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
 		return request.NotBefore <= int64(now)
 	}))
 }
@@ -92,6 +96,7 @@ func (f *epochFetcher) reset() {
 	}
 	f.isInFlight, f.unansweredTickCount = false, 0
 	f.newest, f.history, f.expired = 0, nil, 0
+	f.waitingCommits, f.servedCommits = nil, nil
 }
 
 // addResponse returns the leader's response once a majority of its voters has
@@ -142,7 +147,7 @@ func (g *Gateway) awaitFreshEpoch(call *Call) { g.epochs.waiting.pushBack(&call.
 // isFetchDue reports whether a fetch should start in this batch.
 func (g *Gateway) isFetchDue() bool {
 	f := &g.epochs
-	isBusy := g.overload.callCount-f.waiting.length >= busyCallCount
+	isBusy := g.overload.callCount-f.countWaitingCalls() >= busyCallCount
 	return f.hasDemand(g.env.Now()) && (!isBusy || g.env.Now()-f.startTime >= f.busyInterval)
 }
 
@@ -158,6 +163,7 @@ func (g *Gateway) startEpochFetch() {
 		f.served.pushBack(&call.waitLink, call)
 		g.announceBoundRead(call)
 	})
+	f.servedCommits, f.waitingCommits = f.waitingCommits, f.servedCommits
 	f.serveDueWorkers()
 	g.sendEpochRequest()
 }
@@ -203,11 +209,17 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	if leader.Timeline != g.getTimeline() {
 		f.isPaused = true
 		f.served.drain(g.awaitFreshEpoch)
+		f.waitingCommits, f.servedCommits = append(f.waitingCommits, f.servedCommits...), nil
 		return
 	}
 	epoch := kv.Epoch(leader.Epoch)
 	f.recordEpoch(epoch, g.env.Now())
 	g.publishedEpoch.Store(uint64(f.newest))
 	g.lag.addSample(epochSample{epoch, f.startTime})
+	for _, commit := range f.servedCommits {
+		commit.sendLatePrepares(g, epoch)
+	}
+	clear(f.servedCommits)
+	f.servedCommits = f.servedCommits[:0]
 	f.served.drain(func(call *Call) { g.useFreshEpoch(call, epoch) })
 }

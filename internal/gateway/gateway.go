@@ -5,7 +5,8 @@
 //
 //   - A timestamp that the gateway chooses comes from an epoch fetch that was sent
 //     after the request arrived (T1). One from a client is used only if the
-//     sequencer has issued its epoch (T4).
+//     sequencer has issued its epoch (T4). In a cross-shard commit without reads,
+//     T1 holds for at least one prepare, and for all that can observe a value.
 //   - A read or commit at a bound read point succeeds only if the leader that it is
 //     bound to still led after the timestamp was issued (T5).
 //   - A transaction's outcome is derived from replicated votes alone. A timeout

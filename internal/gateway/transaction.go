@@ -42,6 +42,8 @@ type participant struct {
 	exchange
 	state wire.TxnState
 	vote  kv.Timestamp
+	// isLate keeps the prepare back until a fresh epoch has arrived, even if the others are sent early.
+	isLate bool
 }
 
 // outcome has either a commit timestamp or an error. Any error but OUTCOME_UNKNOWN means aborted.

@@ -18,10 +18,11 @@ func TestCommitUsesHighestVote(t *testing.T) {
 	h := newHarness(t)
 	id, request := h.newCommit(2, 0)
 	result := h.submit(request)
-	for _, prepare := range takeMessages[*wire.Prepare](h, 2) {
+	prepares := takeMessages[*wire.Prepare](h, 2)
+	for _, prepare := range prepares {
 		requireEqual(t, "participants", string(prepare.Message.Participants), string(kv.ShardList{}.Append(0).Append(2)))
-		requireEqual(t, "start timestamp", prepare.Message.StartTimestamp, uint64(h.epoch.Timestamp()))
 	}
+	requireEqual(t, "start timestamp of the late prepare", prepares[1].Message.StartTimestamp, uint64(h.epoch.Timestamp()))
 	h.deliverVote(id, 0, prepared, 9)
 	h.deliverVote(id, 0, prepared, 9)
 	h.requirePending(result)
@@ -82,6 +83,7 @@ func TestCommitWaitsForAllLeadersBeforePreparing(t *testing.T) {
 	withoutLeader := h.submit(second)
 	takeMessages[*wire.Prepare](h, 0)
 	h.deliver(3, &wire.Leaders{Shards: []uint32{1}, Terms: []uint64{2}})
+	h.answerEpochFetch()
 	takeMessages[*wire.Prepare](h, 2)
 	h.advance(callTimeout)
 	h.requireError(withoutLeader, pb.Error_UNAVAILABLE, "leader")
