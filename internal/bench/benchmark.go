@@ -9,6 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/checker/recorder"
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
@@ -21,6 +23,9 @@ type Benchmark struct {
 	// CrashAndRestart, unless nil, is called under load after the reported stage,
 	// and before verification. It returns once the cluster is available again.
 	CrashAndRestart func(context.Context) error
+	// Observed, unless nil, is the deployment on which a recorded workload runs
+	// beside the load. Its history is checked, and forced failovers are allowed.
+	Observed *client.Config
 }
 
 // Event is an action at an offset from the start of the measured window.
@@ -45,9 +50,16 @@ func (s *Session) RunBenchmark(ctx context.Context, benchmark Benchmark) (Report
 	if s.options.GeneratorIndex > 0 {
 		return s.followLeader(ctx)
 	}
+	var observer *recorder.Observer
 	var measurement Measurement
 	var trials []Trial
 	var err error
+	if benchmark.Observed != nil {
+		if observer, err = recorder.StartObserver(ctx, *benchmark.Observed, s.options.Workload.Namespace+".recorded"); err != nil {
+			return Report{}, fmt.Errorf("start the recorded workload: %w", err)
+		}
+		defer observer.Close()
+	}
 	if benchmark.Stage.Rate == 0 {
 		measurement, trials, err = s.findHeadline(ctx, benchmark)
 	} else {
@@ -63,10 +75,32 @@ func (s *Session) RunBenchmark(ctx context.Context, benchmark Benchmark) (Report
 			return Report{}, fmt.Errorf("crash and restart: %w", err)
 		}
 	}
-	verdict, verifyErr := s.Verify(ctx, workload.VerifyOptions{})
-	report := s.NewReport(measurement, verdict, verifyErr)
+	report := s.verifyAndReport(ctx, measurement, observer)
 	report.Trials = trials
 	return report, s.sendCommand(ctx, command{Report: &report})
+}
+
+// verifyAndReport verifies the workload and, unless observer is nil, the recorded history.
+func (s *Session) verifyAndReport(ctx context.Context, measurement Measurement, observer *recorder.Observer) Report {
+	if observer == nil {
+		verdict, err := s.Verify(ctx, workload.VerifyOptions{})
+		return s.NewReport(measurement, verdict, err)
+	}
+	forks := observer.Stop()
+	verdict, err := s.Verify(ctx, workload.VerifyOptions{Forks: forks})
+	var result recorder.Result
+	if err == nil {
+		s.printProgress("verify: checking the recorded history")
+		result, err = observer.CheckHistory(ctx, verdict.LostCommits)
+	}
+	for _, violation := range result.Violations {
+		verdict.Violations = append(verdict.Violations, fmt.Sprintf("%s: %s", violation.Promise, violation.Description))
+		verdict.ViolationCount++
+	}
+	report := s.NewReport(measurement, verdict, err)
+	report.RecordedOperationCount, report.ForcedFailoverCount = result.OperationCount, len(forks)
+	report.LostCommitCount += result.LostCount
+	return report
 }
 
 // runStage runs stage on all generators, with events, and returns the merged measurement.

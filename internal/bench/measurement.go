@@ -118,29 +118,29 @@ type recentActivity struct {
 	lastError                          error
 }
 
-// recorder collects the samples of a Run.
-type recorder struct {
+// collector accumulates the samples of a Run.
+type collector struct {
 	mutex       sync.Mutex
 	measurement Measurement
 	recent      recentActivity
 }
 
-func (r *recorder) addSample(added sample) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (c *collector) addSample(added sample) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if added.isRead {
-		r.measurement.addRead(added)
+		c.measurement.addRead(added)
 		return
 	}
-	r.measurement.addTransaction(added)
-	r.recent.latency.Add(added.latency)
-	r.recent.longestStall = max(r.recent.longestStall, added.stall)
-	r.recent.retryCount += added.retryCount
+	c.measurement.addTransaction(added)
+	c.recent.latency.Add(added.latency)
+	c.recent.longestStall = max(c.recent.longestStall, added.stall)
+	c.recent.retryCount += added.retryCount
 	if added.err == nil {
-		r.recent.commitCount++
+		c.recent.commitCount++
 	} else {
-		r.recent.missCount++
-		r.recent.lastError = added.err
+		c.recent.missCount++
+		c.recent.lastError = added.err
 	}
 }
 
@@ -180,19 +180,19 @@ func (m *Measurement) addTransaction(added sample) {
 }
 
 // copyTimeline returns the first length intervals of the timeline.
-func (r *recorder) copyTimeline(length int) []uint64 {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (c *collector) copyTimeline(length int) []uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	timeline := make([]uint64, length)
-	copy(timeline, r.measurement.Timeline)
+	copy(timeline, c.measurement.Timeline)
 	return timeline
 }
 
 // takeRecent returns and resets the recent activity.
-func (r *recorder) takeRecent() recentActivity {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	recent := r.recent
-	r.recent = recentActivity{}
+func (c *collector) takeRecent() recentActivity {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	recent := c.recent
+	c.recent = recentActivity{}
 	return recent
 }

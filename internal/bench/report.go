@@ -58,15 +58,17 @@ type Report struct {
 	LinkCPUUsPerCommit    *float64 `json:"link_cpu_us_per_commit"`
 	DiskBytesPerCommit    *float64 `json:"disk_bytes_per_commit"`
 
-	PrimaryAuditCount   uint64   `json:"primary_audit_count"`
-	StandbyAuditCount   uint64   `json:"standby_audit_count"`
-	AuditErrorCount     uint64   `json:"audit_error_count"`
-	VerifiedRowCount    uint64   `json:"verified_row_count"`
-	UnknownOutcomeCount int      `json:"unknown_outcome_count"`
-	LostCommitCount     int      `json:"lost_commit_count,omitempty"`
-	ViolationCount      int      `json:"violation_count"`
-	Violations          []string `json:"violations,omitempty"`
-	VerifyError         string   `json:"verify_error,omitempty"`
+	PrimaryAuditCount      uint64   `json:"primary_audit_count"`
+	StandbyAuditCount      uint64   `json:"standby_audit_count"`
+	AuditErrorCount        uint64   `json:"audit_error_count"`
+	VerifiedRowCount       uint64   `json:"verified_row_count"`
+	UnknownOutcomeCount    int      `json:"unknown_outcome_count"`
+	RecordedOperationCount int      `json:"recorded_operation_count,omitempty"`
+	ForcedFailoverCount    int      `json:"forced_failover_count,omitempty"`
+	LostCommitCount        int      `json:"lost_commit_count,omitempty"`
+	ViolationCount         int      `json:"violation_count"`
+	Violations             []string `json:"violations,omitempty"`
+	VerifyError            string   `json:"verify_error,omitempty"`
 
 	Trials []Trial `json:"trials,omitempty"`
 }
@@ -183,6 +185,9 @@ func (r Report) String() string {
 	addLine("within limits", "%t (p99 at most %v, lag at most %v)", r.WithinLimits, latencyLimit, lagLimit)
 	addLine("verified", "%t (%d rows, %d primary and %d standby audits, %d violations)",
 		r.Verified, r.VerifiedRowCount, r.PrimaryAuditCount, r.StandbyAuditCount, r.ViolationCount)
+	if r.RecordedOperationCount > 0 {
+		addLine("history", "%d recorded operations, %d forced failovers, %d lost commits", r.RecordedOperationCount, r.ForcedFailoverCount, r.LostCommitCount)
+	}
 	for _, violation := range r.Violations {
 		addLine("  violation", "%s", violation)
 	}

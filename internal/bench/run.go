@@ -38,9 +38,9 @@ type Run struct {
 	end        atomic.Int64
 	firstPhase workload.Phase
 
-	recorder recorder
-	stalls   *stallTracker
-	lag      *lagProbe
+	samples collector
+	stalls  *stallTracker
+	lag     *lagProbe
 	// auditCounts counts the completed audits by workload.Site.
 	auditCounts     [2]atomic.Uint64
 	auditErrorCount atomic.Uint64
@@ -91,7 +91,7 @@ const TimelineInterval = 100 * time.Millisecond
 // GetTimeline returns the number of commits that were acknowledged in each
 // completed TimelineInterval since the start of the run, warm-up included.
 func (r *Run) GetTimeline() []uint64 {
-	return r.recorder.copyTimeline(int(min(r.Elapsed(), r.getEnd()) / TimelineInterval))
+	return r.samples.copyTimeline(int(min(r.Elapsed(), r.getEnd()) / TimelineInterval))
 }
 
 func (r *Run) getEnd() time.Duration { return time.Duration(r.end.Load()) }
@@ -130,7 +130,7 @@ func (r *Run) execute(ctx context.Context) {
 	monitors.Wait()
 
 	r.session.nextPhase = r.getPhase(r.getEnd()) + 1
-	r.measurement = r.recorder.measurement
+	r.measurement = r.samples.measurement
 	r.measurement.Rate = r.stage.Rate
 	r.measurement.Duration = max(r.getEnd()-r.stage.WarmUp, 0)
 	r.measurement.Timeline = r.GetTimeline()
@@ -160,7 +160,7 @@ func (r *Run) auditContinuously(ctx context.Context, site workload.Site) {
 func (r *Run) newProgressDescriber() func() string {
 	var previous time.Duration
 	return func() string {
-		now, recent := r.Elapsed(), r.recorder.takeRecent()
+		now, recent := r.Elapsed(), r.samples.takeRecent()
 		state := "measure"
 		if now <= r.stage.WarmUp+TimelineInterval {
 			state = "warm-up"

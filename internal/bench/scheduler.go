@@ -152,7 +152,7 @@ func (s *scheduler) planRound(now time.Duration) bool {
 		execution := s.workload.NewExecution(s.session.history.AddOperation(s.getPhase(intended)), s.onFinish)
 		execution.StartTime = intended
 		if isLate {
-			s.recorder.addSample(s.newSample(completion{execution: execution, finishTime: now, err: errDropped}))
+			s.samples.addSample(s.newSample(completion{execution: execution, finishTime: now, err: errDropped}))
 			continue
 		}
 		s.inFlightCount++
@@ -203,7 +203,7 @@ func (s *scheduler) collectCompletions() {
 		if !result.isRead {
 			result.stall = s.stalls.finishRequest(execution.Shards(), finished.finishTime, finished.err == nil)
 		}
-		s.recorder.addSample(result)
+		s.samples.addSample(result)
 		if !result.isRead && finished.err == nil && finished.finishTime >= s.nextLagSample && !s.session.options.NoStandby {
 			s.nextLagSample = finished.finishTime + lagSampleInterval
 			s.lag.measure(execution.FormatWrittenKey(), finished.commit.Timestamp, s.start.Add(finished.finishTime), result.isIntendedInWindow)

@@ -30,6 +30,7 @@ type benchFlags struct {
 	killNodeAt       time.Duration
 	killedNode       uint32
 	crashAll         bool
+	checkHistory     bool
 	profileDirectory string
 
 	// shape holds the flags that apply only to a cluster that bench starts.
@@ -80,6 +81,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.DurationVar(&f.killNodeAt, "kill-node-at", 0, "SIGKILL a primary node this long after the warm-up (local clusters)")
 	flags.Uint32Var(&f.killedNode, "kill-node", 0, "`ID` for --kill-node-at (default: the primary's control leader)")
 	flags.BoolVar(&f.crashAll, "crash-all", false, "after the window, SIGKILL all nodes under load and restart them before verifying (local clusters)")
+	flags.BoolVar(&f.checkHistory, "check-history", false, "also record a small workload and check its history, through any faults and failovers that you cause")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "`directory` for CPU and allocation profiles of the window")
 
 	f.shape = newClusterFlagSet(&f.cluster)

@@ -103,6 +103,12 @@ func (t *benchTarget) planBenchmark(ctx context.Context, a *app, flags *benchFla
 	if t.config != nil && len(t.config.Sites) == 1 {
 		flags.options.NoStandby = true
 	}
+	if flags.checkHistory {
+		if flags.options.NoStandby || t.primary.OtherSite == "" {
+			return benchmark, errors.New("--check-history needs a standby site, and cannot be combined with --ignore-standby")
+		}
+		benchmark.Observed = &t.clientConfig
+	}
 	if t.cluster != nil {
 		flags.options.ReadClusterUsage = bench.NewLocalUsageReader(t.cluster, t.primary.Site)
 	}

@@ -2,7 +2,6 @@ package drill
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
@@ -111,19 +110,11 @@ func (t *trial) probeForNewTimeline(ctx context.Context, oldTimeline client.Time
 	}
 }
 
-// convertLossWindow relies on the nodes having this machine's wall clock.
 func (t *trial) convertLossWindow(window *pb.LossWindow) checker.Interval {
-	interval := checker.Interval{
-		Start: t.recorder.ConvertTime(time.UnixMilli(window.GetStartUnixMs())),
-		End:   t.recorder.ConvertTime(time.UnixMilli(window.GetEndUnixMs() + 1)),
-	}
-	switch window.GetBound() {
-	case pb.LossWindow_EMPTY:
-		return checker.Interval{Start: -1, End: -1}
-	case pb.LossWindow_OPEN_ENDED:
+	interval := t.recorder.ConvertLossWindow(window)
+	if window.GetBound() == pb.LossWindow_OPEN_ENDED {
 		t.addViolation(checker.BoundedLoss, "the loss window is open-ended, although the lag limit was in force")
-		interval.End = math.MaxInt64
-	default:
+	} else if window.GetBound() != pb.LossWindow_EMPTY {
 		t.report.Details["loss_window_ms"] = toMilliseconds(interval.End - interval.Start)
 	}
 	return interval

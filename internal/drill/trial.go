@@ -149,7 +149,7 @@ func (t *trial) runScript(script func(*trial)) Report {
 
 func (t *trial) startLoad(ctx context.Context) {
 	t.load = t.session.Start(ctx, bench.Stage{Rate: t.options.Rate, WarmUp: t.options.WarmUp / 2})
-	t.recorder = recorder.New(t.database)
+	t.recorder = recorder.New(t.database, "recorded")
 	var nodes []pb.KeyValueClient
 	for _, connection := range t.connections {
 		nodes = append(nodes, pb.NewKeyValueClient(connection.ClientConn))

@@ -56,11 +56,7 @@ func (t *trial) checkResults(measurement bench.Measurement) {
 }
 
 func (t *trial) verifyFreight(session *bench.Session) workload.Verdict {
-	var options workload.VerifyOptions
-	for _, f := range t.forks {
-		options.Forks = append(options.Forks, f.point)
-	}
-	verdict, err := session.Verify(t.ctx, options)
+	verdict, err := session.Verify(t.ctx, workload.VerifyOptions{Forks: t.listForkPoints()})
 	for _, description := range verdict.Violations {
 		kind, _, _ := strings.Cut(description, ":")
 		promise, isKnown := freightPromises[kind]

@@ -1,17 +1,22 @@
 package e2e
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/internal/bench"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
 func listBenchArguments(extra ...string) []string {
@@ -63,6 +68,43 @@ func TestBenchOnRunningCluster(t *testing.T) {
 		t.Errorf("the generators' reports differ:\n%s\n%s", leader, follower)
 	}
 	c.expectFailure("choose another namespace", listBenchArguments("--namespace", "shared")...)
+}
+
+// The benchmark is not told of the failover. An event runs it, so that it ends before the verification starts.
+func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{StandbyNodeCount: 1})
+	c := commandLine{t, cluster.Directory()}
+	clientConfig, err := cluster.LoadClientConfig()
+	requireNoError(t, err)
+	store, err := workload.OpenClientStore(t.Context(), clientConfig, 1)
+	requireNoError(t, err)
+	defer store.Close()
+	session, err := bench.NewSession(store, bench.Options{Workload: workload.Config{Name: "freight", Scale: 0.002, Seed: 1, Namespace: "observed"}})
+	requireNoError(t, err)
+
+	retryCommand := func(arguments ...string) (err error) {
+		for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
+			if _, err = c.tryRun(arguments...); err == nil {
+				break
+			}
+		}
+		return err
+	}
+	failOver := func(context.Context) error {
+		return errors.Join(retryCommand("promote", "--force"), retryCommand("rejoin"))
+	}
+	report, err := session.RunBenchmark(t.Context(), bench.Benchmark{
+		Stage: bench.Stage{Rate: 200, Duration: 3 * time.Second}, Events: []bench.Event{{Offset: time.Second, Action: failOver}}, Observed: &clientConfig,
+	})
+	requireNoError(t, err)
+	if !report.Verified || report.ForcedFailoverCount != 1 || report.RecordedOperationCount == 0 {
+		t.Errorf("expected a verified history with one forced failover:\n%s", report)
+	}
+	// A second run must ignore the first one's promotion and reconciliation log.
+	if second := expectVerifiedReport(t, c.run(listBenchArguments("--check-history")...)); second.ForcedFailoverCount != 0 || second.RecordedOperationCount == 0 {
+		t.Errorf("expected a recorded history without a failover:\n%s", second)
+	}
 }
 
 func TestBenchRefusesInvalidFlags(t *testing.T) {

@@ -64,8 +64,7 @@ var ErrNotVisible = errors.New("commit is absent from the standby")
 // SynchronizeStandby returns once standby scans include every commit that was
 // acknowledged before the call.
 func (w *Workload) SynchronizeStandby(ctx context.Context) error {
-	key := w.formatMetadataKey("barrier")
-	timestamp, err := w.store.PutRows(ctx, []client.Row{{Key: key}})
+	timestamp, err := w.putMetadata(ctx, client.Row{Key: w.formatMetadataKey("barrier")})
 	if err == nil {
 		err = w.store.WaitForStandby(ctx, timestamp)
 	}

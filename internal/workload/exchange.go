@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -16,6 +17,7 @@ import (
 const (
 	messageChunkBytes   = 1 << 20
 	messagePollInterval = 100 * time.Millisecond
+	metadataTimeout     = time.Minute
 )
 
 // PublishMessage stores data under name, which must be unique within the run.
@@ -26,11 +28,22 @@ func (w *Workload) PublishMessage(ctx context.Context, name string, data []byte)
 	}
 	rows = append(rows, client.Row{Key: w.formatMetadataKey(name), Value: kv.FormatInteger(int64(len(rows)))})
 	for _, row := range rows {
-		if _, err := w.store.PutRows(ctx, []client.Row{row}); err != nil {
+		if _, err := w.putMetadata(ctx, row); err != nil {
 			return fmt.Errorf("publish message %s: %w", name, err)
 		}
 	}
 	return nil
+}
+
+// putMetadata writes row, and tries again for up to metadataTimeout, because the
+// cluster may still be recovering from a fault. Writing a row twice does no harm.
+func (w *Workload) putMetadata(ctx context.Context, row client.Row) (client.Timestamp, error) {
+	for start := time.Now(); ; time.Sleep(messagePollInterval) {
+		timestamp, err := w.store.PutRows(ctx, []client.Row{row})
+		if err == nil || ctx.Err() != nil || time.Since(start) > metadataTimeout {
+			return timestamp, err
+		}
+	}
 }
 
 // ReceiveMessage waits until a generator has published name, and returns its data.
@@ -61,7 +74,7 @@ func (w *Workload) formatChunkKey(name string, index int64) []byte {
 func (w *Workload) waitForKey(ctx context.Context, key []byte) ([]byte, error) {
 	for {
 		value, err := w.store.Get(ctx, key)
-		if err != nil || value.Found {
+		if err != nil && !errors.Is(err, client.ErrUnavailable) || value.Found {
 			return value.Data, err
 		}
 		select {

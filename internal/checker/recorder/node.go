@@ -23,7 +23,7 @@ func (r *Recorder) runNodeOperation(ctx context.Context, node pb.KeyValueClient)
 		return err
 	}
 	slot := r.beginWrite()
-	blind, timeline := newBlindWrite(slot), begun.ReadPoint.GetTimeline()
+	blind, timeline := r.newBlindWrite(slot), begun.ReadPoint.GetTimeline()
 	_, err = node.Commit(ctx, &pb.CommitRequest{
 		TransactionId: begun.TransactionId, ReadPoint: &pb.ReadPoint{Timeline: timeline}, Mutations: blind.mutations,
 	})
@@ -45,7 +45,7 @@ func isDefiniteFailure(err error) bool {
 
 func (r *Recorder) readFromNode(ctx context.Context, node pb.KeyValueClient) error {
 	objects, start := r.selectReadObjects(keyObjectCount), r.getTime()
-	response, err := node.Get(ctx, &pb.GetRequest{Keys: formatKeys(objects)})
+	response, err := node.Get(ctx, &pb.GetRequest{Keys: r.formatKeys(objects)})
 	if err != nil {
 		return err
 	}

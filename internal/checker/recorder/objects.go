@@ -31,23 +31,25 @@ const (
 	// slotCount is the number of writes per group. It keeps a balance within 63 bits.
 	slotCount     = 30
 	bitsPerSlot   = 2
-	keyPrefix     = "recorded/"
 	insertedInfix = "in/"
 	consumedInfix = "out/"
 	// malformedWriter stands for a value that cannot be decoded. The checker reports it.
 	malformedWriter checker.OperationID = -1
 )
 
+// keyspace is the first path element of every key of a run.
+type keyspace string
+
 // formatKey returns the key of a list or an account, or the key prefix of a queue.
-func formatKey(object checker.Object) []byte {
+func (k keyspace) formatKey(object checker.Object) []byte {
 	if object.Index == allShardsQueue {
-		return fmt.Appendf(nil, "%s%d.%d/", keyPrefix, object.Group, object.Index)
+		return fmt.Appendf(nil, "%s/%d.%d/", k, object.Group, object.Index)
 	}
-	return fmt.Appendf(nil, "%s{%d.%d}/", keyPrefix, object.Group, object.Index)
+	return fmt.Appendf(nil, "%s/{%d.%d}/", k, object.Group, object.Index)
 }
 
-func formatRowKey(queue checker.Object, infix string, id checker.OperationID) []byte {
-	return fmt.Appendf(formatKey(queue), "%s%d", infix, id)
+func (k keyspace) formatRowKey(queue checker.Object, infix string, id checker.OperationID) []byte {
+	return fmt.Appendf(k.formatKey(queue), "%s%d", infix, id)
 }
 
 func parseWriter(text string) checker.OperationID {
@@ -58,33 +60,33 @@ func parseWriter(text string) checker.OperationID {
 	return checker.OperationID(id)
 }
 
-func newAppend(list checker.Object, current []byte, id checker.OperationID) *pb.Mutation {
-	return &pb.Mutation{Kind: pb.Mutation_PUT, Key: formatKey(list), Value: fmt.Appendf(nil, "%s %d", current, id)}
+func (k keyspace) newAppend(list checker.Object, current []byte, id checker.OperationID) *pb.Mutation {
+	return &pb.Mutation{Kind: pb.Mutation_PUT, Key: k.formatKey(list), Value: fmt.Appendf(nil, "%s %d", current, id)}
 }
 
-func newTransfer(debit, credit checker.Object, slot int) []*pb.Mutation {
+func (k keyspace) newTransfer(debit, credit checker.Object, slot int) []*pb.Mutation {
 	amount := int64(1) << (bitsPerSlot * slot)
 	return []*pb.Mutation{
-		{Kind: pb.Mutation_ADD, Key: formatKey(debit), Amount: -amount},
-		{Kind: pb.Mutation_ADD, Key: formatKey(credit), Amount: amount},
+		{Kind: pb.Mutation_ADD, Key: k.formatKey(debit), Amount: -amount},
+		{Kind: pb.Mutation_ADD, Key: k.formatKey(credit), Amount: amount},
 	}
 }
 
-func newInsert(queue checker.Object, id checker.OperationID) *pb.Mutation {
-	return &pb.Mutation{Kind: pb.Mutation_PUT, Key: formatRowKey(queue, insertedInfix, id), Value: []byte("pending")}
+func (k keyspace) newInsert(queue checker.Object, id checker.OperationID) *pb.Mutation {
+	return &pb.Mutation{Kind: pb.Mutation_PUT, Key: k.formatRowKey(queue, insertedInfix, id), Value: []byte("pending")}
 }
 
 // newConsume returns the mutations that consume the first of rows, or that insert a row if none is pending.
-func newConsume(queue checker.Object, rows []client.Row, id checker.OperationID) []*pb.Mutation {
+func (k keyspace) newConsume(queue checker.Object, rows []client.Row, id checker.OperationID) []*pb.Mutation {
 	if len(rows) > 0 {
-		if inserter, isPending := strings.CutPrefix(string(rows[0].Key), string(formatKey(queue))+insertedInfix); isPending {
+		if inserter, isPending := strings.CutPrefix(string(rows[0].Key), string(k.formatKey(queue))+insertedInfix); isPending {
 			return []*pb.Mutation{
-				{Kind: pb.Mutation_DELETE, Key: formatRowKey(queue, insertedInfix, parseWriter(inserter))},
-				{Kind: pb.Mutation_PUT, Key: formatRowKey(queue, consumedInfix, id), Value: []byte(inserter)},
+				{Kind: pb.Mutation_DELETE, Key: k.formatRowKey(queue, insertedInfix, parseWriter(inserter))},
+				{Kind: pb.Mutation_PUT, Key: k.formatRowKey(queue, consumedInfix, id), Value: []byte(inserter)},
 			}
 		}
 	}
-	return []*pb.Mutation{newInsert(queue, id)}
+	return []*pb.Mutation{k.newInsert(queue, id)}
 }
 
 func decodeList(value []byte) (writers []checker.OperationID) {
@@ -115,8 +117,8 @@ func decodeAccount(account checker.Object, value []byte, slots []checker.Operati
 }
 
 // decodeQueue returns the writers of rows. A lost delete shows as a repeated writer.
-func decodeQueue(queue checker.Object, rows []client.Row) (writers []checker.OperationID) {
-	prefix := string(formatKey(queue))
+func (k keyspace) decodeQueue(queue checker.Object, rows []client.Row) (writers []checker.OperationID) {
+	prefix := string(k.formatKey(queue))
 	for _, row := range rows {
 		if consumer, isConsumed := strings.CutPrefix(string(row.Key), prefix+consumedInfix); isConsumed {
 			writers = append(writers, parseWriter(consumer), parseWriter(string(row.Value)))

@@ -9,6 +9,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+const testKeys keyspace = "test"
+
 func expectWriters(t *testing.T, actual []checker.OperationID, expected ...checker.OperationID) {
 	t.Helper()
 	if !slices.Equal(actual, expected) {
@@ -18,7 +20,7 @@ func expectWriters(t *testing.T, actual []checker.OperationID, expected ...check
 
 func TestListNamesItsWriters(t *testing.T) {
 	var list checker.Object
-	expectWriters(t, decodeList(newAppend(list, newAppend(list, nil, 7).Value, 3).Value), 7, 3)
+	expectWriters(t, decodeList(testKeys.newAppend(list, testKeys.newAppend(list, nil, 7).Value, 3).Value), 7, 3)
 	expectWriters(t, decodeList([]byte("7 x")), 7, malformedWriter)
 }
 
@@ -31,7 +33,7 @@ func TestBalanceNamesItsTransfers(t *testing.T) {
 	for side, account := range accounts {
 		var balance int64
 		for _, slot := range []int{0, 4, 4, slotCount - 1} {
-			balance += newTransfer(accounts[0], accounts[1], slot)[side].Amount
+			balance += testKeys.newTransfer(accounts[0], accounts[1], slot)[side].Amount
 		}
 		expectWriters(t, decodeAccount(account, kv.FormatInteger(balance), slots), 100, 104, 104, 100+slotCount-1)
 		expectWriters(t, decodeAccount(account, kv.FormatInteger(-balance), slots), malformedWriter)
@@ -41,13 +43,13 @@ func TestBalanceNamesItsTransfers(t *testing.T) {
 
 func TestQueueShowsALostDelete(t *testing.T) {
 	queue := checker.Object{Index: allShardsQueue}
-	inserted := client.Row{Key: newInsert(queue, 5).Key}
-	mutations := newConsume(queue, []client.Row{inserted}, 8)
+	inserted := client.Row{Key: testKeys.newInsert(queue, 5).Key}
+	mutations := testKeys.newConsume(queue, []client.Row{inserted}, 8)
 	if len(mutations) != 2 || !slices.Equal(mutations[0].Key, inserted.Key) {
 		t.Fatalf("mutations %v, expected the delete of %s and an insert", mutations, inserted.Key)
 	}
 	consumed := client.Row{Key: mutations[1].Key, Value: mutations[1].Value}
-	expectWriters(t, decodeQueue(queue, []client.Row{inserted}), 5)
-	expectWriters(t, decodeQueue(queue, []client.Row{consumed}), 8, 5)
-	expectWriters(t, decodeQueue(queue, []client.Row{inserted, consumed}), 5, 8, 5)
+	expectWriters(t, testKeys.decodeQueue(queue, []client.Row{inserted}), 5)
+	expectWriters(t, testKeys.decodeQueue(queue, []client.Row{consumed}), 8, 5)
+	expectWriters(t, testKeys.decodeQueue(queue, []client.Row{inserted, consumed}), 5, 8, 5)
 }

@@ -22,20 +22,20 @@ func (a *attempt) addWrite(object checker.Object, mutations ...*pb.Mutation) {
 	a.writes, a.mutations = append(a.writes, object), append(a.mutations, mutations...)
 }
 
-func (a *attempt) addTransfer(slot writeSlot) {
+func (a *attempt) addTransfer(k keyspace, slot writeSlot) {
 	debit, credit := selectObject(slot.group, firstDebit, accountCount), selectObject(slot.group, firstCredit, accountCount)
-	a.writes, a.mutations = append(a.writes, debit, credit), append(a.mutations, newTransfer(debit, credit, slot.index)...)
+	a.writes, a.mutations = append(a.writes, debit, credit), append(a.mutations, k.newTransfer(debit, credit, slot.index)...)
 }
 
 // newBlindWrite returns a transfer, an insert into a queue, or both.
-func newBlindWrite(slot writeSlot) *attempt {
+func (k keyspace) newBlindWrite(slot writeSlot) *attempt {
 	blind, choice := new(attempt), rand.IntN(3)
 	if choice != 0 {
-		blind.addTransfer(slot)
+		blind.addTransfer(k, slot)
 	}
 	if choice != 1 {
 		queue := selectQueue(slot.group)
-		blind.addWrite(queue, newInsert(queue, slot.id))
+		blind.addWrite(queue, k.newInsert(queue, slot.id))
 	}
 	return blind
 }
@@ -107,7 +107,7 @@ func (r *Recorder) runClientOperation(ctx context.Context) error {
 		return r.runConditionalAppend(ctx)
 	default:
 		slot := r.beginWrite()
-		return r.commitOneShot(ctx, slot, newBlindWrite(slot), new(client.OneShot))
+		return r.commitOneShot(ctx, slot, r.newBlindWrite(slot), new(client.OneShot))
 	}
 }
 
@@ -141,16 +141,16 @@ func (r *Recorder) appendToLists(txn *client.Txn, slot writeSlot, current *attem
 		if index == 0 && slot.index%4 == 0 {
 			read = txn.GetForUpdate
 		}
-		value, err := read(formatKey(list))
+		value, err := read(r.formatKey(list))
 		if err != nil {
 			return err
 		}
 		current.reads = append(current.reads, r.decodeValue(list, value.Data))
-		current.addWrite(list, newAppend(list, value.Data, slot.id))
+		current.addWrite(list, r.newAppend(list, value.Data, slot.id))
 	}
 	switch rand.IntN(3) {
 	case 0:
-		current.addTransfer(slot)
+		current.addTransfer(r.keyspace, slot)
 	case 1:
 		reads, err := r.readObjects(txn, []checker.Object{selectObject(slot.group, 0, objectCount)})
 		current.reads = append(current.reads, reads...)
@@ -161,14 +161,14 @@ func (r *Recorder) appendToLists(txn *client.Txn, slot writeSlot, current *attem
 
 func (r *Recorder) consumeRow(txn *client.Txn, slot writeSlot, current *attempt) error {
 	queue := selectQueue(slot.group)
-	rows, err := scanQueue(txn, queue)
+	rows, err := r.scanQueue(txn, queue)
 	if err != nil {
 		return err
 	}
-	current.reads = []checker.Read{{Object: queue, Writers: decodeQueue(queue, rows)}}
-	current.addWrite(queue, newConsume(queue, rows, slot.id)...)
+	current.reads = []checker.Read{{Object: queue, Writers: r.decodeQueue(queue, rows)}}
+	current.addWrite(queue, r.newConsume(queue, rows, slot.id)...)
 	if rand.IntN(2) == 0 {
-		current.addTransfer(slot)
+		current.addTransfer(r.keyspace, slot)
 	}
 	return nil
 }
@@ -177,17 +177,17 @@ func (r *Recorder) consumeRow(txn *client.Txn, slot writeSlot, current *attempt)
 func (r *Recorder) runConditionalAppend(ctx context.Context) error {
 	slot := r.beginWrite()
 	list := selectObject(slot.group, firstList, listCount)
-	value, err := r.database.Get(ctx, formatKey(list))
+	value, err := r.database.Get(ctx, r.formatKey(list))
 	if err != nil {
 		return r.finishWrite(slot, new(attempt), client.Result{}, err)
 	}
-	current, oneShot := newBlindWrite(slot), new(client.OneShot)
+	current, oneShot := r.newBlindWrite(slot), new(client.OneShot)
 	current.reads = []checker.Read{r.decodeValue(list, value.Data)}
-	current.addWrite(list, newAppend(list, value.Data, slot.id))
+	current.addWrite(list, r.newAppend(list, value.Data, slot.id))
 	if value.Found {
-		oneShot.RequireValue(formatKey(list), value.Data)
+		oneShot.RequireValue(r.formatKey(list), value.Data)
 	} else {
-		oneShot.RequireAbsent(formatKey(list))
+		oneShot.RequireAbsent(r.formatKey(list))
 	}
 	if err := r.commitOneShot(ctx, slot, current, oneShot); !errors.Is(err, client.ErrConditionFailed) {
 		return err
@@ -216,7 +216,7 @@ func (r *Recorder) viewObjects(ctx context.Context, view viewFunc, objects []che
 func (r *Recorder) readObjects(txn *client.Txn, objects []checker.Object) (reads []checker.Read, err error) {
 	isQueue := func(object checker.Object) bool { return object.Index >= keyObjectCount }
 	if keyObjects := slices.DeleteFunc(slices.Clone(objects), isQueue); len(keyObjects) > 0 {
-		values, err := txn.GetMany(formatKeys(keyObjects))
+		values, err := txn.GetMany(r.formatKeys(keyObjects))
 		if err != nil {
 			return nil, err
 		}
@@ -226,26 +226,26 @@ func (r *Recorder) readObjects(txn *client.Txn, objects []checker.Object) (reads
 	}
 	for _, object := range objects {
 		if isQueue(object) {
-			rows, err := scanQueue(txn, object)
+			rows, err := r.scanQueue(txn, object)
 			if err != nil {
 				return nil, err
 			}
-			reads = append(reads, checker.Read{Object: object, Writers: decodeQueue(object, rows)})
+			reads = append(reads, checker.Read{Object: object, Writers: r.decodeQueue(object, rows)})
 		}
 	}
 	return reads, nil
 }
 
-func formatKeys(objects []checker.Object) [][]byte {
+func (k keyspace) formatKeys(objects []checker.Object) [][]byte {
 	keys := make([][]byte, len(objects))
 	for index, object := range objects {
-		keys[index] = formatKey(object)
+		keys[index] = k.formatKey(object)
 	}
 	return keys
 }
 
-func scanQueue(txn *client.Txn, queue checker.Object) (rows []client.Row, err error) {
-	for row, err := range txn.Scan(client.PrefixRange(formatKey(queue))) {
+func (k keyspace) scanQueue(txn *client.Txn, queue checker.Object) (rows []client.Row, err error) {
+	for row, err := range txn.Scan(client.PrefixRange(k.formatKey(queue))) {
 		if err != nil {
 			return nil, err
 		}

@@ -35,6 +35,7 @@ const (
 
 // Recorder runs the workload. It is safe for concurrent use.
 type Recorder struct {
+	keyspace
 	database *client.Client
 	start    time.Time
 
@@ -44,9 +45,9 @@ type Recorder struct {
 	groups [][]checker.OperationID
 }
 
-// New returns a Recorder whose clock starts now. The database must not hold an earlier run.
-func New(database *client.Client) *Recorder {
-	return &Recorder{database: database, start: time.Now(), groups: make([][]checker.OperationID, 1)}
+// New returns a Recorder whose clock starts now. Its keys start with namespace, which must be unused.
+func New(database *client.Client, namespace string) *Recorder {
+	return &Recorder{keyspace: keyspace(namespace), database: database, start: time.Now(), groups: make([][]checker.OperationID, 1)}
 }
 
 // ConvertTime returns t on the clock of the history.
