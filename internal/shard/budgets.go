@@ -13,6 +13,10 @@ const throttledAppendInterval = 2 * time.Second
 
 // budgets divides a worker's memory, and tracks its use (S4).
 type budgets struct {
+	totalBytes int
+	// retainedBytes is held by lost batches and pinned snapshots. No checkpoint
+	// can free it, so it is taken from the other budgets.
+	retainedBytes int
 	// deltaBytes bounds the sum of the deltas.
 	deltaBytes int
 	// backlogBytes bounds the sum of a standby's received, unapplied batches.
@@ -27,9 +31,27 @@ type budgets struct {
 }
 
 func newBudgets(memoryBytes int64) budgets {
+	b := budgets{totalBytes: int(memoryBytes)}
+	b.setRetainedBytes(0)
+	return b
+}
+
+// setRetainedBytes shrinks the backlogs and row caches first, and then the deltas.
+// Each keeps a minimum, because lost batches are freed only while commits flow.
+func (b *budgets) setRetainedBytes(retainedBytes int) {
+	available := b.totalBytes - min(retainedBytes, b.getRetentionLimit())
+	b.retainedBytes, b.deltaBytes = retainedBytes, min(b.totalBytes*3/5, available-b.totalBytes/10)
 	// The row caches share the backlog's budget, which a primary does not need.
-	total := int(memoryBytes)
-	return budgets{deltaBytes: total * 3 / 5, backlogBytes: total * 2 / 5, rowCacheBytes: total * 2 / 5}
+	b.backlogBytes = available - b.deltaBytes
+	b.rowCacheBytes = b.backlogBytes
+}
+
+// getRetentionLimit is above the deltas' budget, so that a fork or a pin can take all of them.
+func (b *budgets) getRetentionLimit() int { return b.totalBytes * 7 / 10 }
+
+// canPin reports whether a snapshot may be pinned, which can come to retain today's deltas.
+func (b *budgets) canPin() bool {
+	return b.retainedBytes == 0 || b.retainedBytes+b.usedDeltaBytes <= b.getRetentionLimit()
 }
 
 // divideRowCache gives the row cache budget to the leaders, which serve all reads.
@@ -51,9 +73,12 @@ func (w *Worker) divideRowCache() {
 
 func (w *Worker) measureUsage() {
 	w.budgets.usedDeltaBytes = 0
+	retainedBytes := 0
 	for _, r := range w.replicas {
 		w.budgets.usedDeltaBytes += r.store.DeltaBytes()
+		retainedBytes += r.state.LostBytes() + r.measurePinnedBytes()
 	}
+	w.budgets.setRetainedBytes(retainedBytes)
 	stats := w.log.GetStats()
 	w.budgets.isDiskSpaceLow, w.budgets.pinningShards = stats.LowSpace, stats.PinningGroups
 }

@@ -2,6 +2,8 @@ package shard_test
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -113,4 +115,75 @@ func TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow(t *testing.T) {
 		c.waitForVoters(c.primary, 1, 2, 3)
 		c.requireEqualReplicas(20, 1, 2, 3)
 	}
+}
+
+func TestPinnedSnapshotsCountAgainstMemory(t *testing.T) {
+	const memoryBytes = 4 << 20
+	c := newCluster(t, 1)
+	for _, n := range c.primary.nodes {
+		c.restartWithMemory(n, memoryBytes)
+	}
+	c.advance(2 * time.Second)
+	var pins []*wire.Pin
+	var peakBytes int64
+	n := c.getNode(1)
+	for failure := noFailure; failure != wire.Failure_FAILURE_OVERLOADED; {
+		if len(pins) == 16 {
+			t.Fatalf("%d pins were accepted, which retain %d bytes with a budget of %d", len(pins), n.stats.RetainedBytes.Load(), memoryBytes)
+		}
+		c.writeRowsOverTime(500)
+		pin := &wire.Pin{Timestamp: uint64(c.issueTimestamp()), Timeline: firstTimeline, TtlMs: uint64(time.Hour.Milliseconds())}
+		c.send(n, pin)
+		c.advance(20 * time.Second)
+		failure, pins = take[*wire.ReadResult](c).Failure, append(pins, pin)
+		peakBytes = max(peakBytes, n.stats.RetainedBytes.Load())
+	}
+	if peakBytes < memoryBytes/2 || peakBytes > memoryBytes {
+		t.Fatalf("the pins retained %d bytes, expected most of the budget of %d", peakBytes, memoryBytes)
+	}
+	for _, pin := range pins {
+		pin.TtlMs = 0
+		c.send(n, pin)
+	}
+	c.inbox = nil
+	c.advance(time.Second)
+	if retainedBytes := n.stats.RetainedBytes.Load(); retainedBytes != 0 {
+		t.Fatalf("%d bytes are retained without a pin", retainedBytes)
+	}
+	c.requireEqualReplicas(500, 1, 2, 3)
+}
+
+func TestLostCommitsShrinkTheOtherBudgetsUntilDiscarded(t *testing.T) {
+	const memoryBytes, valueBytes, lostCount = 4 << 20, 50 << 10, 40
+	c := newCluster(t, 1)
+	for _, n := range c.primary.nodes {
+		c.restartWithMemory(n, memoryBytes)
+	}
+	random := rand.NewChaCha8([32]byte{})
+	writeValues := func(count int) {
+		for index := range count {
+			value := make([]byte, valueBytes)
+			_, _ = random.Read(value) // It never fails.
+			c.commit(newPut(fmt.Sprint(index), string(value)))
+			c.advance(200 * time.Millisecond)
+		}
+	}
+	c.advance(2 * time.Second)
+	c.isCutFrozen = true
+	writeValues(lostCount)
+	c.failOver()
+	c.advance(time.Second)
+	// The stream now fills the old primary's backlog.
+	c.isCutFrozen = true
+	writeValues(2 * lostCount)
+	stats := c.waitForLeader(c.standby).stats
+	retainedBytes, backlogBytes := stats.RetainedBytes.Load(), stats.BacklogBytes.Load()
+	if retainedBytes < lostCount*valueBytes || backlogBytes == 0 || backlogBytes > memoryBytes/5 {
+		t.Fatalf("%d bytes are retained and %d in the backlog, expected at least %d and at most %d",
+			retainedBytes, backlogBytes, lostCount*valueBytes, memoryBytes/5)
+	}
+	c.isCutFrozen = false
+	c.send(c.waitForLeader(c.standby), &wire.FetchLost{DiscardUpTo: math.MaxUint64})
+	c.waitUntil("the lost batches are freed", 2*time.Minute, func() bool { return stats.RetainedBytes.Load() == 0 })
+	c.requireEqualReplicas(2*lostCount, 4, 1, 2, 3)
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// maxPinCount bounds the memory and disk space that pinned snapshots retain.
+// maxPinCount bounds the disk space that pinned snapshots retain.
 const maxPinCount = 32
 
 // pin is one holder's pinned snapshot of a replica.
@@ -43,7 +43,8 @@ func (r *replica) updatePin(request *wire.Pin) wire.Failure {
 	if request.TtlMs == 0 {
 		return wire.Failure_FAILURE_NONE
 	}
-	if len(r.pins) >= maxPinCount {
+	isShared := slices.ContainsFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == at })
+	if len(r.pins) >= maxPinCount || !isShared && !r.worker.budgets.canPin() {
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	snapshot, ok := r.store.Pin(at)
@@ -52,6 +53,15 @@ func (r *replica) updatePin(request *wire.Pin) wire.Failure {
 	}
 	r.pins = append(r.pins, &pin{id: request.PinId, snapshot: snapshot, expiry: expiry})
 	return wire.Failure_FAILURE_NONE
+}
+
+// measurePinnedBytes returns the memory that only the pins keep alive.
+func (r *replica) measurePinnedBytes() int {
+	snapshots := make([]*storage.Snapshot, len(r.pins))
+	for index, p := range r.pins {
+		snapshots[index] = p.snapshot
+	}
+	return r.store.MeasureRetainedBytes(snapshots)
 }
 
 func (r *replica) expirePins() {

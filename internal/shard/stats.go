@@ -7,17 +7,18 @@ type Stats struct {
 	// Counters.
 	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
-	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes atomic.Int64
+	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes atomic.Int64
 }
 
 // publishedStats is one worker's present contribution to Stats.
 type publishedStats struct {
-	electionCount                                                     uint64
-	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes int
+	electionCount                                                                    uint64
+	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
 }
 
 func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
+	current.retainedBytes = w.budgets.retainedBytes
 	for _, r := range w.replicas {
 		current.backlogBytes += r.state.BacklogBytes()
 		if r.leader != nil {
@@ -32,5 +33,6 @@ func (w *Worker) publishStats() {
 	stats.InDoubtCount.Add(int64(current.inDoubtCount - previous.inDoubtCount))
 	stats.DeltaBytes.Add(int64(current.deltaBytes - previous.deltaBytes))
 	stats.BacklogBytes.Add(int64(current.backlogBytes - previous.backlogBytes))
+	stats.RetainedBytes.Add(int64(current.retainedBytes - previous.retainedBytes))
 	w.published = current
 }

@@ -20,6 +20,27 @@ const (
 // ascending by sequence. The result is immutable.
 func (s *State) LostBatches() []*wire.LostBatch { return s.lost }
 
+// LostBytes returns the memory of the lost batches, including the discarded ones that the next checkpoint frees.
+func (s *State) LostBytes() (byteCount int) {
+	var counted uint64
+	add := func(batches []*wire.LostBatch) {
+		if len(batches) == 0 || batches[len(batches)-1].Sequence <= counted {
+			return
+		}
+		for _, lost := range batches {
+			if lost.Sequence > counted {
+				counted, byteCount = lost.Sequence, byteCount+cap(lost.Batch.Commits)+batchOverheadBytes
+			}
+		}
+	}
+	add(s.persisted.lost)
+	for _, m := range s.marks {
+		add(m.lost)
+	}
+	add(s.lost)
+	return byteCount
+}
+
 func (s *State) discardLost(sequence uint64) {
 	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
 }

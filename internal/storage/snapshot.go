@@ -32,6 +32,26 @@ func (s *Store) Freeze() *Snapshot {
 	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), hasMeta: true}
 }
 
+// MeasureRetainedBytes returns the size of the commits that snapshots hold and the delta has dropped.
+func (s *Store) MeasureRetainedBytes(snapshots []*Snapshot) (byteCount int) {
+	if len(snapshots) == 0 {
+		return 0
+	}
+	// Every segment has its own keyOrder, which identifies its copies.
+	isCounted := map[*keyOrder]bool{}
+	for _, live := range s.delta.segments {
+		isCounted[live.keyOrder] = true
+	}
+	for _, snapshot := range snapshots {
+		for _, held := range snapshot.delta.segments {
+			if !isCounted[held.keyOrder] {
+				isCounted[held.keyOrder], byteCount = true, byteCount+cap(held.data)
+			}
+		}
+	}
+	return byteCount
+}
+
 // ReadMeta returns the metadata, ascending by Key. A snapshot from Pin has none.
 func (snapshot *Snapshot) ReadMeta() ([]Meta, error) {
 	if !snapshot.hasMeta {
