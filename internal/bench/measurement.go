@@ -25,6 +25,7 @@ type Measurement struct {
 
 	// The latencies, misses and retries belong to the operations whose intended start is in the window.
 	OneShardLatency, CrossShardLatency, ReadLatency Histogram
+	LatencyByKind                                   map[string]*Histogram
 	MissCountByCause                                map[string]uint64
 	ReadMissCount, RetryCount                       uint64
 
@@ -47,6 +48,9 @@ func (m *Measurement) merge(other *Measurement) {
 	m.OneShardLatency.Merge(other.OneShardLatency)
 	m.CrossShardLatency.Merge(other.CrossShardLatency)
 	m.ReadLatency.Merge(other.ReadLatency)
+	for kind, latency := range other.LatencyByKind {
+		m.getKindLatency(kind).Merge(*latency)
+	}
 	for cause, count := range other.MissCountByCause {
 		m.addMisses(cause, count)
 	}
@@ -57,6 +61,18 @@ func (m *Measurement) merge(other *Measurement) {
 	m.LongestStall = max(m.LongestStall, other.LongestStall)
 	m.Usage.ClientCPU += other.Usage.ClientCPU
 	m.Timeline = addCounts(m.Timeline, other.Timeline)
+}
+
+func (m *Measurement) getKindLatency(kind string) *Histogram {
+	latency := m.LatencyByKind[kind]
+	if latency == nil {
+		if m.LatencyByKind == nil {
+			m.LatencyByKind = make(map[string]*Histogram)
+		}
+		latency = new(Histogram)
+		m.LatencyByKind[kind] = latency
+	}
+	return latency
 }
 
 func (m *Measurement) addMisses(cause string, count uint64) {
@@ -101,6 +117,7 @@ func classifyMiss(err error) string {
 
 // sample is the result of one operation.
 type sample struct {
+	kind                                   string
 	isRead, isCrossShard                   bool
 	isIntendedInWindow, isFinishedInWindow bool
 	finishTime, latency                    time.Duration
@@ -169,6 +186,7 @@ func (m *Measurement) addTransaction(added sample) {
 		return
 	}
 	m.RetryCount += added.retryCount
+	m.getKindLatency(added.kind).Add(added.latency)
 	if added.isCrossShard {
 		m.CrossShardLatency.Add(added.latency)
 	} else {

@@ -2,12 +2,28 @@ package bench
 
 import (
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
+
+// KindLatency describes the transactions of one kind.
+type KindLatency struct {
+	P50Ms float64 `json:"p50_ms"`
+	P99Ms float64 `json:"p99_ms"`
+}
+
+func summarizeKinds(latencies map[string]*Histogram) map[string]KindLatency {
+	summaries := make(map[string]KindLatency, len(latencies))
+	for kind, latency := range latencies {
+		summaries[kind] = KindLatency{toMilliseconds(latency.Percentile(50)), toMilliseconds(latency.Percentile(99))}
+	}
+	return summaries
+}
 
 // Report is the result of a benchmark. Scripts depend on its JSON field names;
 // docs/benchmarks.md defines them. A nil field was not measured.
@@ -25,16 +41,17 @@ type Report struct {
 	CommitsPerSecond float64 `json:"commits_per_second"`
 	CommitCount      uint64  `json:"commit_count"`
 
-	LatencyP50Ms            float64 `json:"latency_p50_ms"`
-	LatencyP99Ms            float64 `json:"latency_p99_ms"`
-	LatencyP999Ms           float64 `json:"latency_p999_ms"`
-	LatencyMaxMs            float64 `json:"latency_max_ms"`
-	OneShardLatencyP50Ms    float64 `json:"one_shard_latency_p50_ms"`
-	OneShardLatencyP99Ms    float64 `json:"one_shard_latency_p99_ms"`
-	OneShardLatencyP999Ms   float64 `json:"one_shard_latency_p999_ms"`
-	CrossShardLatencyP50Ms  float64 `json:"cross_shard_latency_p50_ms"`
-	CrossShardLatencyP99Ms  float64 `json:"cross_shard_latency_p99_ms"`
-	CrossShardLatencyP999Ms float64 `json:"cross_shard_latency_p999_ms"`
+	LatencyP50Ms            float64                `json:"latency_p50_ms"`
+	LatencyP99Ms            float64                `json:"latency_p99_ms"`
+	LatencyP999Ms           float64                `json:"latency_p999_ms"`
+	LatencyMaxMs            float64                `json:"latency_max_ms"`
+	OneShardLatencyP50Ms    float64                `json:"one_shard_latency_p50_ms"`
+	OneShardLatencyP99Ms    float64                `json:"one_shard_latency_p99_ms"`
+	OneShardLatencyP999Ms   float64                `json:"one_shard_latency_p999_ms"`
+	CrossShardLatencyP50Ms  float64                `json:"cross_shard_latency_p50_ms"`
+	CrossShardLatencyP99Ms  float64                `json:"cross_shard_latency_p99_ms"`
+	CrossShardLatencyP999Ms float64                `json:"cross_shard_latency_p999_ms"`
+	LatencyByKind           map[string]KindLatency `json:"latency_by_kind"`
 
 	MissCount        uint64            `json:"miss_count"`
 	MissCountByCause map[string]uint64 `json:"miss_count_by_cause,omitempty"`
@@ -100,6 +117,7 @@ func (s *Session) NewReport(m Measurement, verdict workload.Verdict, verifyErr e
 		CrossShardLatencyP50Ms:  toMilliseconds(m.CrossShardLatency.Percentile(50)),
 		CrossShardLatencyP99Ms:  toMilliseconds(m.CrossShardLatency.Percentile(99)),
 		CrossShardLatencyP999Ms: toMilliseconds(m.CrossShardLatency.Percentile(99.9)),
+		LatencyByKind:           summarizeKinds(m.LatencyByKind),
 
 		MissCountByCause: m.MissCountByCause,
 		RetryCount:       m.RetryCount,
@@ -165,7 +183,7 @@ func toMilliseconds(duration time.Duration) float64 { return roundFigure(duratio
 func (r Report) String() string {
 	var text strings.Builder
 	addLine := func(label, format string, arguments ...any) {
-		fmt.Fprintf(&text, "%-14s %s\n", label, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(&text, "%-15s %s\n", label, fmt.Sprintf(format, arguments...))
 	}
 	const percentiles = "p50 %.2f ms, p99 %.2f ms, p99.9 %.2f ms"
 	addLine("workload", "%s at scale %g on %d shards, %g s", r.Workload, r.Scale, r.ShardCount, r.DurationSeconds)
@@ -173,6 +191,9 @@ func (r Report) String() string {
 	addLine("latency", percentiles, r.LatencyP50Ms, r.LatencyP99Ms, r.LatencyP999Ms)
 	addLine("  one shard", percentiles, r.OneShardLatencyP50Ms, r.OneShardLatencyP99Ms, r.OneShardLatencyP999Ms)
 	addLine("  cross-shard", percentiles, r.CrossShardLatencyP50Ms, r.CrossShardLatencyP99Ms, r.CrossShardLatencyP999Ms)
+	for _, kind := range slices.Sorted(maps.Keys(r.LatencyByKind)) {
+		addLine("  "+kind, "p50 %.2f ms, p99 %.2f ms", r.LatencyByKind[kind].P50Ms, r.LatencyByKind[kind].P99Ms)
+	}
 	addLine("reads", "%.0f/s, p50 %.2f ms, p99 %.2f ms, %d misses", r.ReadsPerSecond, r.ReadLatencyP50Ms, r.ReadLatencyP99Ms, r.ReadMissCount)
 	if r.StandbyLagMaxMs != nil {
 		addLine("standby lag", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", *r.StandbyLagP50Ms, *r.StandbyLagP99Ms, *r.StandbyLagMaxMs)

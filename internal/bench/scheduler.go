@@ -216,6 +216,7 @@ func (s *scheduler) collectCompletions() {
 func (s *scheduler) newSample(finished completion) sample {
 	intended := finished.execution.StartTime
 	result := sample{
+		kind:               finished.execution.GetKindName(),
 		isRead:             s.workload.IsRead(finished.execution.ID),
 		isCrossShard:       len(finished.execution.Shards()) > 1,
 		isIntendedInWindow: s.isInWindow(intended),

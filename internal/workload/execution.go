@@ -87,6 +87,9 @@ func (e *Execution) Start(ctx context.Context) {
 	}
 }
 
+// GetKindName returns the name of the operation's type, such as "book".
+func (e *Execution) GetKindName() string { return e.kind.String() }
+
 // Shards returns the shards that the operation touches.
 func (e *Execution) Shards() []kv.ShardID { return e.shards[:e.shardCount] }
 
