@@ -162,7 +162,9 @@ func (d *detector) canLead(node kv.NodeID) bool {
 }
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
-	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0 || a.getControlLeader() == 0) {
+	// The control leader sends the state, unless it is the one that has returned with an old disk.
+	leader := a.getControlLeader()
+	if heartbeat.StateVersion < a.getStateVersion() && (a.leader != nil || heartbeat.StateVersion == 0 || leader == 0 || leader == from) {
 		// This also reaches a node that is about to join or has been removed.
 		a.env.Send(from, &wire.SiteUpdate{State: a.state})
 	}

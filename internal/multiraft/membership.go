@@ -20,7 +20,8 @@ const (
 // joiningState is a replica's side of its membership.
 type joiningState struct {
 	nextRequest time.Duration
-	isRemoved   bool
+	// removedAt is a log position at which this replica was no member, or zero.
+	removedAt   logEnd
 	hasDiverged bool
 }
 
@@ -59,7 +60,9 @@ func newDeletion(group kv.ShardID) wal.Batch {
 // IsRemoved reports whether both the group and the placement have dropped this
 // replica, or its state has diverged, so that its owner should delete it.
 func (r *Replica) IsRemoved() bool {
-	return r.joining.hasDiverged || r.joining.isRemoved && !r.isPlaced(r.id)
+	// A replica that has been added again has entries after its removal.
+	isRemoved := r.joining.removedAt.term != 0 && !r.joining.removedAt.isBefore(logEnd{r.lastTerm, r.lastIndex})
+	return r.joining.hasDiverged || isRemoved && !r.isPlaced(r.id)
 }
 
 func (r *Replica) isPlaced(replicaID uint64) bool {
@@ -95,7 +98,8 @@ func (r *Replica) maybeRequestJoin() {
 	}
 	r.joining.nextRequest = now + joinRequestInterval
 	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id, AppliedIndex: r.applied.Index, AppliedTerm: r.applied.Term}
-	for _, node := range r.listPeerNodes(r.applied.Voters, !r.isMember(r.id)) {
+	// A sole voter that does not lead has learned that its membership is obsolete.
+	for _, node := range r.listPeerNodes(r.applied.Voters, !r.isMember(r.id) || r.isSoleVoter(r.applied) && r.MayAnswer()) {
 		r.host.env.Send(node, request)
 	}
 }
@@ -108,7 +112,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	case r.isPlaced(request.From):
 		r.leader.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
-		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term()})
+		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term(), LastIndex: r.lastIndex})
 	}
 }
 
@@ -125,7 +129,9 @@ func (r *Replica) hasDiverged(request *wire.JoinRequest) bool {
 
 func (r *Replica) receiveRemoval(removal *wire.Removal) {
 	r.joining.hasDiverged = r.joining.hasDiverged || removal.Diverged
-	r.joining.isRemoved = removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.placement) > 0 && !r.isPlaced(r.id)
+	if removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.placement) > 0 && !r.isPlaced(r.id) {
+		r.joining.removedAt = logEnd{removal.Term, removal.LastIndex}
+	}
 }
 
 // maybeChangeMembership proposes the next single step toward the placement.

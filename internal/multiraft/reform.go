@@ -139,17 +139,18 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 	return len(r.host.nodes) > 0 && (!hasMajority(membership.Voters) || !hasCandidate)
 }
 
-// queryMissingReplicas asks the placed nodes that host no member which replica they have.
+// queryMissingReplicas asks the placed nodes that host no synchronized member which replica they have.
 func (r *Replica) queryMissingReplicas() {
 	for _, node := range r.placement {
-		isOnNode := func(id uint64) bool { return NodeOfReplica(id) == kv.NodeID(node) }
-		if !slices.ContainsFunc(r.applied.Voters, isOnNode) && !slices.ContainsFunc(r.applied.Learners, isOnNode) {
+		isOnNode := func(id uint64) bool { return NodeOfReplica(id) == kv.NodeID(node) && r.IsSynchronized(id) }
+		isMissing := !slices.ContainsFunc(r.applied.Voters, isOnNode) && !slices.ContainsFunc(r.applied.Learners, isOnNode)
+		if isMissing && kv.NodeID(node) != r.host.self && !r.host.IsDead(kv.NodeID(node)) {
 			r.host.env.Send(kv.NodeID(node), &wire.LogQuery{Shard: uint32(r.group), From: r.id})
 		}
 	}
 }
 
-// removeRivalLeader handles a node that was added again with the disk it had before
+// removeRivalLeader handles a node that has returned with the disk it had before
 // the group was re-formed. Its replica leads a group of its own, so it never asks to join.
 func (r *Replica) removeRivalLeader(report *wire.LogReport) {
 	if r.IsLeading() && report.IsLeader && report.Term < r.Term() && !r.isMember(report.From) &&

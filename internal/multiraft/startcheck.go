@@ -297,7 +297,8 @@ func (r *Replica) maybeAcceptReports() {
 	}
 	reportedCount, expectsMoreReports := 0, false
 	for _, voter := range voters {
-		if voter == r.id || slices.ContainsFunc(check.reports, func(report logReport) bool { return report.from == voter }) {
+		// A voter on this node with another ID was lost with the disk that this one has replaced.
+		if NodeOfReplica(voter) == r.host.self || slices.ContainsFunc(check.reports, func(report logReport) bool { return report.from == voter }) {
 			reportedCount++
 		} else if !r.host.IsDead(NodeOfReplica(voter)) {
 			expectsMoreReports = r.host.env.Now()-check.startedAt < logReportTimeout

@@ -249,6 +249,45 @@ func TestMembershipFollowsPlacement(t *testing.T) {
 	})
 }
 
+func TestReplicaThatWasAddedAgainIgnoresItsEarlierRemoval(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 10)
+	setPlacement := func(nodes ...uint32) {
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+	}
+	isRemovalSent := false
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isRemoval := message.(*wire.Removal)
+		isRemovalSent = isRemovalSent || isRemoval
+		return false
+	}
+	setPlacement(1, 2)
+	c.waitUntil("node 3 is told of its removal", 10*time.Second, func() bool { return isRemovalSent })
+	// The placement returns before node 3 has deleted its replica, which then becomes the only copy.
+	for _, node := range []uint32{3, 2} {
+		setPlacement(node)
+		c.waitForVoters(c.primary, node)
+		c.advance(3 * time.Second)
+	}
+	c.requireEqualReplicas(10, 2, 4)
+}
+
+func TestOldDiskWithReplacedReplicaRejoins(t *testing.T) {
+	c := newCluster(t, 1)
+	target := c.getNode(2)
+	restore := c.saveDisk(target)
+	c.wipe(target)
+	c.start(target)
+	c.advance(3 * time.Second)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.commit(newPut("key", "acknowledged"))
+	restore(true)
+	c.start(target)
+	c.advance(3 * time.Second)
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.requireEqualReplicas(1, 1, 2, 3, 4)
+}
+
 func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
 	c := newCluster(t, 1)
 	c.commit(newPut("key", "1"))

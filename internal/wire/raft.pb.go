@@ -689,7 +689,9 @@ type Removal struct {
 	To    uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The replica has applied entries that the group lost when it was re-formed.
-	Diverged      bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// The end of the leader's log, at which the replica is no member.
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -750,6 +752,13 @@ func (x *Removal) GetDiverged() bool {
 		return x.Diverged
 	}
 	return false
+}
+
+func (x *Removal) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
 }
 
 // LogTruncated tells a follower that the leader's log starts at first_index,
@@ -937,12 +946,14 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"_\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"~\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
-	"\bdiverged\x18\x04 \x01(\bR\bdiverged\"}\n" +
+	"\bdiverged\x18\x04 \x01(\bR\bdiverged\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"}\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
