@@ -76,10 +76,13 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	getUnixMilli := func(clock time.Duration) int64 { return wallClockStart.Add(clock).UnixMilli() }
 	isOutside := window == nil || window.Bound == pb.LossWindow_EMPTY ||
 		window.Bound == pb.LossWindow_FENCE && uint64(t.commitTimestamp) > window.LastCommitTimestamp
-	if !isOutside && !s.faults.hasClockJumped {
+	// The times are those of the primaries so far, and east is the first.
+	hasClockJumped := s.faults.hasClockJumped[east] || s.faults.hasClockJumped[west] && len(t.timeline.lineage) > 1
+	if !isOutside && !hasClockJumped {
+		mayExceedLagLimit := s.faults.mayExceedLagLimit && t.wasLimitLifted
 		isOutside = getUnixMilli(t.acknowledgeClock) < window.StartUnixMs ||
 			window.Bound == pb.LossWindow_FENCE && getUnixMilli(t.submitClock) > window.EndUnixMs ||
-			window.Bound == pb.LossWindow_LAG_LIMIT && !s.faults.mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs
+			window.Bound == pb.LossWindow_LAG_LIMIT && !mayExceedLagLimit && getUnixMilli(t.acknowledgeClock) > window.EndUnixMs
 	}
 	if isOutside {
 		s.fail("P7 loss window", "timeline %x reported the window {%v} and lost transaction %v at %v, submitted at %d and acknowledged at %d",

@@ -14,25 +14,23 @@ const compactionChance = 0.05
 // disk is a node's log and bases. It implements wal.Log, and syncs after a delay.
 type disk struct {
 	*memlog.Log
-	sim    *simulation
-	engine *membase.Engine
+	machine *machine
+	engine  *membase.Engine
 
-	// extraLatency is added by faults.
-	extraLatency  time.Duration
 	isSyncing     bool
 	syncStartTime time.Duration
 	isDetached    bool
 }
 
-func newDisk(s *simulation) *disk {
-	d := &disk{Log: memlog.New(), sim: s, engine: membase.NewEngine()}
-	d.engine.KeyListLimit = s.scenario.keyListLimit
+func newDisk(m *machine) *disk {
+	d := &disk{Log: memlog.New(), machine: m, engine: membase.NewEngine()}
+	d.engine.KeyListLimit = m.sim.scenario.keyListLimit
 	return d
 }
 
 func (d *disk) drawLatency() time.Duration {
-	latency := d.sim.scenario.syncLatency + d.extraLatency
-	return d.sim.drawDuration(latency/2, latency)
+	latency := d.machine.sim.scenario.syncLatency + d.machine.extraDiskLatency
+	return d.machine.sim.drawDuration(latency/2, latency)
 }
 
 // Append implements wal.Log.
@@ -45,7 +43,7 @@ func (d *disk) Append(batch wal.Batch, done func()) {
 func (d *disk) GetStats() wal.Stats {
 	stats := d.Log.GetStats()
 	if d.isSyncing {
-		stats.SyncStall = d.sim.now - d.syncStartTime
+		stats.SyncStall = d.machine.sim.now - d.syncStartTime
 	}
 	return stats
 }
@@ -56,13 +54,13 @@ func (d *disk) startSync() {
 	if d.isSyncing || count == 0 {
 		return
 	}
-	d.isSyncing, d.syncStartTime = true, d.sim.now
-	d.sim.schedule(d.drawLatency(), func() {
+	d.isSyncing, d.syncStartTime = true, d.machine.sim.now
+	d.machine.sim.schedule(d.drawLatency(), func() {
 		if d.isDetached {
 			return
 		}
 		d.SyncFirst(count)
-		if d.sim.drawChance(compactionChance) {
+		if d.machine.sim.drawChance(compactionChance) {
 			d.Compact()
 		}
 		d.isSyncing = false
@@ -79,9 +77,11 @@ func (d *disk) appendDurably(batch wal.Batch) {
 // crash returns the disk that a restart finds: it has a random prefix of the unsynced batches.
 func (d *disk) crash() *disk {
 	d.isDetached = true
-	d.SyncFirst(d.sim.random.IntN(d.PendingCount() + 1))
+	d.SyncFirst(d.machine.sim.random.IntN(d.PendingCount() + 1))
 	return d.clone()
 }
 
 // clone returns a copy of the durable state.
-func (d *disk) clone() *disk { return &disk{Log: d.Clone(), sim: d.sim, engine: d.engine.Clone()} }
+func (d *disk) clone() *disk {
+	return &disk{Log: d.Clone(), machine: d.machine, engine: d.engine.Clone()}
+}

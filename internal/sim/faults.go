@@ -7,8 +7,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -33,6 +31,7 @@ var faultKinds = []faultKind{
 	{"connection reset", (*simulation).resetConnections},
 	{"unreliable clients", (*simulation).degradeClients},
 	{"link cut", (*simulation).cutLink},
+	{"unreliable link", (*simulation).degradeLink},
 	{"slow disk", (*simulation).slowDisk},
 	{"low disk space", (*simulation).fillDisk},
 	{"disk loss", (*simulation).loseDisk},
@@ -59,13 +58,18 @@ type faultState struct {
 	crashAfterPendingRead *machine
 	// clientLossChance is the probability that a client's request or reply is lost or late.
 	clientLossChance float64
-	// sitesWithDiskLoss keeps disk losses to a minority of each group, as P1 requires.
-	sitesWithDiskLoss []string
-	// Both of these void the times of a loss window.
-	hasClockJumped, mayExceedLagLimit bool
-	// hasChangedRoles means that west may hold the only copy of a commit.
-	hasChangedRoles                              bool
-	hasLostStandbyData, hasChangedStandbyMembers bool
+	// deferredLosses follow the rollbacks, each once its site is repaired.
+	deferredLosses []diskLoss
+	// These sets are keyed by site. mayLackRedundancy means that a disk loss could
+	// be that of a majority, which P1 does not cover.
+	mayLackRedundancy, hasChangedMembers, hasClockJumped map[string]bool
+	// mayExceedLagLimit means that an operator may have lifted the limit without the standby's knowledge.
+	mayExceedLagLimit                   bool
+	hasChangedRoles, hasLostStandbyData bool
+}
+
+func newFaultState() faultState {
+	return faultState{mayLackRedundancy: map[string]bool{}, hasChangedMembers: map[string]bool{}, hasClockJumped: map[string]bool{}}
 }
 
 // injectFaults uses a random subset of the kinds, because some bugs need a kind
@@ -112,8 +116,13 @@ func (s *simulation) crashNode() bool {
 	return true
 }
 
+// crashSite is a power loss in one site or in both.
 func (s *simulation) crashSite() bool {
-	for _, m := range s.listMachines(s.drawSite()) {
+	machines := s.listMachines(s.drawSite())
+	if s.drawChance(0.3) {
+		machines = slices.Concat(s.listMachines(east), s.listMachines(west))
+	}
+	for _, m := range machines {
 		m.crash(false)
 		s.scheduleUndo(m.start)
 	}
@@ -298,12 +307,28 @@ func (s *simulation) cutLink() bool {
 	}})
 }
 
+func (s *simulation) degradeLink() bool {
+	rule := s.drawUnreliableRule(0, 0.02, 0.1, 0.3, 0.7)
+	rule.matches = func(from, to *machine, _ wire.Message) bool { return from.settings.Site != to.settings.Site }
+	return s.hasStandby() && s.addNetworkFault(rule)
+}
+
+// slowDisk slows one machine's disk, or one that a whole site shares.
 func (s *simulation) slowDisk() bool {
-	m := s.drawMachine(s.drawSite())
-	d, latency := m.disk, drawElement(s, 50*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)
-	m.logger.Info("slowing the disk", "latency", latency)
-	d.extraLatency += latency
-	s.scheduleUndo(func() { d.extraLatency -= latency })
+	site, latency := s.drawSite(), drawElement(s, 50*time.Millisecond, 300*time.Millisecond, 1500*time.Millisecond)
+	machines := []*machine{s.drawMachine(site)}
+	if s.drawChance(0.2) {
+		machines = s.listMachines(site)
+	}
+	for _, m := range machines {
+		m.logger.Info("slowing the disk", "latency", latency)
+		m.extraDiskLatency += latency
+	}
+	s.scheduleUndo(func() {
+		for _, m := range machines {
+			m.extraDiskLatency -= latency
+		}
+	})
 	return true
 }
 
@@ -314,75 +339,10 @@ func (s *simulation) fillDisk() bool {
 	return true
 }
 
-// loseDisk empties a node's disk or only its log now, or restores its present state later.
-func (s *simulation) loseDisk() bool {
-	m := s.drawMachine(s.drawSite())
-	site, _ := s.scenario.deployment.FindSite(m.settings.Site)
-	if site.ReplicaCount < 3 || slices.Contains(s.faults.sitesWithDiskLoss, site.Name) {
-		return false
-	}
-	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, site.Name)
-	backup, kind := m.disk.clone(), drawElement(s, "wiped", "log lost", "restored", "rolled back")
-	s.counts["disk "+kind]++
-	replaceDisk := func() {
-		m.logger.Info("replacing the disk", "kind", kind)
-		m.crash(s.drawChance(0.5))
-		switch kind {
-		case "wiped":
-			m.disk = newDisk(s)
-		case "log lost":
-			m.disk.Log = memlog.New()
-		case "restored":
-			backup.appendDurably(multiraft.MarkRestored(backup))
-			m.disk = backup
-		default:
-			m.disk = backup
-		}
-	}
-	restart := func() {
-		if site.Name == west && s.faults.hasLostStandbyData && s.faults.hasChangedRoles {
-			// The site may be the primary by now, and has lost other disks.
-			return
-		}
-		replaceDisk()
-		m.start()
-	}
-	switch kind {
-	case "restored":
-		s.scheduleUndo(restart)
-	case "rolled back":
-		s.faults.rollbacks = append(s.faults.rollbacks, restart)
-	default:
-		replaceDisk()
-		s.scheduleUndo(m.start)
-	}
-	return true
-}
-
-// loseStandbyData empties any number of the standby's disks, while the primary has all of their data.
-func (s *simulation) loseStandbyData() bool {
-	if !s.hasStandby() || s.faults.hasChangedRoles || len(s.monitor.timelineOrder) == 0 {
-		return false
-	}
-	if s.faults.hasChangedStandbyMembers {
-		// A site without any disk restarts from the configuration file, which would be out of date.
-		return false
-	}
-	s.faults.sitesWithDiskLoss = append(s.faults.sitesWithDiskLoss, west)
-	s.faults.hasLostStandbyData, s.faults.mayExceedLagLimit, s.monitor.timelineOrder[0].wasUnprotected = true, true, true
-	for range 1 + s.random.IntN(3) {
-		m := s.drawMachine(west)
-		m.logger.Info("replacing the disk", "kind", "wiped")
-		m.crash(s.drawChance(0.5))
-		m.disk = newDisk(s)
-		s.scheduleUndo(m.start)
-	}
-	return true
-}
-
 func (s *simulation) jumpWallClock() bool {
-	s.drawMachine(s.drawSite()).wallClockOffset += s.drawDuration(-time.Hour, time.Hour)
-	s.faults.hasClockJumped = true
+	site := s.drawSite()
+	s.drawMachine(site).wallClockOffset += s.drawDuration(-time.Hour, time.Hour)
+	s.faults.hasClockJumped[site] = true
 	return true
 }
 

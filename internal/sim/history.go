@@ -55,6 +55,8 @@ type transaction struct {
 	// commitTimestamp comes from an acknowledgment, the final state or the reconciliation log.
 	commitTimestamp kv.Timestamp
 	isAcknowledged  bool
+	// wasLimitLifted describes the lag limit at the first acknowledgment.
+	wasLimitLifted bool
 	// abortReason is the response that promised that the transaction never commits.
 	abortReason *pb.Response
 	// abortLimit is above every timestamp that had been issued at that response.
@@ -186,6 +188,7 @@ func (s *simulation) recordAcknowledgment(c *call, commitTimestamp kv.Timestamp)
 	if !t.isAcknowledged {
 		s.counts["acknowledged commit"]++
 		t.isAcknowledged, t.acknowledgeClock = true, s.getClock()
+		t.wasLimitLifted = c.machine.instance.gatewayState.LimitLiftedReason != ""
 	}
 }
 

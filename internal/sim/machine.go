@@ -21,8 +21,9 @@ type machine struct {
 	initialState *wire.SiteState
 	logger       *slog.Logger
 
-	disk            *disk
-	wallClockOffset time.Duration
+	disk *disk
+	// Faults add to these.
+	wallClockOffset, extraDiskLatency time.Duration
 	// instance is nil while the node is down.
 	instance   *instance
 	startCount int
@@ -41,7 +42,8 @@ type instance struct {
 }
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
-	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID), disk: newDisk(s)}
+	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID)}
+	m.disk = newDisk(m)
 	if !settings.JoinsLater {
 		m.disk.appendDurably(node.Bootstrap(settings.ID, initialState))
 	}

@@ -70,25 +70,32 @@ func (s *simulation) rejoinSite() bool {
 	return s.startSiteProcedure(pb.ProcedureKind_REJOIN, wire.Role_ROLE_FENCED_PRIMARY)
 }
 
-// changeMembership never lowers the replica count, which would void P1 for a later disk loss.
 func (s *simulation) changeMembership() bool {
 	site := s.drawSite()
 	m := drawElement(s, slices.DeleteFunc(slices.Clone(s.machines), func(m *machine) bool { return m.settings.Site != site })...)
-	request := &pb.ProcedureRequest{Nodes: []*pb.NodeDescription{{
-		Id: uint32(m.settings.ID), Site: site, PeerAddress: m.settings.PeerAddress, ClientAddress: m.settings.ClientAddress,
-		CrossSitePeerAddress: m.settings.PeerAddress,
-	}}}
+	request := &pb.ProcedureRequest{Nodes: m.describe()}
 	switch state := s.monitor.siteStates[site]; {
 	case state == nil:
 		return false
 	case !slices.Contains(state.ListLocalNodes(), m.settings.ID):
 		request.Kind = pb.ProcedureKind_ADD_NODES
 		m.start()
-	case state.ReplicaCount < 3 && s.drawChance(0.5):
+	case state.ReplicaCount < safeReplicaCount && s.drawChance(0.5):
 		request.Kind, request.ReplicaCount = pb.ProcedureKind_SET_REPLICA_COUNT, state.ReplicaCount+1
+	case !s.faults.mayLackRedundancy[site] && s.drawChance(0.3):
+		s.faults.mayLackRedundancy[site] = true
+		request.Kind, request.ReplicaCount = pb.ProcedureKind_SET_REPLICA_COUNT, drawElement[uint32](s, 1, 2)
 	default:
 		request.Kind = pb.ProcedureKind_REMOVE_NODES
 	}
-	s.faults.hasChangedStandbyMembers = s.faults.hasChangedStandbyMembers || site == west
+	s.faults.hasChangedMembers[site] = true
 	return s.startProcedure(site, request)
+}
+
+// describe returns m as the node list of a procedure request.
+func (m *machine) describe() []*pb.NodeDescription {
+	return []*pb.NodeDescription{{
+		Id: uint32(m.settings.ID), Site: m.settings.Site, PeerAddress: m.settings.PeerAddress, ClientAddress: m.settings.ClientAddress,
+		CrossSitePeerAddress: m.settings.PeerAddress,
+	}}
 }

@@ -24,7 +24,6 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 	if err != nil {
 		s.fail("P8 export", "the reconciliation log does not decode: %v", err)
 	}
-	mayBeIncomplete := slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return t != final.timeline && t.wasUnprotected })
 	markers := map[string]exportedMarker{}
 	for _, entry := range entries {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
@@ -32,8 +31,8 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 		if isRow {
 			s.counts["exported row"]++
 		}
-		if !entry.Complete && !mayBeIncomplete {
-			s.fail("P9 rollback", "the entry {%v} is incomplete, although no abandoned timeline had its lag limit lifted", entry)
+		if !entry.Complete && !s.mayBeCheckpointed(s.monitor.timelines[entry.Timeline], final.timeline) {
+			s.fail("P9 rollback", "the entry {%v} is incomplete, although the lag limit protected it", entry)
 		}
 		for _, mutation := range entry.Mutations {
 			if !isMarker(mutation.Key) {
@@ -48,6 +47,16 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 		}
 	}
 	return markers
+}
+
+// mayBeCheckpointed reports whether the lost commits of origin could reach a base: origin
+// was unprotected, or a descendant that kept them and was abandoned for final.
+func (s *simulation) mayBeCheckpointed(origin, final *timeline) bool {
+	return origin.wasUnprotected || slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool {
+		limit, _ := t.getSharedLimit(origin)
+		finalLimit, _ := final.getSharedLimit(origin)
+		return t.wasUnprotected && limit > finalLimit
+	})
 }
 
 // checkExportedMutations requires an entry that claims to be complete to have exactly t's writes.

@@ -72,13 +72,13 @@ func (s *simulation) createDeployment() {
 	}
 }
 
-// addSite adds shape's nodes, and a spare one that stays off until an operator adds it.
+// addSite adds shape's nodes, and spare ones that stay off until an operator adds them.
 func addSite(deployment *config.Config, name string, role config.Role, shape siteShape) {
 	deployment.Sites = append(deployment.Sites, config.Site{Name: name, Role: role, ReplicaCount: shape.replicaCount})
-	for index := range shape.nodeCount + 1 {
+	for index := range max(shape.nodeCount+1, safeReplicaCount) {
 		id := kv.NodeID(len(deployment.Nodes) + 1)
 		deployment.Nodes = append(deployment.Nodes, config.Node{
-			ID: id, Site: name, JoinsLater: index == shape.nodeCount,
+			ID: id, Site: name, JoinsLater: index >= shape.nodeCount,
 			PeerAddress: fmt.Sprintf("node%d.invalid:1", id), ClientAddress: fmt.Sprintf("node%d.invalid:2", id),
 		})
 	}

@@ -67,7 +67,7 @@ func Run(options Options) Result { return runScript(options, (*simulation).injec
 
 // runScript executes a run whose first phase is injectFaults.
 func runScript(options Options, injectFaults func(*simulation, *process)) (result Result) {
-	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}}
+	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}, faults: newFaultState()}
 	s.logger = s.newLogger()
 	defer func() {
 		switch cause := recover().(type) {
@@ -97,11 +97,7 @@ func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *proce
 	injectFaults(s, p)
 	s.healFaults()
 	s.waitForRoles(p)
-	for _, rollBack := range s.faults.rollbacks {
-		p.sleep(time.Second)
-		rollBack()
-		s.faults.healTime = s.now
-	}
+	s.injectLateDiskLosses(p)
 	// The clients go on for a moment, so that the recovered sites are checked too.
 	p.sleep(300 * time.Millisecond)
 	for _, client := range clients {

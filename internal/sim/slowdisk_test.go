@@ -58,13 +58,13 @@ func TestSlowDiskHandsOverUntilItRecovers(t *testing.T) {
 		m := s.machines[0]
 		p.sleep(4 * time.Second)
 		initialCount := m.countLeaderships()
-		m.disk.extraLatency = slowWriteLatency
+		m.extraDiskLatency = slowWriteLatency
 		p.sleep(3 * time.Second)
 		if initialCount < 2 || m.countLeaderships() > 0 {
 			s.fail("handover", "node 1 led %d groups, and has the status {%v}", initialCount, m.getStatus())
 		}
 		s.requireNoElection(p, 10*time.Second)
-		m.disk.extraLatency = 0
+		m.extraDiskLatency = 0
 		p.sleep(7 * time.Second)
 		if m.countLeaderships() != initialCount {
 			s.fail("rebalancing", "node 1 led %d groups, and has the status {%v}", initialCount, m.getStatus())
@@ -77,7 +77,7 @@ func TestSharedSlowDiskMovesNoLeader(t *testing.T) {
 		p.sleep(4 * time.Second)
 		for _, latency := range []time.Duration{slowWriteLatency, 0, 4 * slowWriteLatency, 0} {
 			for _, m := range s.machines {
-				m.disk.extraLatency = latency
+				m.extraDiskLatency = latency
 			}
 			s.requireNoElection(p, 4*time.Second)
 		}
