@@ -29,11 +29,14 @@ func drawBenchmarkKeys(count int) [][]byte {
 	return keys
 }
 
+func startBenchmarkCluster(b *testing.B) *localcluster.Cluster {
+	return localclustertest.Start(b, localcluster.Options{ShardCount: 64, MaxProcs: 8, Budgets: config.Budgets{Memory: 2048 * config.MiB}})
+}
+
 // BenchmarkOperations times each kind of operation, one at a time, at a size and
 // at ten times that size, on 64 shards with both sites.
 func BenchmarkOperations(b *testing.B) {
-	options := localcluster.Options{ShardCount: 64, MaxProcs: 8, Budgets: config.Budgets{Memory: 2048 * config.MiB}}
-	db := localclustertest.OpenClient(b, localclustertest.Start(b, options))
+	db := localclustertest.OpenClient(b, startBenchmarkCluster(b))
 	ctx := b.Context()
 	random := make([]byte, client.MaxValueBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
@@ -92,7 +95,6 @@ func BenchmarkOperations(b *testing.B) {
 			return err
 		})
 	})
-	measure("submitted_add/count", 20_000, func(size int) error { return submitAdds(ctx, db, size) })
 	measure("snapshot/count", 1, func(size int) error {
 		return runConcurrently(size, func(int) error {
 			snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{})
@@ -102,6 +104,44 @@ func BenchmarkOperations(b *testing.B) {
 			return snapshot.Close()
 		})
 	})
+}
+
+// BenchmarkHotRow reports how many read-modify-write transactions one row takes per second.
+func BenchmarkHotRow(b *testing.B) {
+	const writerCount = 100
+	clientConfig, err := startBenchmarkCluster(b).LoadClientConfig()
+	if err != nil {
+		b.Fatal(err)
+	}
+	for _, clientConfig.ReadPendingWrites = range []bool{false, true} {
+		b.Run(fmt.Sprint("pending_writes=", clientConfig.ReadPendingWrites), func(b *testing.B) {
+			db, err := client.Open(b.Context(), clientConfig)
+			if err != nil {
+				b.Fatal(err)
+			}
+			defer db.Close()
+			for b.Loop() {
+				if err := runConcurrently(writerCount, func(int) error {
+					return db.Update(b.Context(), increment([]byte("hot"), (*client.Txn).GetForUpdate))
+				}); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.N*writerCount)/b.Elapsed().Seconds(), "updates/s")
+		})
+	}
+}
+
+// BenchmarkHotCounter reports how many one-shot Adds one row takes per second.
+func BenchmarkHotCounter(b *testing.B) {
+	const addCount = 100_000
+	db := localclustertest.OpenClient(b, startBenchmarkCluster(b))
+	for b.Loop() {
+		if err := submitAdds(b.Context(), db, addCount); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N*addCount)/b.Elapsed().Seconds(), "adds/s")
 }
 
 // addHandler adds 1 to one counter, and sends each result to its channel.

@@ -2,8 +2,11 @@ package client
 
 import (
 	"bytes"
+	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
@@ -50,6 +53,16 @@ func (locks *advisoryLocks) recordRequest(keys [][]byte) lockRequest {
 	}
 	// An Update that cannot escalate further must wait, or it would starve.
 	return lockRequest{owner: locks.owner, keyCount: len(keys), holdsLocks: holdsLocks && len(locks.contended) < maxContendedKeyCount}
+}
+
+// computeMaxLockWaitMs leaves half of the time until the deadline of ctx for the
+// rest of the transaction. Without a deadline it returns zero, the server's limit.
+func computeMaxLockWaitMs(ctx context.Context) uint32 {
+	deadline, hasDeadline := ctx.Deadline()
+	if !hasDeadline {
+		return 0
+	}
+	return uint32(min(max(time.Until(deadline).Milliseconds()/2, 1), math.MaxUint32))
 }
 
 // recordRefusal makes the next attempt start by locking key, which was too contended to wait for.

@@ -100,6 +100,9 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 		selected, failure := r.client.pool.selectRoute(ctx, target)
 		if failure == nil {
 			r.fillReadPoint(point, TimelineID(selected.timeline))
+			if request.Get.GetLockOwner() != 0 {
+				request.Get.MaxLockWaitMs = computeMaxLockWaitMs(ctx)
+			}
 			var response *pb.Response
 			if response, failure = selected.conn.roundTrip(ctx, request); failure == nil {
 				return response, nil

@@ -80,7 +80,8 @@ func (t *Txn) fail(err error) error {
 }
 
 // ReadPoint returns the snapshot of the transaction's reads. It is zero before the
-// first read. In an Update, a later read may advance it.
+// first read. In an Update, a later read may advance it, and until the second read
+// it is an upper bound: a new shard leader may have committed a concurrent write below it.
 func (t *Txn) ReadPoint() ReadPoint { return t.reader.point }
 
 // Get reads key.
@@ -93,6 +94,8 @@ func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false
 // writers of a hot row take turns instead of conflicting. The transaction's
 // snapshot moves to after the grant, unless it has scanned or read more than 64
 // keys. If it already holds a lock and key is contended, it is retried with key locked first.
+// A queue that would take over 2 seconds, or half the time to the context's
+// deadline, is not joined: the request is throttled and retried.
 func (t *Txn) GetForUpdate(key []byte) (Value, error) {
 	if t.locks == nil {
 		return Value{}, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate"))

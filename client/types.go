@@ -77,7 +77,8 @@ type ReadPoint struct {
 type Result struct {
 	// CommitTimestamp is zero if nothing was committed.
 	CommitTimestamp Timestamp
-	// ReadTimestamp is zero if the attempt read nothing.
+	// ReadTimestamp is zero if the attempt read nothing. Without a commit it may be
+	// an upper bound, as Txn.ReadPoint describes.
 	ReadTimestamp Timestamp
 	// TransactionID is zero if the attempt sent no commit request.
 	TransactionID TransactionID

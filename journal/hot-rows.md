@@ -109,3 +109,32 @@ seconds. Paced at 100,000/s, 3,000,000 Adds took 30.01 s without an error (load 
 | No validation against pending writes | 274 of 300 |
 | No leader token check | 0 of 300 at first, because the lost write's gateway repeated it. 2 of 500 with the fault "lost pending write". |
 | S is the leader's volatile maximum | 0 of 300. It needs a deposed leader that gets a fresh epoch within its last second. |
+
+## 4. Beyond a row's capacity
+
+An unbounded first-in, first-out queue collapses under open-loop load: every waiter reaches the front just as its
+caller times out, so turns go to transactions that cannot finish. Writes without a lock starved too. A one-shard write
+queued at the tail and was refused after 200 ms, and a cross-shard write was refused whenever the key was locked.
+
+- The leader keeps a moving average of each lock's turn. It refuses to queue a request if the queue length times that
+  average exceeds half of the caller's remaining time, or 2 s. Within that bound the order is still first in, first out.
+- Writes without a lock run between two owners, ahead of the queue. The next owner's read waits for them.
+- A cross-shard write may deadlock with the owner, so it waits for only 20 ms, and only on a retry that meets a queue.
+
+One row, open loop, each function holding the lock for 5 ms, timeout 3 s, 8 shards. Both versions ran at the same time
+at a load average of 300; the 5 ms keep the result independent of that. Each run also had 17 blind writes of the row.
+
+| Offered/s | Goodput before | Goodput after | Blind writes that succeeded, before and after |
+|---|---|---|---|
+| 50 | 50 | 50 | 17, 17 |
+| 200 | 41 | 126 | 0, 17 |
+| 1,000 | 0 | 117 | 0, 17 |
+
+Rejected by reasoning, and not built:
+
+| Option | Why not |
+|---|---|
+| Refuse when the head of the queue has waited too long | The signal is late: at ten times the capacity the queue is ten times too long by then. |
+| Order the queue by the transaction's age | Under overload it serves exactly those that are about to time out. |
+| A blind write that was refused twice takes the lock itself | One `GetForUpdate` on an account with 10,000 `Add`s/s would turn them all into lock owners, and that queue never drains. |
+| Let some cross-shard writes pass a held lock | A stream of them makes every owner fail validation. |

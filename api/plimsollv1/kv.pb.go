@@ -560,8 +560,11 @@ type GetRequest struct {
 	BindToLeader bool `protobuf:"varint,7,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
 	// With bind_to_leader: return commits in progress instead of waiting for them.
 	ReadPendingWrites bool `protobuf:"varint,8,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With lock_owner: fail with THROTTLED instead of joining a queue that is expected
+	// to take longer than this. Zero, or a value above 2,000, means 2,000.
+	MaxLockWaitMs uint32 `protobuf:"varint,9,opt,name=max_lock_wait_ms,json=maxLockWaitMs,proto3" json:"max_lock_wait_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -648,6 +651,13 @@ func (x *GetRequest) GetReadPendingWrites() bool {
 		return x.ReadPendingWrites
 	}
 	return false
+}
+
+func (x *GetRequest) GetMaxLockWaitMs() uint32 {
+	if x != nil {
+		return x.MaxLockWaitMs
+	}
+	return 0
 }
 
 type Value struct {
@@ -2123,7 +2133,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xb3\x02\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xdc\x02\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2136,7 +2146,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\vholds_locks\x18\x06 \x01(\bR\n" +
 	"holdsLocks\x12$\n" +
 	"\x0ebind_to_leader\x18\a \x01(\bR\fbindToLeader\x12.\n" +
-	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\"M\n" +
+	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\x12'\n" +
+	"\x10max_lock_wait_ms\x18\t \x01(\rR\rmaxLockWaitMs\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

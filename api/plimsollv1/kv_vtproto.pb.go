@@ -115,6 +115,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.HoldsLocks = m.HoldsLocks
 	r.BindToLeader = m.BindToLeader
 	r.ReadPendingWrites = m.ReadPendingWrites
+	r.MaxLockWaitMs = m.MaxLockWaitMs
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -952,6 +953,11 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxLockWaitMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxLockWaitMs))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.ReadPendingWrites {
 		i--
@@ -2506,6 +2512,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.ReadPendingWrites {
 		n += 2
 	}
+	if m.MaxLockWaitMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxLockWaitMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3753,6 +3762,25 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ReadPendingWrites = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLockWaitMs", wireType)
+			}
+			m.MaxLockWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLockWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7955,6 +7983,25 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ReadPendingWrites = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxLockWaitMs", wireType)
+			}
+			m.MaxLockWaitMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxLockWaitMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

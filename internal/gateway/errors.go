@@ -41,6 +41,8 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 		code, message = pb.Error_SNAPSHOT_EXPIRED, "the read point or transaction ID is too old"
 	case wire.Failure_FAILURE_OVERLOADED:
 		code, message = pb.Error_THROTTLED, "a shard is overloaded"
+	case wire.Failure_FAILURE_LOCK_QUEUE_FULL:
+		code, message = pb.Error_THROTTLED, "too many transactions are queued for the lock on a key"
 	case wire.Failure_FAILURE_LOW_DISK_SPACE:
 		code, message = pb.Error_THROTTLED, "a shard's node is low on disk space"
 	}

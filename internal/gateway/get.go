@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -23,6 +25,7 @@ type getOperation struct {
 	lockOwner  uint64
 	isUnlock   bool
 	holdsLocks bool
+	maxWaitMs  uint32
 	// lockedCount is the number of parts whose locks have been granted.
 	lockedCount int
 	// isBound lets the leader of the only part raise the timestamp, and return binding (T5).
@@ -66,7 +69,10 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
-	get := &getOperation{lockOwner: request.LockOwner, isUnlock: request.Unlock, holdsLocks: request.HoldsLocks, partOfKey: make([]uint16, len(request.Keys))}
+	get := &getOperation{
+		lockOwner: request.LockOwner, isUnlock: request.Unlock,
+		holdsLocks: request.HoldsLocks, maxWaitMs: request.MaxLockWaitMs, partOfKey: make([]uint16, len(request.Keys)),
+	}
 	shards := make(shardSet, 0, 8)
 	for _, key := range request.Keys {
 		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
@@ -123,7 +129,18 @@ func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
 		return
 	}
 	g.registerRead(request, read)
-	g.router.startExchange(&request.exchange, &wire.Lock{Shard: read.Shard, RequestId: read.RequestId, Owner: get.lockOwner, Keys: get.parts[0].listLockedKeys(), Read: read, HoldsLocks: get.holdsLocks})
+	lock := get.newLock(request)
+	lock.Read = read
+	g.router.startExchange(&request.exchange, lock)
+}
+
+// newLock returns the message for request, which has its ID.
+func (get *getOperation) newLock(request *shardRequest) *wire.Lock {
+	return &wire.Lock{
+		Shard: uint32(request.shard), RequestId: request.id, Owner: get.lockOwner, Keys: get.parts[request.index].listLockedKeys(),
+		HoldsLocks: get.holdsLocks, MaxWaitMs: get.maxWaitMs,
+		HasPriority: slices.ContainsFunc(get.parts[:request.index], func(part getPart) bool { return len(part.listLockedKeys()) > 0 }),
+	}
 }
 
 // lockNextPart requests the locks of the next part or, after the last part, the timestamp.
@@ -137,10 +154,8 @@ func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
 		return
 	}
 	request := &call.requests[index]
-	g.router.startExchange(&request.exchange, &wire.Lock{
-		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Owner: get.lockOwner, Keys: get.parts[index].listLockedKeys(),
-		HoldsLocks: get.holdsLocks, HasPriority: index > 0 && len(get.parts[index-1].listLockedKeys()) > 0,
-	})
+	g.registerRequest(request)
+	g.router.startExchange(&request.exchange, get.newLock(request))
 }
 
 func (get *getOperation) resume(g *Gateway, call *Call) {

@@ -1,6 +1,7 @@
 package locks
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -20,7 +21,14 @@ type advisoryLock struct {
 	owner   uint64
 	expiry  time.Duration
 	waiters []*Waiter
+	// writers are resumed at the next release, ahead of waiters.
+	writers []func()
+	// meanTurn is a moving average of the time from turnStart to the release.
+	turnStart, meanTurn time.Duration
 }
+
+// turnSampleCount is the time constant of advisoryLock.meanTurn.
+const turnSampleCount = 32
 
 type advisoryExpiry struct {
 	key    string
@@ -29,7 +37,7 @@ type advisoryExpiry struct {
 
 // Waiter is queued on an advisory lock.
 type Waiter struct {
-	// Owner is granted the lock when its turn comes. Zero only waits for the turn.
+	// Owner is granted the lock when its turn comes.
 	Owner uint64
 	// Deadline is when the waiter's turn is given up: it is then resumed without the lock.
 	// It may be changed while the waiter is queued.
@@ -69,7 +77,7 @@ func (a *Advisory) TryAcquire(key []byte, owner uint64, now time.Duration) bool 
 func (a *Advisory) grant(key string, owner uint64, now time.Duration) {
 	lock := a.keys[key]
 	if lock.owner != owner {
-		a.owners[owner] = append(a.owners[owner], key)
+		a.owners[owner], lock.turnStart = append(a.owners[owner], key), now
 	}
 	lock.owner, lock.expiry = owner, now+a.ttl
 	a.expiries = append(a.expiries, advisoryExpiry{key, lock.expiry})
@@ -85,6 +93,18 @@ func (a *Advisory) Enqueue(key []byte, waiter *Waiter) {
 		}
 	}
 	lock.waiters = slices.Insert(lock.waiters, index, waiter)
+}
+
+// AwaitRelease calls resume when key, which must be locked, is next released. It grants nothing.
+func (a *Advisory) AwaitRelease(key []byte, resume func()) {
+	lock := a.keys[string(key)]
+	lock.writers = append(lock.writers, resume)
+}
+
+// EstimateWait returns how long the queue of key, which must be locked, takes at its recent pace.
+func (a *Advisory) EstimateWait(key []byte) time.Duration {
+	lock := a.keys[string(key)]
+	return time.Duration(len(lock.waiters)) * lock.meanTurn
 }
 
 // CountWaiters returns the length of the queue of key, which must be locked.
@@ -121,12 +141,18 @@ func (a *Advisory) Expire(now time.Duration) {
 // passOn resumes the waiters of key up to the next owner, which gets the lock.
 func (a *Advisory) passOn(key string, now time.Duration) {
 	lock := a.keys[key]
-	lock.owner = 0
+	turn := now - lock.turnStart
+	lock.owner, lock.meanTurn = 0, cmp.Or(lock.meanTurn, turn)
+	lock.meanTurn += (turn - lock.meanTurn) / turnSampleCount
+	for _, resume := range lock.writers {
+		resume()
+	}
+	lock.writers = nil
 	for len(lock.waiters) > 0 && lock.owner == 0 {
 		waiter := lock.waiters[0]
 		lock.waiters[0] = nil
 		lock.waiters = lock.waiters[1:]
-		if waiter.Owner != 0 && now < waiter.Deadline {
+		if now < waiter.Deadline {
 			a.grant(key, waiter.Owner, now)
 		}
 		waiter.Resume()

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,6 +22,12 @@ const (
 	// for a bounded time. See journal/hot-rows.md.
 	maxBoundedQueueLength = 16
 	boundedWaitTimeout    = 100 * time.Millisecond
+
+	// maxQueueWait refuses the load beyond a row's capacity. In a longer queue, turns
+	// would go to callers that are about to time out.
+	maxQueueWait = 2 * time.Second
+	// crossShardTurnTimeout is short, because the wait of a cross-shard write may be a deadlock.
+	crossShardTurnTimeout = 20 * time.Millisecond
 )
 
 type boundedWait struct {
@@ -97,21 +104,23 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
 		}
 		// Within one Get all owners lock in the same order, so priority cannot deadlock.
 		hasPriority := request.HasPriority || len(keys)-i < len(request.Keys)
-		wait := &advisoryWait{Waiter: locks.Waiter{Owner: request.Owner, HasPriority: hasPriority}, lockRequest: received}
-		if request.HoldsLocks {
-			if l.advisory.CountWaiters(key) >= maxBoundedQueueLength {
-				l.replica.worker.reject(from, request, wire.Failure_FAILURE_CONFLICT)
-				return
-			}
-			l.boundedWaits = append(l.boundedWaits, boundedWait{wait, l.env.Now() + boundedWaitTimeout})
+		if failure := l.checkQueue(request, key, hasPriority); failure != wire.Failure_FAILURE_NONE {
+			l.replica.worker.reject(from, request, failure)
+			return
 		}
-		l.advisoryWaits[request.Owner] = wait
-		l.enqueueAdvisory(key, &wait.Waiter, func() {
+		wait := &advisoryWait{lockRequest: received}
+		wait.Owner, wait.HasPriority, wait.Deadline = request.Owner, hasPriority, l.env.Now()+advisoryWaitTimeout
+		wait.Resume = l.deferResumption(func() {
 			if l.advisoryWaits[request.Owner] == wait {
 				delete(l.advisoryWaits, request.Owner)
 				l.acquireAdvisoryLocks(wait.lockRequest, keys[i+1:])
 			}
 		})
+		if request.HoldsLocks {
+			l.boundedWaits = append(l.boundedWaits, boundedWait{wait, l.env.Now() + boundedWaitTimeout})
+		}
+		l.advisoryWaits[request.Owner] = wait
+		l.advisory.Enqueue(key, &wait.Waiter)
 		return
 	}
 	if request.Read != nil {
@@ -121,21 +130,35 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
 	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-// enqueueAdvisory defers resume, so that it never runs inside the advisory table.
-func (l *leader) enqueueAdvisory(key []byte, waiter *locks.Waiter, resume func()) {
+// checkQueue returns the reason why request may not join the queue of key.
+func (l *leader) checkQueue(request *wire.Lock, key []byte, hasPriority bool) wire.Failure {
+	maxWait := min(cmp.Or(time.Duration(request.MaxWaitMs)*time.Millisecond, maxQueueWait), maxQueueWait)
+	switch {
+	case request.HoldsLocks && l.advisory.CountWaiters(key) >= maxBoundedQueueLength:
+		return wire.Failure_FAILURE_CONFLICT
+	case !request.HoldsLocks && !hasPriority && l.advisory.EstimateWait(key) > maxWait:
+		return wire.Failure_FAILURE_LOCK_QUEUE_FULL
+	}
+	return wire.Failure_FAILURE_NONE
+}
+
+// deferResumption counts a waiter, and returns a function that schedules resume,
+// so that it never runs inside the advisory table.
+func (l *leader) deferResumption(resume func()) func() {
 	l.waiterCount++
-	waiter.Deadline = l.env.Now() + advisoryWaitTimeout
-	waiter.Resume = func() {
+	return func() {
 		l.resumable = append(l.resumable, resume)
 		l.replica.markDirty()
 	}
-	l.advisory.Enqueue(key, waiter)
 }
 
 // waitForAdvisoryLocks returns true if t writes a key that another owner has
-// locked, and so waits or is refused. Otherwise a stream of blind writes could
-// starve the owner. A cross-shard transaction does not wait, because the owner
-// may be waiting for its locks on another shard.
+// locked, and so waits or is refused. Such writes run between two owners, so that
+// neither starves the other.
+//
+// The owner may be waiting for a cross-shard transaction's locks on another shard.
+// That transaction therefore waits only if it has failed before and the key has a
+// queue, which a retry would meet again.
 func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 	// A transaction that has had its turn, or has locks of its own, goes ahead.
 	if l.advisory.IsEmpty() || t.hasQueued || t.request.LockOwner != 0 {
@@ -146,12 +169,15 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 			continue
 		}
 		if t.isCrossShard() {
-			l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
-		} else {
-			t.hasQueued = true
-			l.startLockWait(t, mutation.Key)
-			l.enqueueAdvisory(mutation.Key, &locks.Waiter{}, func() { l.tryVote(t, nil) })
+			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || l.advisory.CountWaiters(mutation.Key) == 0 {
+				l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+				return true
+			}
+			l.turnWaits = append(l.turnWaits, lockWait{t, l.env.Now() + crossShardTurnTimeout})
 		}
+		t.hasQueued = true
+		l.startLockWait(t, mutation.Key)
+		l.advisory.AwaitRelease(mutation.Key, l.deferResumption(func() { l.tryVote(t, nil) }))
 		return true
 	}
 	return false

@@ -23,7 +23,7 @@ func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
 			continue
 		}
 		if writer, found := l.locks.FindWriter(key, voteLimit); found {
-			l.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], voteLimit) })
+			l.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], rd.extendVoteLimit(key, voteLimit)) })
 			return
 		}
 	}
@@ -32,6 +32,16 @@ func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
 	l.maxTimestamp = max(l.maxTimestamp, rd.at)
 	rd.result.Timestamp, rd.result.LeaderToken = uint64(rd.at), l.token
 	rd.run()
+}
+
+// extendVoteLimit makes a read of a key with an advisory lock wait, once, for the
+// writes that were let through before this turn. They may have waited for the same writer.
+func (rd *read) extendVoteLimit(key []byte, voteLimit kv.Timestamp) kv.Timestamp {
+	if rd.hasExtendedLimit || !rd.leader.advisory.IsHeldByOther(key, 0) {
+		return voteLimit
+	}
+	rd.hasExtendedLimit = true
+	return rd.leader.maxTimestamp
 }
 
 // includePendingWrite extends the snapshot to the newest write of key, if that is

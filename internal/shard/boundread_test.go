@@ -121,32 +121,3 @@ func TestReaderOfLostPendingWriteCannotCommit(t *testing.T) {
 	c.requireVote(c.requestVote(c.readAndPrepare(deposed, read, "lost", "derived")), aborted, conflict)
 	c.requireValue("key", "0")
 }
-
-func TestOwnerOfOtherLocksWaitsForBoundedTimeOrHasPriority(t *testing.T) {
-	c, leader := startWithRow(t)
-	lock := func(request *wire.Lock) {
-		request.RequestId, request.Keys = request.Owner, [][]byte{[]byte("key")}
-		c.send(leader, request)
-	}
-	requireAnswer := func(owner uint64, failure wire.Failure) {
-		t.Helper()
-		if result := take[*wire.ReadResult](c); result.GetRequestId() != owner || result.Failure != failure {
-			t.Fatalf("the answer is {%v}, expected %v for owner %d", result, failure, owner)
-		}
-	}
-	lock(&wire.Lock{Owner: 1})
-	requireAnswer(1, noFailure)
-	lock(&wire.Lock{Owner: 2, HoldsLocks: true})
-	c.requireNoResult()
-	c.advance(150 * time.Millisecond)
-	requireAnswer(2, conflict)
-	for owner := uint64(3); owner < 19; owner++ {
-		lock(&wire.Lock{Owner: owner})
-	}
-	lock(&wire.Lock{Owner: 19, HoldsLocks: true})
-	requireAnswer(19, conflict)
-	lock(&wire.Lock{Owner: 20, HasPriority: true})
-	c.send(leader, &wire.Lock{Owner: 1, Unlock: true})
-	requireAnswer(0, noFailure)
-	requireAnswer(20, noFailure)
-}

@@ -23,7 +23,8 @@ type read struct {
 	// round must be confirmed before the result is sent. Zero needs no confirmation.
 	round uint64
 	// at is the timestamp of the snapshot.
-	at kv.Timestamp
+	at               kv.Timestamp
+	hasExtendedLimit bool
 
 	from      kv.NodeID
 	request   *wire.Read

@@ -177,15 +177,16 @@ func (l *leader) startLockWait(t *transaction, key []byte) {
 	}
 }
 
-func (l *leader) expireLockWaits() {
-	for len(l.lockWaits) > 0 && l.lockWaits[0].deadline <= l.env.Now() {
-		t := l.lockWaits[0].transaction
-		l.lockWaits[0] = lockWait{}
-		l.lockWaits = l.lockWaits[1:]
+// expireLockWaits returns the waits that remain.
+func (l *leader) expireLockWaits(waits []lockWait) []lockWait {
+	for ; len(waits) > 0 && waits[0].deadline <= l.env.Now(); waits = waits[1:] {
+		t := waits[0].transaction
+		waits[0] = lockWait{}
 		if t.phase == phaseWaiting {
 			l.refuse(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
 		}
 	}
+	return waits
 }
 
 // loadRows retries t once missingKeys are read from the base. The second time it

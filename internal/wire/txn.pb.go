@@ -30,15 +30,16 @@ const (
 	// This node does not lead the shard. Says nothing about a transaction.
 	Failure_FAILURE_NOT_LEADER Failure = 1
 	// The shard's role or timeline does not match the request.
-	Failure_FAILURE_WRONG_MODE     Failure = 2
-	Failure_FAILURE_CONFLICT       Failure = 3
-	Failure_FAILURE_CONDITION      Failure = 4
-	Failure_FAILURE_OUT_OF_BOUNDS  Failure = 5
-	Failure_FAILURE_NOT_INTEGER    Failure = 6
-	Failure_FAILURE_OVERFLOW       Failure = 7
-	Failure_FAILURE_EXPIRED        Failure = 8
-	Failure_FAILURE_OVERLOADED     Failure = 9
-	Failure_FAILURE_LOW_DISK_SPACE Failure = 10
+	Failure_FAILURE_WRONG_MODE      Failure = 2
+	Failure_FAILURE_CONFLICT        Failure = 3
+	Failure_FAILURE_CONDITION       Failure = 4
+	Failure_FAILURE_OUT_OF_BOUNDS   Failure = 5
+	Failure_FAILURE_NOT_INTEGER     Failure = 6
+	Failure_FAILURE_OVERFLOW        Failure = 7
+	Failure_FAILURE_EXPIRED         Failure = 8
+	Failure_FAILURE_OVERLOADED      Failure = 9
+	Failure_FAILURE_LOW_DISK_SPACE  Failure = 10
+	Failure_FAILURE_LOCK_QUEUE_FULL Failure = 11
 )
 
 // Enum value maps for Failure.
@@ -55,19 +56,21 @@ var (
 		8:  "FAILURE_EXPIRED",
 		9:  "FAILURE_OVERLOADED",
 		10: "FAILURE_LOW_DISK_SPACE",
+		11: "FAILURE_LOCK_QUEUE_FULL",
 	}
 	Failure_value = map[string]int32{
-		"FAILURE_NONE":           0,
-		"FAILURE_NOT_LEADER":     1,
-		"FAILURE_WRONG_MODE":     2,
-		"FAILURE_CONFLICT":       3,
-		"FAILURE_CONDITION":      4,
-		"FAILURE_OUT_OF_BOUNDS":  5,
-		"FAILURE_NOT_INTEGER":    6,
-		"FAILURE_OVERFLOW":       7,
-		"FAILURE_EXPIRED":        8,
-		"FAILURE_OVERLOADED":     9,
-		"FAILURE_LOW_DISK_SPACE": 10,
+		"FAILURE_NONE":            0,
+		"FAILURE_NOT_LEADER":      1,
+		"FAILURE_WRONG_MODE":      2,
+		"FAILURE_CONFLICT":        3,
+		"FAILURE_CONDITION":       4,
+		"FAILURE_OUT_OF_BOUNDS":   5,
+		"FAILURE_NOT_INTEGER":     6,
+		"FAILURE_OVERFLOW":        7,
+		"FAILURE_EXPIRED":         8,
+		"FAILURE_OVERLOADED":      9,
+		"FAILURE_LOW_DISK_SPACE":  10,
+		"FAILURE_LOCK_QUEUE_FULL": 11,
 	}
 )
 
@@ -481,7 +484,9 @@ type Lock struct {
 	// As in GetRequest. The answer is FAILURE_CONFLICT if a key is contended.
 	HoldsLocks bool `protobuf:"varint,7,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
 	// The same Get holds locks on a lower shard, so this one goes ahead of owners that hold none.
-	HasPriority   bool `protobuf:"varint,8,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
+	HasPriority bool `protobuf:"varint,8,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
+	// As GetRequest.max_lock_wait_ms. The answer is FAILURE_LOCK_QUEUE_FULL.
+	MaxWaitMs     uint32 `protobuf:"varint,9,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -570,6 +575,13 @@ func (x *Lock) GetHasPriority() bool {
 		return x.HasPriority
 	}
 	return false
+}
+
+func (x *Lock) GetMaxWaitMs() uint32 {
+	if x != nil {
+		return x.MaxWaitMs
+	}
+	return 0
 }
 
 // Pin creates, extends or releases a pinned snapshot. It goes to every replica
@@ -1530,7 +1542,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
 	"\fleader_token\x18\b \x01(\x06R\vleaderToken\x12,\n" +
-	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\"\xea\x01\n" +
+	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\"\x8a\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1541,7 +1553,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x04read\x18\x06 \x01(\v2\x13.plimsoll.wire.ReadR\x04read\x12\x1f\n" +
 	"\vholds_locks\x18\a \x01(\bR\n" +
 	"holdsLocks\x12!\n" +
-	"\fhas_priority\x18\b \x01(\bR\vhasPriority\"\xa2\x01\n" +
+	"\fhas_priority\x18\b \x01(\bR\vhasPriority\x12\x1e\n" +
+	"\vmax_wait_ms\x18\t \x01(\rR\tmaxWaitMs\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1623,7 +1636,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
-	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime*\x8b\x02\n" +
+	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime*\xa8\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +
@@ -1636,7 +1649,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x0fFAILURE_EXPIRED\x10\b\x12\x16\n" +
 	"\x12FAILURE_OVERLOADED\x10\t\x12\x1a\n" +
 	"\x16FAILURE_LOW_DISK_SPACE\x10\n" +
-	"*\x82\x01\n" +
+	"\x12\x1b\n" +
+	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v*\x82\x01\n" +
 	"\bTxnState\x12\x15\n" +
 	"\x11TXN_STATE_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12TXN_STATE_PREPARED\x10\x01\x12\x17\n" +
