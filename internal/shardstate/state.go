@@ -249,7 +249,7 @@ func (s *State) storeCommit(commit kv.Commit) {
 func (s *State) applyClose(closed wallTimeSample) {
 	if s.mode.Role.IsPrimary() && closed.timestamp > s.closed {
 		s.closed = closed.timestamp
-		s.wallTimes = append(s.wallTimes, closed)
+		s.addCloseSample(closed)
 	}
 }
 

@@ -163,3 +163,27 @@ func FuzzApply(f *testing.F) {
 		}
 	})
 }
+
+func TestIdleShardKeepsBoundedWallTimes(t *testing.T) {
+	state := openPrimary(t)
+	closeEpochs := func(first, last kv.Epoch) {
+		for epoch := first; epoch <= last; epoch++ {
+			apply(t, state, func(b *shardstate.EntryBuilder) { b.AddClose(epoch.Timestamp(), int64(epoch), int64(epoch)) })
+		}
+	}
+	commitAfter := func(epoch kv.Epoch) kv.Timestamp {
+		apply(t, state, func(b *shardstate.EntryBuilder) { b.AddCommit(kv.NewTxnID(epoch, 0, 1), epoch.Timestamp()+1, nil) })
+		return epoch.Timestamp() + 1
+	}
+	closeEpochs(1, 10)
+	first := commitAfter(10)
+	closeEpochs(11, 5000)
+	second := commitAfter(5000)
+	closeEpochs(5001, 5010)
+	// Both commits have exact times. The samples in the middle of the idle period are gone.
+	for timestamp, expected := range map[kv.Timestamp][2]int64{first: {10, 11}, second: {5000, 5001}, kv.Epoch(3000).Timestamp(): {1033, 5000}} {
+		if times := [2]int64{state.GetEarliestWallTime(timestamp), state.GetWallTime(timestamp)}; times != expected {
+			t.Errorf("timestamp %v lies between the wall times %v, expected %v", timestamp, times, expected)
+		}
+	}
+}

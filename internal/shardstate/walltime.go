@@ -14,6 +14,23 @@ type wallTimeSample struct {
 	earliestWallTime, wallTime int64
 }
 
+// maxIdleSampleCount bounds the samples after a primary's last commit or vote. They
+// would otherwise grow for as long as an outage keeps the shard from checkpointing.
+const maxIdleSampleCount = 1024
+
+// addCloseSample replaces the newest sample if the shard has long been idle. No
+// commit is near that sample, so the replicas still agree on the times of all commits.
+func (s *State) addCloseSample(closed wallTimeSample) {
+	lastActivity := s.lastCommit
+	if count := len(s.prepareQueue); count > 0 {
+		lastActivity = max(lastActivity, s.prepareQueue[count-1].Timestamp)
+	}
+	if count := len(s.wallTimes); count > maxIdleSampleCount && s.wallTimes[count-maxIdleSampleCount].timestamp > lastActivity {
+		s.wallTimes = s.wallTimes[:count-1]
+	}
+	s.wallTimes = append(s.wallTimes, closed)
+}
+
 // findWallTimeIndex returns the index of the first sample at or above
 // timestamp, or of the last sample. It returns -1 if there are none.
 func (s *State) findWallTimeIndex(timestamp kv.Timestamp) int {
