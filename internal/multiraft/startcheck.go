@@ -71,12 +71,16 @@ func (e logEnd) isBefore(other logEnd) bool {
 
 func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
 
-// MarkRestored returns the batch that makes every replica in log distrust its
-// disk until it has caught up. It must be durable before the replicas open.
+// MarkSuspect returns the metadata that makes the replica of group distrust its disk until it has caught up.
+func MarkSuspect(group kv.ShardID) wal.Metadata {
+	return wal.Metadata{Key: formatSuspectKey(group), Value: []byte{1}}
+}
+
+// MarkRestored is MarkSuspect for every replica in log. The batch must be durable before the replicas open.
 func MarkRestored(log wal.Log) wal.Batch {
 	var batch wal.Batch
 	for _, group := range log.GetGroups() {
-		batch.Metadata = append(batch.Metadata, wal.Metadata{Key: formatSuspectKey(group.Group), Value: []byte{1}})
+		batch.Metadata = append(batch.Metadata, MarkSuspect(group.Group))
 	}
 	return batch
 }
@@ -93,7 +97,7 @@ func (r *Replica) startCheck() {
 func (r *Replica) suspectDisk(leaderTerm, acknowledgedIndex uint64) {
 	r.host.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
 		"group", r.group, "last_index", r.lastIndex, "acknowledged_index", acknowledgedIndex)
-	r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group), Value: []byte{1}}}}, nil)
+	r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{MarkSuspect(r.group)}}, nil)
 	if r.check == nil || r.check.hasReports {
 		r.startCheck()
 	}

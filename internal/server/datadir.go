@@ -58,9 +58,8 @@ type dataDirectory struct {
 }
 
 // Initialize creates the data directory of an initial member, with its replicas
-// of the site's groups. It must run once per node, when the deployment is
-// created. A node that has lost its disk is started with Run alone: a second
-// Initialize would let it vote as if it had never acknowledged anything.
+// of the site's groups. It cannot know that the node has not had an earlier disk,
+// so those replicas vote only once all other voters have reported their logs.
 func Initialize(deployment *config.Config, id kv.NodeID) error {
 	self, err := deployment.FindNode(id)
 	if err != nil {
@@ -81,8 +80,11 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if err != nil {
 		return err
 	}
-	err = appendDurably(log, node.Bootstrap(id, control.NewInitialState(deployment, self.Site)))
-	return errors.Join(err, log.Close())
+	batch := node.Bootstrap(id, control.NewInitialState(deployment, self.Site))
+	for _, update := range batch.Updates {
+		batch.Metadata = append(batch.Metadata, multiraft.MarkSuspect(update.Group))
+	}
+	return errors.Join(appendDurably(log, batch), log.Close())
 }
 
 func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirectory, error) {
