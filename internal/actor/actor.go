@@ -15,8 +15,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// TickInterval is the nominal time between calls to Actor.Tick.
-const TickInterval = 10 * time.Millisecond
+const (
+	// TickInterval is the nominal time between calls to Actor.Tick.
+	TickInterval = 10 * time.Millisecond
+	// IdleTickInterval replaces it while the site is idle (wire.Idleness).
+	IdleTickInterval = 50 * time.Millisecond
+)
 
 // Actor is a state machine driven by an event loop. The loop delivers a batch
 // of events (messages, ticks and posted functions), calls Flush, and then sends
@@ -48,6 +52,8 @@ type Env interface {
 	Go(job, done func())
 	// Post runs event on the loop, in call order. It never blocks.
 	Post(event func())
+	// SetTickInterval changes the time between the ticks of all actors of the node.
+	SetTickInterval(interval time.Duration)
 	// Fail stops the node, because err leaves it unable to continue safely. It does not return.
 	Fail(err error)
 	Logger() *slog.Logger

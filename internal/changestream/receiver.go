@@ -10,12 +10,17 @@ import (
 
 const (
 	ackInterval = 50 * time.Millisecond
+	// idleAckInterval is well below subscriptionTimeout.
+	idleAckInterval = 600 * time.Millisecond
 	// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
 	maxWindowBytes = 4 << 20
 	// searchTimeout is the silence after which acknowledgments go to every node
 	// of the primary, to find a new leader. An idle shard sends more often.
 	searchTimeout  = 200 * time.Millisecond
 	searchInterval = 100 * time.Millisecond
+	// searchTimePerNode stretches both, so that a large primary that has stalled
+	// does not get an acknowledgment per shard and node ten times a second.
+	searchTimePerNode = 10 * time.Millisecond
 	// restartTimeout is the silence after which the batches in flight are taken
 	// as lost. It is long, because on a slow link they are only late.
 	restartTimeout = 2 * time.Second
@@ -36,6 +41,8 @@ type Receiver struct {
 	streamID    uint64
 
 	lastBatch, lastRestart, nextAck time.Duration
+	// lastIdle is the last tick at which the primary was idle, and so expected to be silent.
+	lastIdle time.Duration
 }
 
 // NewReceiver returns a receiver that continues after received.
@@ -77,19 +84,23 @@ func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
 // Tick acknowledges received, the end of the batches that are committed in the
 // log. freeBytes is what remains of the backlog's budget.
-func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.NodeID) {
+func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
 	now := r.env.Now()
 	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout {
 		r.restart()
 	}
-	if now < r.nextAck {
+	if isSiteIdle {
+		r.lastIdle = now
+	}
+	if now < r.nextAck || isSiteIdle && now.Truncate(idleAckInterval) < r.nextAck {
 		return
 	}
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(received),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID,
 	}
-	if r.source != 0 && now-r.lastBatch < searchTimeout {
+	searchTime := time.Duration(len(primaryNodes)) * searchTimePerNode
+	if r.source != 0 && now-max(r.lastBatch, r.lastIdle) < max(searchTimeout, searchTime) {
 		r.env.Send(r.source, ack)
 		// All shards of a node acknowledge in the same tick, and share one socket write.
 		r.nextAck = now.Truncate(ackInterval) + ackInterval
@@ -98,5 +109,5 @@ func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.
 	for _, node := range primaryNodes {
 		r.env.Send(node, ack)
 	}
-	r.nextAck = now + searchInterval
+	r.nextAck = now + max(searchInterval, searchTime)
 }

@@ -59,6 +59,7 @@ type Agent struct {
 
 	lifecycle     lifecycle
 	detector      *detector
+	activity      activity
 	reporter      reporter
 	view          leaderView
 	link          link
@@ -82,6 +83,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	}
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
+	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetNodes(a.localNodes)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {
@@ -116,6 +118,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.ConnectionLost:
 		a.detector.recordConnectionLoss(kv.NodeID(message.Node))
 		a.publishLiveness()
+	case *wire.Activity:
+		a.recordActivity()
 	case *wire.ShardReports:
 		a.reporter.record(message.Reports, a.env.Now())
 	case *wire.NodeReports:
@@ -146,10 +150,11 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (a *Agent) Tick() {
 	a.ensureStarted()
-	if a.detector.tick() {
+	if a.detector.tick(a.getTickInterval()) {
 		a.sendHeartbeats()
 	}
 	a.publishLiveness()
+	a.tickActivity()
 	a.host.Tick()
 	a.retryCalls()
 	a.followPlacement()

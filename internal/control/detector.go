@@ -18,8 +18,8 @@ const (
 	unheardTimeout = 200 * time.Millisecond
 	// firstContactTimeout is the time that a new peer gets to connect.
 	firstContactTimeout = time.Second
-	// maxClockStep bounds how far one tick advances the detector's clock.
-	maxClockStep = 3 * actor.TickInterval
+	// maxTickDelay bounds how far beyond its interval one tick advances the detector's clock.
+	maxTickDelay = 2 * actor.TickInterval
 )
 
 // detector decides which nodes of the site are dead or draining.
@@ -88,16 +88,16 @@ func (d *detector) findPeer(node kv.NodeID) *peer {
 }
 
 // tick advances the clock, and reports whether heartbeats are due.
-func (d *detector) tick() bool {
+func (d *detector) tick(tickInterval time.Duration) bool {
 	now := d.env.Now()
-	d.clock += min(now-d.lastTick, maxClockStep)
+	d.clock += min(now-d.lastTick, tickInterval+maxTickDelay)
 	d.lastTick = now
 	stats := d.log.GetStats()
 	d.disk.recordSample(stats)
 	if now < d.nextHeartbeat {
 		return false
 	}
-	d.nextHeartbeat = now + heartbeatInterval
+	d.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
 	d.updateDiskHealth(stats)
@@ -174,11 +174,15 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		return
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
+	changesIdleness := p.last.GetIdle() != heartbeat.Idle
 	if a.detector.recordHeartbeat(p, heartbeat) {
 		a.sendHeartbeat(p, a.getCounters())
 	}
 	if changesLiveness {
 		a.publishLiveness()
+	}
+	if changesIdleness {
+		a.publishIdleness()
 	}
 }
 
@@ -193,7 +197,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
 	a.env.Send(p.node, &wire.Heartbeat{
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
-		HearsOtherSite: d.hearsOtherSite(),
+		HearsOtherSite: d.hearsOtherSite(), Idle: !a.activity.isActive,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 	})
@@ -210,6 +214,7 @@ func (a *Agent) publishLiveness() {
 		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock))
 	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
+	a.recordActivity()
 	if liveness.Draining != wasDraining {
 		a.sendHeartbeats()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -23,9 +24,9 @@ func TestPausedNodeIsSuspectedButSuspectsNobody(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	paused := s.nodes[2]
 	paused.isPaused, paused.received = true, nil
-	s.advance(silenceTimeout - heartbeatInterval - maxClockStep)
+	s.advance(silenceTimeout - heartbeatInterval - maxTickDelay - actor.TickInterval)
 	s.requireDead(s.nodes[0])
-	s.advance(heartbeatInterval + maxClockStep)
+	s.advance(heartbeatInterval + maxTickDelay + actor.TickInterval)
 	s.requireDead(s.nodes[0], 3)
 	s.advance(5 * time.Second)
 	// The first tick comes before the queued heartbeats, which say that the node is not heard.

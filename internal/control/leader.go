@@ -66,7 +66,7 @@ func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 func (l *leader) tick() {
 	now := l.env.Now()
 	l.isStale, l.view.heardAt = true, now
-	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now)
+	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now, l.activity.isSiteIdle)
 	if now-l.lastBacklogs >= backlogInterval {
 		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
 	}

@@ -102,6 +102,9 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())
 	if a.leader != nil {
 		a.leader.isStale = true
+		if a.state.Mode.Role.IsStandby() && !beacon.Idle {
+			a.recordActivity()
+		}
 		return
 	}
 	// The sender may have an outdated list of this site's control nodes.
@@ -115,12 +118,12 @@ func (l *leader) maybeSendBeacon() {
 	if now < schedule.nextBeacon && (!schedule.hasUnsentChanges || now-schedule.lastSend < beaconInterval) {
 		return
 	}
-	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now+idleInterval
+	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now.Truncate(idleInterval)+idleInterval
 	if isRunning(l.state.SiteProcedure) || l.state.Fence != nil {
 		// A lost beacon would prolong the pause in writes.
 		schedule.nextBeacon = now + idleInterval/4
 	}
-	beacon := &wire.Beacon{Site: l.state.Site, Summary: failover.Summarize(l.state), EpochCeiling: l.group.machine.EpochCeiling}
+	beacon := &wire.Beacon{Site: l.state.Site, Summary: failover.Summarize(l.state), EpochCeiling: l.group.machine.EpochCeiling, Idle: l.activity.isSiteIdle}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		beacon.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,

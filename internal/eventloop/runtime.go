@@ -64,12 +64,17 @@ type Runtime struct {
 
 	requestCount  atomic.Uint64
 	batchInterval atomic.Int64
+
+	tickInterval        atomic.Int64
+	tickIntervalChanged chan struct{}
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.
 func New(config Config) *Runtime {
 	r := &Runtime{config: config, startTime: alignStartTime(time.Now())}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
+	r.tickInterval.Store(int64(actor.TickInterval))
+	r.tickIntervalChanged = make(chan struct{}, 1)
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
 	for id := range r.loops {
@@ -102,15 +107,17 @@ func (r *Runtime) Start(actors []actor.Actor) {
 	r.goroutines.Go(r.sendTicks)
 }
 
-// sendTicks ticks all loops from one timer, so that an idle node wakes once per interval.
+// sendTicks ticks all loops from one timer, at the multiples of the tick interval.
 func (r *Runtime) sendTicks() {
-	time.Sleep(actor.TickInterval - r.Now()%actor.TickInterval)
-	ticker := time.NewTicker(actor.TickInterval)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
+	defer timer.Stop()
 	var pacing pacer
 	for {
+		interval := time.Duration(r.tickInterval.Load())
+		timer.Reset(interval - r.Now()%interval)
 		select {
-		case <-ticker.C:
+		case <-r.tickIntervalChanged:
+		case <-timer.C:
 			r.batchInterval.Store(int64(pacing.update(r.Now(), r.requestCount.Load())))
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()

@@ -42,6 +42,8 @@ const (
 	digestTimeout = 10 * time.Minute
 	// holdTimeout exceeds the time for which participants honor wire.Prepare.Hold.
 	holdTimeout = 10 * time.Second
+	// activityReportInterval is well below the time after which the agent takes the node for idle.
+	activityReportInterval = 500 * time.Millisecond
 )
 
 // Config holds a gateway's fixed settings.
@@ -67,6 +69,7 @@ type Gateway struct {
 	progress, latestProgress *wire.SiteProgress
 	deadNodes                []uint32
 	isCutOff, isWithdrawn    bool
+	nextActivityReport       time.Duration
 
 	epochs   epochFetcher
 	router   router
@@ -172,6 +175,10 @@ func (g *Gateway) Tick() {
 func (g *Gateway) Flush() {
 	if g.isFetchDue() {
 		g.startEpochFetch()
+	}
+	if now := g.env.Now(); g.overload.callCount > 0 && now >= g.nextActivityReport {
+		g.nextActivityReport = now + activityReportInterval
+		g.env.Send(g.config.NodeID, &wire.Activity{})
 	}
 	if g.isTopologyStale {
 		g.publishTopology()

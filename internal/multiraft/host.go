@@ -47,6 +47,7 @@ type Host struct {
 	reform        reformOrder
 	lastRebalance time.Duration
 	electionCount uint64
+	isIdle        bool
 }
 
 // NewHost returns a host without replicas.
@@ -137,6 +138,9 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 		r.markDirty()
 	}
 }
+
+// SetIdle makes the leaders send fewer heartbeats while the site is idle.
+func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }
 
 // SetNodes sets the nodes of the site, any of which may lead a group that a replica has to find.
 func (h *Host) SetNodes(nodes []kv.NodeID) { h.nodes = nodes }

@@ -10,10 +10,12 @@ import (
 
 const (
 	// A leader closes a timestamp at activeCloseInterval for activityTimeout after
-	// its worker saw a write, and otherwise at idleCloseInterval.
-	activeCloseInterval = 20 * time.Millisecond
-	idleCloseInterval   = 80 * time.Millisecond
-	activityTimeout     = time.Second
+	// its worker saw a write, at idleSiteCloseInterval while the whole site is idle,
+	// and otherwise at idleCloseInterval.
+	activeCloseInterval   = 20 * time.Millisecond
+	idleCloseInterval     = 80 * time.Millisecond
+	idleSiteCloseInterval = 300 * time.Millisecond
+	activityTimeout       = time.Second
 
 	// outcomeRetention is the minimum age of the outcome horizon (C4).
 	outcomeRetention = 30 * time.Second
@@ -45,6 +47,8 @@ func (w *Worker) maybeRequestEpoch() {
 	now, interval := w.env.Now(), idleCloseInterval
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
+	} else if w.isSiteIdle {
+		interval = idleSiteCloseInterval
 	}
 	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
 	if due := (now + actor.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {

@@ -125,7 +125,7 @@ func (l *leader) tickStreams() {
 		if w.budgets.isDiskSpaceLow {
 			freeBytes = 0
 		}
-		l.receiver.Tick(r.state.Complete(), freeBytes, w.remoteNodes)
+		l.receiver.Tick(r.state.Complete(), freeBytes, w.remoteNodes, w.isSiteIdle)
 	}
 }
 

@@ -57,6 +57,7 @@ type Worker struct {
 	site        *wire.SiteState
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
+	isSiteIdle  bool
 	// isRecordingDeletions is derived from site.
 	isRecordingDeletions bool
 
@@ -130,6 +131,9 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.setProgress(message)
 	case *wire.Liveness:
 		w.setLiveness(message)
+	case *wire.Idleness:
+		w.isSiteIdle = message.Idle
+		w.host.SetIdle(message.Idle)
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
 	case *wire.Raft:
@@ -210,7 +214,7 @@ func (w *Worker) Tick() {
 	w.maybeRequestEpoch()
 	w.reporting.isDue = true
 	if now := w.env.Now(); now >= w.maintenance {
-		w.maintenance = now + maintenanceInterval
+		w.maintenance = now.Truncate(maintenanceInterval) + maintenanceInterval
 		w.runMaintenance()
 	}
 }

@@ -31,10 +31,12 @@ type machine struct {
 
 // instance is one run of a node's process, from its start to its crash.
 type instance struct {
-	machine   *machine
-	node      *node.Node
-	loops     []*loop
-	startTime time.Duration
+	// tickerCount counts the calls of startTicks.
+	tickerCount int
+	machine     *machine
+	node        *node.Node
+	loops       []*loop
+	startTime   time.Duration
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState *wire.SiteState
 	// pauseCount is the number of faults that pause the process.
@@ -76,7 +78,7 @@ func (m *machine) start() {
 	for id, target := range i.node.ListActors() {
 		i.loops[id].actor = target
 	}
-	s.schedule(s.drawDuration(0, actor.TickInterval), i.tick)
+	i.startTicks(actor.TickInterval)
 }
 
 // crash ends the process and loses unsynced writes. Its peers notice at once only if closesConnections.
@@ -93,15 +95,22 @@ func (m *machine) crash(closesConnections bool) {
 
 func (i *instance) isRunning() bool { return i.machine.instance == i }
 
-func (i *instance) tick() {
-	if !i.isRunning() {
-		return
+// startTicks ticks every interval, from a random phase, until it is called again.
+func (i *instance) startTicks(interval time.Duration) {
+	i.tickerCount++
+	s, ticker := i.machine.sim, i.tickerCount
+	var tick func()
+	tick = func() {
+		if !i.isRunning() || ticker != i.tickerCount {
+			return
+		}
+		for _, l := range i.loops {
+			l.isTickDue = true
+			l.wake()
+		}
+		s.schedule(interval, tick)
 	}
-	for _, l := range i.loops {
-		l.isTickDue = true
-		l.wake()
-	}
-	i.machine.sim.schedule(actor.TickInterval, i.tick)
+	s.schedule(s.drawDuration(0, interval), tick)
 }
 
 func (i *instance) deliver(from kv.NodeID, message wire.Message) {
@@ -193,6 +202,8 @@ func (l *loop) Post(posted func()) {
 	l.mailbox = append(l.mailbox, loopEvent{posted: posted})
 	l.wake()
 }
+
+func (l *loop) SetTickInterval(interval time.Duration) { l.instance.startTicks(interval) }
 
 func (l *loop) Fail(err error) {
 	m := l.instance.machine

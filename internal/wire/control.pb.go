@@ -301,7 +301,9 @@ type Heartbeat struct {
 	// The sender has recently had a beacon directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
-	SlowDisk      bool `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	SlowDisk bool `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// The sender has had no request, fault or procedure for a while.
+	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -409,6 +411,13 @@ func (x *Heartbeat) GetHearsOtherSite() bool {
 func (x *Heartbeat) GetSlowDisk() bool {
 	if x != nil {
 		return x.SlowDisk
+	}
+	return false
+}
+
+func (x *Heartbeat) GetIdle() bool {
+	if x != nil {
+		return x.Idle
 	}
 	return false
 }
@@ -554,7 +563,9 @@ type Beacon struct {
 	Progress     *SiteProgress          `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	EpochCeiling uint64                 `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// Sometimes set.
-	Details       *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+	// All nodes of the sender's site are idle.
+	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -622,6 +633,13 @@ func (x *Beacon) GetDetails() *BeaconDetails {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Beacon) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
 }
 
 // BeaconDetails is the large, slowly changing part of a Beacon.
@@ -1172,7 +1190,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xad\x03\n" +
+	"\x16ControlSnapshotRequest\"\xc1\x03\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1185,7 +1203,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
 	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
-	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\"C\n" +
+	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x12\x12\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
@@ -1195,13 +1214,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xe8\x01\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xfc\x01\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x127\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
-	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\"\xa7\x01\n" +
+	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12\x12\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xa7\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +

@@ -11,6 +11,8 @@ func init() {
 	register[ProcedureReply](ToAgent, ControlLane)
 	register[ControlSnapshotRequest](ToAgent, ControlLane)
 	register[ControlSnapshot](ToAgent, ControlLane)
+	register[Activity](ToAgent, LocalLane)
+	register[Idleness](ToWorkers, LocalLane)
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
 }
@@ -44,3 +46,9 @@ func (*LostSources) Kind() Kind { return 72 }
 
 // Kind implements Message.
 func (*MergeProgress) Kind() Kind { return 73 }
+
+// Kind implements Message.
+func (*Activity) Kind() Kind { return 90 }
+
+// Kind implements Message.
+func (*Idleness) Kind() Kind { return 91 }

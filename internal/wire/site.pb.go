@@ -1289,6 +1289,89 @@ func (x *Liveness) GetWithdrawn() bool {
 	return false
 }
 
+// Activity tells the local agent that the gateway has requests.
+type Activity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_internal_wire_site_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+}
+
+// Idleness says whether all nodes of the site are healthy and without requests.
+// The agent sends it to its node's workers when it changes.
+type Idleness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Idle          bool                   `protobuf:"varint,1,opt,name=idle,proto3" json:"idle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Idleness) Reset() {
+	*x = Idleness{}
+	mi := &file_internal_wire_site_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Idleness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Idleness) ProtoMessage() {}
+
+func (x *Idleness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Idleness.ProtoReflect.Descriptor instead.
+func (*Idleness) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Idleness) GetIdle() bool {
+	if x != nil {
+		return x.Idle
+	}
+	return false
+}
+
 // ConnectionLost tells the local agent that the transport lost its control
 // connection from or to a node, or was refused one.
 type ConnectionLost struct {
@@ -1300,7 +1383,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1395,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1408,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1345,7 +1428,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1440,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1453,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1398,7 +1481,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1410,7 +1493,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1423,7 +1506,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -1505,7 +1588,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1517,7 +1600,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1530,7 +1613,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1677,7 +1760,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1772,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1785,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1815,7 +1898,11 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
-	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"$\n" +
+	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"\n" +
+	"\n" +
+	"\bActivity\"\x1e\n" +
+	"\bIdleness\x12\x12\n" +
+	"\x04idle\x18\x01 \x01(\bR\x04idle\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +
 	"\fEpochRequest\x12\x1a\n" +
@@ -1883,7 +1970,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -1901,12 +1988,14 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*SiteProgress)(nil),         // 13: plimsoll.wire.SiteProgress
 	(*ShardBacklog)(nil),         // 14: plimsoll.wire.ShardBacklog
 	(*Liveness)(nil),             // 15: plimsoll.wire.Liveness
-	(*ConnectionLost)(nil),       // 16: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 17: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 18: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 19: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 20: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 21: plimsoll.v1.Procedure
+	(*Activity)(nil),             // 16: plimsoll.wire.Activity
+	(*Idleness)(nil),             // 17: plimsoll.wire.Idleness
+	(*ConnectionLost)(nil),       // 18: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 19: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 20: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 21: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 22: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 23: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -1919,8 +2008,8 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	10, // 8: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	11, // 9: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	21, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	21, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	23, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	23, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
 	12, // 12: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	4,  // 13: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 14: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
@@ -1932,7 +2021,7 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 20: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	14, // 21: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	2,  // 22: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	19, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	21, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -1951,7 +2040,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -53,6 +53,9 @@ func (env *Env) Go(job, done func()) { env.events = append(env.events, job, done
 // Post implements actor.Env. The event runs in Flush.
 func (env *Env) Post(event func()) { env.events = append(env.events, event) }
 
+// SetTickInterval implements actor.Env. Advance ignores it.
+func (*Env) SetTickInterval(time.Duration) {}
+
 // Fail implements actor.Env by panicking with err.
 func (*Env) Fail(err error) { panic(err) }
 
