@@ -42,6 +42,9 @@ func (s *simulation) startClients() (clients []*client) {
 		c.process = s.startProcess(func(p *process) {
 			for {
 				p.sleep(s.drawDuration(0, s.scenario.maxThinkTime))
+				for s.now < s.faults.clientsPausedUntil {
+					p.sleep(s.scenario.maxThinkTime)
+				}
 				drawElement(s, clientOperations...)(c)
 			}
 		})

@@ -6,9 +6,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// idleStartTime is enough for both sites to start and, without clients, become idle.
+const idleStartTime = 7 * time.Second
 
 // faultKind is one way to disturb a run. inject returns false if the fault does not apply now.
 type faultKind struct {
@@ -56,6 +60,8 @@ type faultState struct {
 	healTime time.Duration
 	// crashAfterPendingRead is the machine that losePendingWrite has selected, or nil.
 	crashAfterPendingRead *machine
+	// clientsPausedUntil is when the clients start operations again.
+	clientsPausedUntil time.Duration
 	// clientLossChance is the probability that a client's request or reply is lost or late.
 	clientLossChance float64
 	// deferredLosses follow the rollbacks, each once its site is repaired.
@@ -82,6 +88,12 @@ func (s *simulation) injectFaults(p *process) {
 	// Checkpoints and the outcome horizon need more time than a run has.
 	if s.drawChance(0.6) {
 		kinds = append(kinds, slices.Repeat([]faultKind{{"time skip", (*simulation).skipTime}}, len(kinds)/3+1)...)
+	}
+	if s.scenario.deployment.LagLimit.Duration == config.DefaultLagLimit && s.drawChance(0.3) {
+		// The first faults and the returning clients meet idle sites.
+		s.faults.clientsPausedUntil = idleStartTime + s.drawDuration(0, 2*time.Second)
+		s.scenario.faultTime += idleStartTime
+		p.sleep(idleStartTime)
 	}
 	for p.sleep(s.drawDuration(0, time.Second)); s.now < s.scenario.faultTime; p.sleep(s.drawDuration(0, s.scenario.maxFaultGap)) {
 		if kind := drawElement(s, kinds...); kind.inject(s) {

@@ -32,11 +32,12 @@ type machine struct {
 // instance is one run of a node's process, from its start to its crash.
 type instance struct {
 	// tickerCount counts the calls of startTicks.
-	tickerCount int
-	machine     *machine
-	node        *node.Node
-	loops       []*loop
-	startTime   time.Duration
+	tickerCount  int
+	tickInterval time.Duration
+	machine      *machine
+	node         *node.Node
+	loops        []*loop
+	startTime    time.Duration
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState *wire.SiteState
 	// pauseCount is the number of faults that pause the process.
@@ -97,7 +98,7 @@ func (i *instance) isRunning() bool { return i.machine.instance == i }
 
 // startTicks ticks every interval, from a random phase, until it is called again.
 func (i *instance) startTicks(interval time.Duration) {
-	i.tickerCount++
+	i.tickerCount, i.tickInterval = i.tickerCount+1, interval
 	s, ticker := i.machine.sim, i.tickerCount
 	var tick func()
 	tick = func() {
