@@ -32,8 +32,10 @@ const (
 //
 // Times are on the detector's clock.
 type diskHealth struct {
-	// peak is the longest write seen in the current heartbeat interval, and lastPeak in the previous one.
-	peak, lastPeak time.Duration
+	// peak is the longest write seen in the current heartbeat interval.
+	peak time.Duration
+	// recentPeaks has those of the previous intervals, the newest first.
+	recentPeaks [4]time.Duration
 	// peaks is a ring of the recent intervals in which the log was written.
 	peaks     [latencySampleCount]time.Duration
 	nextIndex int
@@ -58,7 +60,8 @@ func (h *diskHealth) endInterval(stats wal.Stats) {
 		slices.Sort(sorted[:])
 		h.latency = sorted[len(sorted)/2]
 	}
-	h.lastPeak, h.peak, h.position = h.peak, 0, stats.Position
+	copy(h.recentPeaks[1:], h.recentPeaks[:])
+	h.recentPeaks[0], h.peak, h.position = h.peak, 0, stats.Position
 }
 
 // updateVerdict compares the disk with peerLatency, which most peers do not exceed.
@@ -67,7 +70,7 @@ func (h *diskHealth) updateVerdict(peerLatency, now time.Duration) {
 	if h.latency < limit {
 		h.unsuspectedAt = now
 	}
-	isStalled := h.lastPeak >= max(stallThreshold, limit)
+	isStalled := h.recentPeaks[0] >= max(stallThreshold, limit)
 	switch {
 	case h.isSlow(now):
 		if isStalled || h.latency >= limit/2 {
@@ -84,10 +87,11 @@ func (h *diskHealth) updateVerdict(peerLatency, now time.Duration) {
 
 func (h *diskHealth) isSlow(now time.Duration) bool { return now < h.slowUntil }
 
-// getReportedLatency includes a stall in progress, so that peers can tell that their own is shared.
+// getReportedLatency includes a stall, so that peers can tell that their own is shared. It
+// covers several intervals, because a write that has just followed a stalled one still looks fast.
 func (h *diskHealth) getReportedLatency() time.Duration {
-	if h.lastPeak >= stallThreshold/slowDiskRatio {
-		return max(h.latency, h.lastPeak)
+	if peak := slices.Max(h.recentPeaks[:]); peak >= stallThreshold/slowDiskRatio {
+		return max(h.latency, peak)
 	}
 	return h.latency
 }

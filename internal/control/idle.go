@@ -11,8 +11,11 @@ import (
 const (
 	// idleTimeout is how long a node stays active after its last reason to be.
 	idleTimeout = 2 * time.Second
-	// An idle site's lag is up to about 0.8 s. Above maxIdleLag the standby is catching up.
-	maxIdleLag = 1500 * time.Millisecond
+	// idleProbeDelay is about what idleness adds to the time in which an epoch becomes visible
+	// on the standby. No commit waits for that, so the leader's estimate of the lag excludes it.
+	idleProbeDelay = 500 * time.Millisecond
+	// Above maxIdleLag the standby is catching up, or cut off.
+	maxIdleLag = 750 * time.Millisecond
 	// Below minIdleLagLimit, the lag of an idle site would take too much of the limit.
 	minIdleLagLimit = 5 * time.Second
 )

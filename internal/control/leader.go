@@ -127,7 +127,7 @@ func (l *leader) updateProgress() {
 	if l.adoptProgress(progress) {
 		l.updates.hasUnsentChanges, l.beacons.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
-	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
+	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now(), l.activity.isSiteIdle)
 }
 
 func (l *leader) observe() failover.Observation {
@@ -185,14 +185,17 @@ type lagProbe struct {
 	isMeasured bool
 }
 
-func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration) {
+func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration, isSiteIdle bool) {
 	if p.epoch != 0 {
 		if visibleCut.Epoch() < p.epoch {
 			return
 		}
-		p.last, p.isMeasured = now-p.startedAt, true
+		p.last, p.isMeasured = max(now-p.startedAt, 0), true
 	}
 	p.epoch, p.startedAt = nextEpoch, now
+	if isSiteIdle {
+		p.startedAt += idleProbeDelay
+	}
 }
 
 func (p *lagProbe) getLag(now time.Duration) time.Duration {
