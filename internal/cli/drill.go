@@ -73,6 +73,7 @@ func registerDrillFlags(flags *pflag.FlagSet, options *drill.Options) {
 	flags.Float64Var(&options.Scale, "scale", 0.05, "data size; 1 is 5,000,000 shipments")
 	flags.DurationVar(&options.FaultDuration, "duration", 5*time.Second, "how long a fault lasts")
 	flags.DurationVar(&options.WarmUp, "warm-up", 4*time.Second, "healthy load before and after the faults")
+	flags.DurationVar(&options.SettleTime, "settle", 0, "idle time after loading; with 20s, a restarted node does not replay the load")
 	flags.IntVar(&options.TrialCount, "trials", 1, "number of runs, each on a new cluster; the worst is reported")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the data and of the choice of faults")
 	flags.IntVar(&options.PreparedCount, "prepared", 50_000, "transactions that orphaned-prepares holds")

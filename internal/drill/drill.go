@@ -21,12 +21,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
-// Options configures Run. All fields but Cluster, DataParent and KeepData are required.
+// Options configures Run. All fields but SettleTime, Cluster, DataParent and KeepData are required.
 type Options struct {
 	// Rate is the offered freight load in commits per second, and Scale its data size.
 	Rate, Scale float64
 	// Seed selects the data, the faulty nodes and the faults of a random scenario. Each trial adds one.
 	Seed uint64
+	// SettleTime is an idle period after loading, in which the loaded rows can reach the bases.
+	SettleTime time.Duration
 	// WarmUp is the healthy period before the first fault, and after the last.
 	WarmUp time.Duration
 	// FaultDuration is how long a fault lasts, unless it depends on the lag limit.

@@ -124,6 +124,7 @@ func (t *trial) convertLossWindow(window *pb.LossWindow) checker.Interval {
 func (t *trial) rejoin(f *fork) {
 	start := t.getTime()
 	t.startNodes(t.listStandbyNodes()...)
+	t.report.Details["restart_ms"] = toMilliseconds(t.getTime() - start)
 	t.waitUntilFenced()
 	t.runProcedure(t.standbySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN})
 	t.waitUntilLimitEnforced()

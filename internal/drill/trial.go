@@ -119,7 +119,14 @@ func (t *trial) loadData() (err error) {
 	if err != nil {
 		return err
 	}
-	return t.session.Load(t.ctx)
+	if err := t.session.Load(t.ctx); err != nil {
+		return err
+	}
+	select {
+	case <-time.After(t.options.SettleTime):
+	case <-t.ctx.Done():
+	}
+	return t.ctx.Err()
 }
 
 // runScript runs script under load, and checks the result.

@@ -12,8 +12,10 @@ import (
 
 const (
 	// fenceTimeout is how long a promotion waits for the old primary to fence and
-	// ship its last commits, and the silence after which it does not wait at all.
+	// ship its last commits.
 	fenceTimeout = 400 * time.Millisecond
+	// silenceTimeout ends that wait early. A live primary sends a beacon every 100 ms.
+	silenceTimeout = 250 * time.Millisecond
 	// wallTimeMargin widens the start of a loss window, because the clocks of
 	// the primary's nodes differ.
 	wallTimeMargin = 250 * time.Millisecond
@@ -38,7 +40,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		t.state.Site, t.Shards.Complete, describeLoss(procedure.LossWindow))
 	switch {
 	case t.getRole() != wire.Role_ROLE_STANDBY:
-	case t.LinkSilence >= fenceTimeout:
+	case t.LinkSilence >= silenceTimeout:
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	default:
 		procedure.Message = "the old primary is asked to fence itself, which narrows the loss; " + procedure.Message
@@ -78,7 +80,7 @@ func (t *transition) advancePromotion() {
 	switch t.getRole() {
 	case wire.Role_ROLE_STANDBY:
 		fence := t.findRemoteFence()
-		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= fenceTimeout {
+		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= fenceTimeout || t.LinkSilence >= silenceTimeout {
 			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 		}
 	case wire.Role_ROLE_PRIMARY:

@@ -139,6 +139,36 @@ func (d *delta) trim(timestamp kv.Timestamp) {
 	d.firstSegmentNumber += count
 }
 
+// truncate drops the commits above timestamp. Jobs may be reading the segments, so
+// those from the first with such a commit on are replaced by copies of their other commits.
+func (d *delta) truncate(timestamp kv.Timestamp) {
+	keptCount := slices.IndexFunc(d.segments, func(s segment) bool { return s.maxTimestamp > timestamp })
+	if keptCount < 0 {
+		return
+	}
+	var copied []kv.Commit
+	d.commits = slices.DeleteFunc(d.commits[:d.countCommitsUpTo(timestamp)], func(reference commitReference) bool {
+		isReplaced := reference.location.segmentNumber() >= d.firstSegmentNumber+keptCount
+		if isReplaced {
+			commit, _ := cutCommit(d.bytesAt(reference.location))
+			copied = append(copied, commit)
+		}
+		return isReplaced
+	})
+	for _, replaced := range d.segments[keptCount:] {
+		d.byteCount -= len(replaced.data)
+	}
+	d.segments = slices.Delete(d.segments, keptCount, len(d.segments))
+	if keptCount > 0 {
+		// A job that shares this segment's sorted runs would see a copy as well as its original.
+		last := &d.segments[keptCount-1]
+		last.data = slices.Clip(last.data)
+	}
+	for _, commit := range copied {
+		d.append(commit)
+	}
+}
+
 // dropPrefix removes the first count elements. It keeps the capacity for the next
 // checkpoint interval, unless the last interval used little of it.
 func dropPrefix[Element any](elements []Element, count int) []Element {

@@ -131,12 +131,8 @@ func (s *Store) Rollback(to kv.Timestamp) []kv.Commit {
 	if len(removed) == 0 {
 		return nil
 	}
-	// Jobs may be reading the segments, so the remaining commits are copied.
-	var remaining delta
-	for commit := range s.Commits(s.view.timestamp, to) {
-		remaining.append(commit)
-	}
-	s.delta, s.versions = remaining, nil
+	s.delta.truncate(to)
+	s.versions = nil
 	return removed
 }
 
