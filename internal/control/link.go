@@ -134,6 +134,7 @@ func (l *leader) maybeSendBeacon() {
 	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
 		schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
 		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
+		beacon.Details.KnownSummaryVersion = l.state.Remote.GetVersion()
 		if l.link.getSilence(now) >= failover.LinkTimeout {
 			recipients = nil
 		}

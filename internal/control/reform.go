@@ -17,6 +17,8 @@ const (
 	reformEpochGap = 256 * epochRangeSize
 	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
 	emptySiteDelay = 2 * time.Second
+	// restartVersionGap skips the state versions that did not change the summary.
+	restartVersionGap = 1 << 16
 )
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
@@ -92,7 +94,8 @@ func (a *Agent) maybeRestartAsStandby(beacon *wire.Beacon) {
 	}
 	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", beacon.Site)
 	// The lost versions are unknown, but no site has had one per millisecond since 1970.
-	version := uint64(max(a.env.WallTime().UnixMilli(), 1))
+	// The primary's record covers a clock that was set back since an earlier restart.
+	version := max(uint64(max(a.env.WallTime().UnixMilli(), 0)), beacon.Details.KnownSummaryVersion+restartVersionGap)
 	a.adoptState(&wire.SiteState{
 		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
 		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},

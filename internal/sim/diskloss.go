@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,7 +16,8 @@ const (
 	// maxDeferredLossCount bounds the length of a run.
 	maxDeferredLossCount = 2
 	// reportExpiryTime is how long a status from before a disk loss could pass for its repair.
-	reportExpiryTime = 2500 * time.Millisecond
+	reportExpiryTime   = 2500 * time.Millisecond
+	crashDetectionTime = 700 * time.Millisecond
 )
 
 // The ways to lose a disk. A restored copy is marked as such, and a rolled-back one is not.
@@ -123,40 +123,39 @@ func (s *simulation) injectLateDiskLosses(p *process) {
 		s.faults.healTime = s.now
 		p.sleep(reportExpiryTime)
 	}
+	if len(s.faults.deferredLosses) > 0 {
+		// An operator's request that is still on its way could change the roles.
+		p.sleep(max(reportExpiryTime-(s.now-s.faults.healTime), 0))
+	}
 	for _, loss := range s.faults.deferredLosses {
-		s.prepareForDiskLoss(p, loss)
+		s.waitUntil(p, "progress of repair", func() error { return s.checkRepaired(p, loss) })
+		if mode := s.monitor.siteStates[loss.machine.settings.Site].Mode; mode.Role.IsStandby() {
+			s.monitor.timelines[mode.Timeline].wasUnprotected = true
+		}
 		s.counts["disk loss after a repair"]++
 		loss.replaceDisk()
+		// Once the peers have noticed the crash, the status must show the damage until it is repaired.
+		downTime := drawElement(s, 0, crashDetectionTime)
+		p.sleep(downTime)
 		loss.machine.start()
 		s.faults.healTime = s.now
-		p.sleep(reportExpiryTime)
-	}
-}
-
-// prepareForDiskLoss waits until loss is within the promises. A primary needs a full set of
-// replicas, which the operator adds. So does a standby that has been a primary: one
-// replica of that age would remember no newer timeline.
-func (s *simulation) prepareForDiskLoss(p *process, loss diskLoss) {
-	site := loss.machine.settings.Site
-	// The status does not show the control group's replicas, which are repaired as
-	// fast as the shards', nor an operator's request that is still on its way.
-	const pollCount = 10
-	s.waitUntil(p, "progress of repair", func() error {
-		for range pollCount {
-			if err := s.checkRepaired(p, loss); err != nil {
-				return err
-			}
-			p.sleep(pollInterval)
+		if downTime == 0 {
+			p.sleep(reportExpiryTime)
 		}
-		return cmp.Or(s.checkExportFinished(p), s.checkRepaired(p, loss))
-	})
-	if state := s.monitor.siteStates[site]; state.Mode.Role.IsStandby() {
-		s.monitor.timelines[state.Mode.Timeline].wasUnprotected = true
 	}
 }
 
+// checkRepaired returns an error unless the status shows that loss is within the promises.
+// A primary needs a full set of replicas, which the operator adds. So does a standby
+// that has been a primary: one replica of that age would remember no newer timeline.
 func (s *simulation) checkRepaired(p *process, loss diskLoss) error {
 	site := loss.machine.settings.Site
+	if s.waitForRoles(p) != site {
+		// A standby may hold the only copy of a lost commit.
+		if err := s.checkExportFinished(p); err != nil {
+			return err
+		}
+	}
 	isPrimary := s.waitForRoles(p) == site
 	if err := s.checkReplicas(site); err != nil {
 		return err

@@ -648,10 +648,12 @@ type BeaconDetails struct {
 	// The nodes of the sender's site.
 	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// From a standby: absent while its cut advances.
-	Pin           *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
-	LostSources   []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pin         *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	LostSources []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
+	// The version of the receiving site's summary that the sender has replicated.
+	KnownSummaryVersion uint64 `protobuf:"varint,4,opt,name=known_summary_version,json=knownSummaryVersion,proto3" json:"known_summary_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BeaconDetails) Reset() {
@@ -703,6 +705,13 @@ func (x *BeaconDetails) GetLostSources() []*LostSource {
 		return x.LostSources
 	}
 	return nil
+}
+
+func (x *BeaconDetails) GetKnownSummaryVersion() uint64 {
+	if x != nil {
+		return x.KnownSummaryVersion
+	}
+	return 0
 }
 
 // CutPin names what holds the cut back.
@@ -1221,11 +1230,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xa7\x01\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xdb\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
-	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\"H\n" +
+	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x122\n" +
+	"\x15known_summary_version\x18\x04 \x01(\x04R\x13knownSummaryVersion\"H\n" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +

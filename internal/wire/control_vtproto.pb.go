@@ -190,6 +190,7 @@ func (m *BeaconDetails) CloneVT() *BeaconDetails {
 	}
 	r := new(BeaconDetails)
 	r.Pin = m.Pin.CloneVT()
+	r.KnownSummaryVersion = m.KnownSummaryVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -932,6 +933,11 @@ func (m *BeaconDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownSummaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.LostSources) > 0 {
 		for iNdEx := len(m.LostSources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LostSources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1609,6 +1615,9 @@ func (m *BeaconDetails) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.KnownSummaryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSummaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3199,6 +3208,25 @@ func (m *BeaconDetails) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
+			}
+			m.KnownSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5560,6 +5588,25 @@ func (m *BeaconDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
+			}
+			m.KnownSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
