@@ -55,3 +55,16 @@ and ends the term, like a short log.
 Another seed showed that ending the term cannot be left to the leader's answer to the check: the check can
 complete without that answer, and the replica then suspected its disk at every heartbeat. The message that
 gives the proof now names the term to end.
+
+## A voter that was alone
+
+The check relies on another voter that remembers. A replica whose disk names it as the only voter has none, and
+passed at once, although the group could have grown since. The simulator's seed 16962 showed it, and
+`TestOldDiskOfFormerSoleVoterElectsNobody` has the short form. A sole voter now asks every node of the site, and
+believes a report whose membership is newer than its own and has other voters.
+
+- Asking the placement's nodes would be cheaper, but the placement is on the same old disk. So is the list of
+  nodes, which is why a sole voter also waits until its process is 300 ms old: newer nodes make contact by then.
+- Memberships are compared by term and then index. A re-formed group can have a shorter log.
+- Other reports are ignored. Taking the term of a re-formed group's learner would have made the old voter the
+  rival with the higher term, and a learner that is ahead of a rolled-back sole voter would have blocked it forever.

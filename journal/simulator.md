@@ -65,7 +65,7 @@ the next two sweeps, of seeds 40,001-60,000, each had two failures. Those are fi
   later, so 3 of 20,000 seeds raised a false alarm when the lag limit returned. The check now uses the
   state that the gateway has processed.
 - A pending disk restore could hit a standby that had lost other disks and been promoted since. That is a
-  lost majority on a primary, which needs `node recover`; the restore is now skipped.
+  lost majority on a primary, which needs `node recover`; the restore was skipped, and is now deferred (see below).
 - The last phase assumed that roles no longer change, but an operator's request can be delayed by seconds.
 - Promoting a fenced primary lifts its lag limit, which voids the end of the other site's loss window just
   as a suspension does. The check is skipped for both.
@@ -118,9 +118,43 @@ The first simulator missed four of these in 600 seeds, and each needed something
 Five of the breaks take more than 300 seeds or nearly so. The default test run is therefore not enough
 after a change to the protocol: run a sweep.
 
-## Open: seed 16962
+## Seed 16962: a stall that was a lost log
 
-Seeds 1 to 20,000 on commit `2896353`: 19,999 pass. Seed 16962 breaks no safety check but makes no progress: 40 s
-after all faults have healed, the standby still returns no digests for a fresh timestamp. It is not diagnosed.
+On commit `2896353`, 1 of 20,000 seeds ended with a standby that returned no digests. It looked like a stuck
+refill. The trace showed a safety bug. A shard had been re-formed from one voter and had grown back to three.
+That voter's disk was rolled back, it noticed, and it fetched a peer's checkpoint, whose membership was from
+the moment when it was the only voter. Reopened there, it was a majority by itself: it passed the startup check
+without one report, elected itself and overwrote the entries of the other two. A promoted one-replica standby
+that is grown to three and then gets an old disk takes the same path on a primary, even with `--restored`.
+The fix is in [old-disks.md](old-disks.md).
 
-    go test ./internal/sim -run TestSeeds -first-seed 16962 -seeds 1
+## A second reading of the exclusions
+
+After a failing seed, a pending disk restore was skipped on a standby that had lost other disks and might have
+been promoted. **Verdict: sound in its example, but far too wide.** While a re-formed group has one voter, that
+disk is a majority, and P1 excludes it. But the condition never expired, it also held after a promotion that had
+merely been requested, and it belonged to a family of blanket rules: one disk loss per site and run, none in a
+site that started with one replica, no lower replica count. Together they hid the most ordinary sequence after
+a failover: promote, grow to three replicas, replace a disk.
+
+Such a loss is now deferred instead of skipped. It happens after healing, as soon as the status says that the
+site is repaired, with the disk image of the time at which it was drawn. A third of all seeds have one. The first
+1,000 seeds had 11 failures, where the old rules had about 1 in 10,000:
+
+| Effect | Cause | Fix |
+|---|---|---|
+| **Data loss, with no disk fault.** A primary shard deleted its only copy during a move. | The replica had been told of its removal, was added again before it had deleted itself, and kept the flag. It needs a lower replica count. | A removal names a log position, and later entries cancel it. |
+| A restored disk never caught up. | Its node had held the shard under another ID since, and it waited for that voter's report. | A voter on the own node counts as answered. |
+| A restored disk never rejoined. | It was the only voter and the only placed node that it knew, so it asked nobody. | It asks every node. |
+| Two control leaders in a site. | Only the control leader sends the state to a node that is behind, and that node was the leader. It then led its old group of one. | Its followers send the state, and a leader queries every placed node that does not follow it. |
+| An old disk overrode the state of a promoted site. | A standby without any disk takes its state version from the wall clock, which had been set back. | The version also exceeds the primary's record of it. |
+
+| Other exclusion | Verdict |
+|---|---|
+| Any suspension, resumption or standby data loss voided the end of every loss window. | Too wide. Now only for a commit whose gateway had the limit lifted at the acknowledgment, after an operator's request. |
+| Any clock jump voided the times of every window. | Too wide. A jump in a site that has never been the primary does not. |
+| Any unprotected abandoned timeline excused every incomplete entry. | Too wide. Now the entry's own timeline, or a descendant that kept the commit. The entry's own alone gave 3 false alarms in 3,000 seeds: a fenced primary that is promoted again checkpoints its older commits. |
+| No standby wipe after a change of roles or members. | Sound only until the export has finished, and only for the last disk. Otherwise it is now deferred. |
+| A sibling timeline has no loss window. | Sound, but the guarantees did not say so. They do now. |
+| Undeclared rollbacks only after healing; P6 not checked while the limit is lifted; pending writes checked only if their reader commits. | Each is a documented limit. |
+| P3 counts its 5 s from healing, not from when a majority is reachable. | Weaker than the promise. The `orphaned-prepares` drill checks it with the coordinator still dead. |
