@@ -221,3 +221,13 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Fatalf("got error %v, expected one that names the format version", err)
 	}
 }
+
+func TestNewerRecordFormatStopsTheNode(t *testing.T) {
+	n := newSite(t, config.Primary, 3).nodes[0]
+	defer func() {
+		if err, _ := recover().(error); err == nil || !strings.Contains(err.Error(), "format version 2") {
+			t.Fatalf("got error %v, expected one that names the format version", err)
+		}
+	}()
+	n.agent.group.Apply(100, wire.Marshal(&wire.ControlRecord{FormatVersion: formatVersion + 1}))
+}

@@ -122,3 +122,11 @@ func TestCreateLeavesExistingFilesAlone(t *testing.T) {
 	_, err := os.Stat(path)
 	requireNoError(t, err)
 }
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"format_version": 2}`), 0o644))
+	if _, err := Open(directory, ""); err == nil || !strings.Contains(err.Error(), "format_version 2") {
+		t.Errorf("got error %v, expected one that names the format version", err)
+	}
+}

@@ -215,3 +215,10 @@ func TestKeysArePrivateAndNeverOverwrittenByCreation(t *testing.T) {
 	}
 	expectError(t, CreateCertificates(d.config), "already exists")
 }
+
+func TestNewerTokenFormatIsRefused(t *testing.T) {
+	d := newDeployment(t, "a")
+	requireNoError(t, os.WriteFile(d.TokensPath(), []byte(`{"format_version": 2}`), 0o600))
+	_, err := d.CreateToken("dashboard", RoleRead)
+	expectError(t, err, "format_version 2")
+}

@@ -212,3 +212,10 @@ func TestImportRejectsInvalidResponses(t *testing.T) {
 		}
 	})
 }
+
+func TestExportRefusesNewerFormat(t *testing.T) {
+	request, _ := (&diffpb.Request{FormatVersion: 2}).MarshalVT()
+	if _, err := new(storage.Snapshot).NewExport().Serve(request); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Errorf("Serve returned %v, expected an error that names the format version", err)
+	}
+}
