@@ -116,6 +116,18 @@ func TestSampleHistoryPasses(t *testing.T) {
 	}
 }
 
+func TestOnlyAnUpdateMayReadBelowItsReadPoint(t *testing.T) {
+	for _, isUpdate := range []bool{false, true} {
+		history := newSampleHistory()
+		concurrent := newOperation("concurrent", 1, Position{}, newScan(Position{first, 25}, []Row{{"a", "1", 10}, {"b", "1", 10}}))
+		concurrent.IsUpdate = isUpdate
+		history.Operations = append(history.Operations, concurrent)
+		if violations := Check(history).Violations; (len(violations) == 0) != isUpdate {
+			t.Errorf("with IsUpdate %t, the violations are %q", isUpdate, violations)
+		}
+	}
+}
+
 // doctoredHistories has at least one change of the sample for each kind of violation.
 var doctoredHistories = []struct {
 	name    string
@@ -147,6 +159,10 @@ var doctoredHistories = []struct {
 		h.replaceRead("rewrite", Position{first, 11}, Row{"a", "dirty", 11}, Row{"b", "1", 10})
 	}},
 	{"retried attempt reads stale data", Serializability, "read a state that ended", func(h *History) { h.replaceRead("rewrite", Position{first, 5}) }},
+	{"update reads stale data below its read point", Serializability, "no row, expected", func(h *History) {
+		h.getOperation("rewrite").IsUpdate = true
+		h.replaceRead("rewrite", Position{first, 11})
+	}},
 	{"read goes back behind another read", Serializability, "read a state that ended", func(h *History) {
 		h.getOperation("rewrite").End = 9 * time.Second
 		h.Operations = append(h.Operations, newOperation("second read", 3, Position{}, h.getOperation("standby read").Attempts...))

@@ -81,6 +81,8 @@ type Operation struct {
 	Name        string
 	ClientIndex int
 	IsStandby   bool
+	// IsUpdate allows an attempt to have read a current state from before its ReadPoint (T5).
+	IsUpdate bool
 	// Minimum is a commit that a standby read must include, after WaitForStandby.
 	Minimum Position
 	// Only the last attempt may have committed.

@@ -34,7 +34,13 @@ func (c *checker) checkSnapshot(known *knowledge, operation *Operation, attempt 
 	if timelineModel == nil {
 		return 0, false
 	}
+	floor := c.getFloor(known, point.Timeline)
 	valid, difference := compareReads(timelineModel, attempt, point.Timestamp)
+	for earlier := difference; operation.IsUpdate && earlier != "" && valid.start > floor; {
+		if valid, earlier = compareReads(timelineModel, attempt, valid.start-1); earlier == "" {
+			difference = ""
+		}
+	}
 	if difference != "" {
 		c.addViolation(operation.getReadPromise(), "an attempt of %v at %v read %s", operation, point, difference)
 		return 0, false
@@ -43,7 +49,7 @@ func (c *checker) checkSnapshot(known *knowledge, operation *Operation, attempt 
 		c.checkStandbyReadPoint(known, operation, point, valid)
 		return point.Timestamp, true
 	}
-	if floor := c.getFloor(known, point.Timeline); valid.end <= floor {
+	if valid.end <= floor {
 		c.addViolation(Serializability, "an attempt of %v at %v read a state that ended at %d, although %d was revealed before its start",
 			operation, point, valid.end, floor)
 	}
@@ -78,15 +84,16 @@ func (c *checker) checkReadWithoutReadPoint(known *knowledge, operation *Operati
 	}
 }
 
-// compareReads returns the first difference between the reads of attempt and the model at timestamp.
+// compareReads returns the first difference between the reads of attempt and the
+// model at timestamp, and the timestamps at which the result is the same.
 func compareReads(timelineModel *model, attempt *Attempt, timestamp Timestamp) (valid validity, difference string) {
 	valid = validity{end: maxTimestamp}
 	for _, read := range attempt.Reads {
 		expected, readValidity := timelineModel.evaluateRead(read, attempt.Mutations[:read.MutationCount], timestamp)
+		valid = valid.intersect(readValidity)
 		if difference := describeDifference(read.Rows, expected); difference != "" {
 			return valid, difference
 		}
-		valid = valid.intersect(readValidity)
 	}
 	return valid, ""
 }

@@ -1,0 +1,7 @@
+// Package acceptance checks the built product from outside. It has only tests.
+//
+// TestPromises records what clients send and receive while nodes, disks, links
+// and sites fail, and gives the record to package history. It reaches the
+// deployment only through the public client and the plimsoll binary, and shares
+// no workload or checking code with the drills or the simulator.
+package acceptance

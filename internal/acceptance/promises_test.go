@@ -1,0 +1,86 @@
+package acceptance
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+)
+
+var (
+	seedCount = flag.Int("seeds", 0, "number of runs of TestPromisesUnderRandomFaults")
+	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run")
+	duration  = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
+	rate      = flag.Float64("rate", 1000, "operations per second that a run offers")
+)
+
+// TestPromises runs a fixed sequence with one fault of each main kind.
+func TestPromises(t *testing.T) {
+	t.Parallel()
+	r := startRun(t, runOptions{
+		cluster: localcluster.Options{ShardCount: 4, LagLimit: 3 * time.Second},
+		seed:    1,
+		rate:    300,
+		// The 5 s of P3 would be a speed threshold on a loaded machine. The long runs enforce them.
+		resolutionLimit: time.Minute,
+		maxHold:         time.Second,
+	})
+	failOver := func(r *run) { r.failOver(failoverOptions{stopsOneStream: true, cutsLink: true, killsPrimary: true}) }
+	repeatInit := func(r *run) { r.loseDiskOfWitness((*run).reinitializeDisk) }
+	for _, injectFault := range []func(*run){
+		(*run).killCoordinator, (*run).pauseNode, (*run).impairNode, (*run).stallMajority, repeatInit,
+		(*run).cutLink, failOver, (*run).switchOver,
+	} {
+		injectFault(r)
+		r.waitForRecovery()
+	}
+	if counts := r.finish(); counts.LostAcknowledged == 0 || counts.AppliedEntries == 0 {
+		t.Errorf("the failover left nothing to check for P7 and P8: %+v", counts)
+	}
+}
+
+var randomFaults = []func(*run){
+	(*run).killCoordinator, (*run).pauseNode, (*run).restartNodesInTurn, (*run).impairNode, (*run).impairNode,
+	(*run).stallMajority, (*run).crashSites, (*run).overlapFaults, (*run).loseDiskOfWitnessAtRandom, (*run).loseDisk,
+	(*run).changeStandbyReplicaCount, (*run).cutLink, (*run).degradeLink, (*run).stopStandby, (*run).suspendStandby,
+	(*run).switchOver, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverAtRandom,
+}
+
+// TestPromisesUnderRandomFaults lets each seed choose a deployment and a sequence of
+// faults. A seed does not fix the timing of real processes, so a failure may need several runs to recur.
+func TestPromisesUnderRandomFaults(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("needs -seeds N")
+	}
+	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount); seed++ {
+		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
+			t.Parallel()
+			options := runOptions{cluster: chooseCluster(seed), seed: seed, rate: *rate, resolutionLimit: 5 * time.Second, maxHold: 4 * time.Second}
+			t.Logf("%+v", options)
+			r := startRun(t, options)
+			for r.getTime() < *duration {
+				randomFaults[r.random.IntN(len(randomFaults))](r)
+				r.waitForRecovery()
+			}
+			r.finish()
+		})
+	}
+}
+
+// chooseCluster includes budgets that make replicas and sites catch up by row diffs.
+func chooseCluster(seed uint64) localcluster.Options {
+	random := rand.New(rand.NewPCG(seed, 0))
+	return localcluster.Options{
+		PrimaryNodeCount:    3 + random.IntN(2),
+		StandbyNodeCount:    3,
+		StandbyReplicaCount: 1 + 2*random.IntN(2),
+		ShardCount:          []int{2, 5, 8, 16}[random.IntN(4)],
+		LagLimit:            []time.Duration{3 * time.Second, 10 * time.Second}[random.IntN(2)],
+		UseTLS:              random.IntN(4) == 0,
+		Budgets:             config.Budgets{LogRetention: []config.ByteSize{0, config.MiB}[random.IntN(2)]},
+	}
+}

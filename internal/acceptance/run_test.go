@@ -1,0 +1,220 @@
+package acceptance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/acceptance/history"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+)
+
+const (
+	clientCount = 3
+	// commitsBetweenFaults is how much load every state of the cluster must have taken before the next fault.
+	commitsBetweenFaults = 30
+)
+
+// runOptions configures one run.
+type runOptions struct {
+	cluster         localcluster.Options
+	seed            uint64
+	rate            float64
+	resolutionLimit time.Duration
+	// maxHold bounds the random duration of a fault.
+	maxHold time.Duration
+}
+
+// run is a cluster under recorded load. Only the test's goroutine uses it.
+type run struct {
+	operator
+	// session is for the operations and random choices of the faults.
+	*session
+	options          runOptions
+	history          history.History
+	primary, standby string
+	timeline         history.TimelineID
+	stopWorkload     func()
+}
+
+func startRun(t *testing.T, options runOptions) *run {
+	options.cluster.Debug.FaultControls = true
+	cluster := localclustertest.Start(t, options.cluster)
+	var databases []*client.Client
+	for range clientCount {
+		databases = append(databases, localclustertest.OpenClient(t, cluster))
+	}
+	record := &recorder{startTime: time.Now()}
+	r := &run{
+		operator: operator{t, cluster},
+		session:  &session{record, databases[0], 0, rand.New(rand.NewPCG(options.seed, 1<<32)), t.Context()},
+		options:  options,
+		history:  history.History{StartTime: record.startTime, LagLimit: options.cluster.LagLimit, ResolutionLimit: options.resolutionLimit},
+		primary:  localcluster.East,
+		standby:  localcluster.West,
+	}
+	t.Cleanup(r.saveArtifacts)
+	for tag := range tagCount {
+		r.repeatOperation(func(ctx context.Context) *history.Operation { return r.writeBallast(ctx, tag) })
+	}
+	r.timeline = r.waitForStandby().Timeline
+	r.history.FirstTimeline = r.timeline
+	r.stopWorkload = startWorkload(record, databases, options.seed, options.rate)
+	t.Cleanup(r.stopWorkload)
+	r.waitForRecovery()
+	return r
+}
+
+func (r *run) logStep(format string, arguments ...any) {
+	r.t.Helper()
+	r.t.Logf("%v (%s): %s", r.getTime().Round(time.Millisecond), time.Now().Format("15:04:05.000"), fmt.Sprintf(format, arguments...))
+}
+
+// repeatOperation runs a recorded operation until it succeeds.
+func (r *run) repeatOperation(start func(context.Context) *history.Operation) (operation *history.Operation) {
+	r.t.Helper()
+	r.waitUntil("an operation succeeds", func() error {
+		ctx, cancel := context.WithTimeout(r.t.Context(), operationTimeout)
+		defer cancel()
+		if operation = start(ctx); operation.Outcome != history.Succeeded {
+			return fmt.Errorf("%v: %s", operation, operation.Error)
+		}
+		return nil
+	})
+	return operation
+}
+
+// waitForStandby commits, and waits until the standby shows that commit.
+func (r *run) waitForStandby() history.Position {
+	r.t.Helper()
+	commit := r.repeatOperation(r.commitColdRows).Commit
+	r.waitUntil("the standby has a new commit", func() error {
+		_, err := r.database.WaitForStandby(r.t.Context(), client.Timestamp(commit.Timestamp))
+		return err
+	})
+	return commit
+}
+
+// probe records how long a read of all hot keys takes. A majority of every shard must be reachable.
+func (r *run) probe(cause string) history.Position {
+	r.t.Helper()
+	start := r.getTime()
+	operation := r.repeatOperation(func(ctx context.Context) *history.Operation {
+		return r.view(ctx, r.startOperation("probe"), func(a *attempt) error {
+			_, err := a.scanRange(client.PrefixRange([]byte(hotPrefix)))
+			return err
+		})
+	})
+	r.history.Probes = append(r.history.Probes, history.Probe{Interval: history.Interval{Start: start, End: operation.End}, Cause: cause})
+	return operation.Attempts[len(operation.Attempts)-1].ReadPoint
+}
+
+func (r *run) waitForCommits() {
+	r.t.Helper()
+	expected := r.getAcknowledgedCount() + commitsBetweenFaults
+	r.waitUntil("the workload commits", func() error {
+		if count := r.getAcknowledgedCount(); count < expected {
+			return fmt.Errorf("%d commits, expected %d", count, expected)
+		}
+		return nil
+	})
+}
+
+func (r *run) waitForRecovery() {
+	r.t.Helper()
+	r.waitForStandby()
+	r.waitUntilHealthy()
+	r.waitForCommits()
+}
+
+// hold lets a fault last for a random time.
+func (r *run) hold() { time.Sleep(time.Duration(r.random.Int64N(int64(r.options.maxHold)))) }
+
+// shuffleNodes returns the nodes of site in random order.
+func (r *run) shuffleNodes(site string) []kv.NodeID {
+	nodes := r.cluster.NodeIDsOf(site)
+	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
+func (r *run) startNodes(nodes ...kv.NodeID) {
+	r.t.Helper()
+	r.requireNoError(r.cluster.StartNodes(r.t.Context(), nodes...))
+	r.requireNoError(r.cluster.WaitUntilListening(r.t.Context(), nodes...))
+}
+
+// applyLostEntries lets two operators apply the same entries at once, while a node fails.
+func (r *run) applyLostEntries() {
+	r.logStep("apply the lost transactions")
+	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
+	// An entry is refused if the other command was first, or if an Add is now out of bounds.
+	// The export says which ones were applied.
+	apply := func() { _ = r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite") }
+	var commands sync.WaitGroup
+	commands.Go(apply)
+	commands.Go(apply)
+	time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
+	node := r.shuffleNodes(r.primary)[0]
+	err := r.cluster.Kill(node)
+	commands.Wait()
+	r.requireNoError(err)
+	r.startNodes(node)
+	r.waitForRecovery()
+	r.waitUntil("every entry without a bound is applied", func() error {
+		apply()
+		for _, entry := range r.exportEntries() {
+			if entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" }) {
+				return fmt.Errorf("entry %s is %s", entry.ID, entry.State)
+			}
+		}
+		return nil
+	})
+}
+
+// finish stops the load, records the final state and checks the history.
+func (r *run) finish() history.Counts {
+	r.applyLostEntries()
+	r.stopWorkload()
+	r.logStep("read the final state")
+	r.history.FinalTimeline = r.waitForStandby().Timeline
+	r.history.FinalRows, r.history.FinalStandbyRows = r.readAllRows(r.database, false), r.readAllRows(r.database, true)
+	for _, exported := range r.exportEntries() {
+		entry, err := exported.convertToHistory()
+		r.requireNoError(err)
+		r.history.LostEntries = append(r.history.LostEntries, entry)
+	}
+	if err := errors.Join(r.runCommand(nil, "verify"), r.cluster.CheckCrashes()); err != nil {
+		r.history.NodeProblems = append(r.history.NodeProblems, err.Error())
+	}
+	r.history.Operations = r.operations
+	report := history.Check(&r.history)
+	r.logStep("%+v", report.Counts)
+	for _, violation := range report.Violations {
+		r.t.Error(violation)
+	}
+	return report.Counts
+}
+
+// saveArtifacts keeps the history and the nodes' logs of a failed run, for `go test -artifacts`.
+func (r *run) saveArtifacts() {
+	if !r.t.Failed() {
+		return
+	}
+	r.history.Operations = r.operations
+	encoded, err := json.Marshal(r.history)
+	directory := r.t.ArtifactDir()
+	r.requireNoError(errors.Join(err,
+		os.WriteFile(filepath.Join(directory, "history.json"), encoded, 0o644),
+		os.CopyFS(directory, os.DirFS(filepath.Dir(r.cluster.LogPath(1))))))
+}

@@ -1,0 +1,186 @@
+package acceptance
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/acceptance/history"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// observeStandbyOutage holds a fault that stops the standby until past the lag limit. Reads must continue.
+func (r *run) observeStandbyOutage() {
+	start := r.getTime()
+	time.Sleep(r.history.LagLimit + 500*time.Millisecond)
+	r.probe("stopping the standby")
+	r.history.StandbyOutages = append(r.history.StandbyOutages, history.Interval{Start: start, End: r.getTime()})
+}
+
+func (r *run) cutLink() {
+	direction := [][]string{nil, {"--from", r.primary}, {"--from", r.standby}}[r.random.IntN(3)]
+	r.logStep("cutting the link %v", direction)
+	r.changeLink(append(direction, "--cut")...)
+	r.observeStandbyOutage()
+	r.changeLink("--reset")
+}
+
+func (r *run) degradeLink() {
+	r.changeLink("--loss", "3", "--jitter", "40ms", "--bandwidth", "300KB")
+	r.observeMinorityFault("degrading the link")
+	r.changeLink("--reset")
+}
+
+// stopOneStream makes the standby hold parts of the transactions above its cut.
+func (r *run) stopOneStream() {
+	shard := kv.ShardID(r.random.IntN(r.database.ShardCount()))
+	r.logStep("stopping the stream of shard %d", shard)
+	r.setFaults(faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{shard: 0}}, r.cluster.NodeIDsOf(r.standby)...)
+}
+
+func (r *run) stopStandby() {
+	nodes, choice := r.cluster.NodeIDsOf(r.standby), r.random.IntN(4)
+	r.logStep("stopping the standby by %s", []string{"a crash", "a pause", "a stalled apply", "one stream"}[choice])
+	switch choice {
+	case 0:
+		r.requireNoError(r.cluster.Kill(nodes...))
+	case 1:
+		r.requireNoError(r.cluster.Pause(nodes...))
+	case 2:
+		r.setFaults(faults.Set{ApplyStalled: true}, nodes...)
+	default:
+		r.stopOneStream()
+	}
+	r.observeStandbyOutage()
+	r.startNodes(nodes...)
+	r.setFaults(faults.Set{}, nodes...)
+}
+
+// suspendStandby writes without the standby until past the lag limit.
+func (r *run) suspendStandby() {
+	r.logStep("suspending the standby")
+	nodes := r.cluster.NodeIDsOf(r.standby)
+	r.requireNoError(r.cluster.Kill(nodes...))
+	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
+	time.Sleep(r.history.LagLimit)
+	r.waitForCommits()
+	r.hold()
+	r.startNodes(nodes...)
+	r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
+}
+
+// changePrimary repeats a command until the standby is the primary, and records the fork.
+// The site's status has the result even if a crash has interrupted the command.
+func (r *run) changePrimary(isForced, crashes bool, arguments ...string) {
+	r.logStep("%v (crash: %t)", arguments, crashes)
+	fork := history.Fork{Interval: history.Interval{Start: r.getTime()}, IsForced: isForced}
+	if crashes {
+		r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, arguments...) })
+	}
+	var result procedure
+	r.waitUntil("the standby is the primary", func() error {
+		err := r.runCommand(&result, arguments...)
+		if err != nil || result.Timeline == 0 {
+			status, _ := r.fetchSiteStatus(r.standby)
+			result = status.Procedure
+		}
+		if result.State != "SUCCEEDED" || result.Timeline == r.timeline || result.Timeline == 0 {
+			return fmt.Errorf("the last procedure is %+v: %w", result, err)
+		}
+		return nil
+	})
+	r.logStep("%+v", result)
+	fork.End, fork.Timeline, fork.Parent = r.getTime(), result.Timeline, history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp}
+	if window := result.LossWindow; isForced && window.Bound != "EMPTY" {
+		fork.LossWindow = &history.Interval{Start: time.UnixMilli(window.StartUnixMs).Sub(r.startTime), End: math.MaxInt64}
+		if window.Bound != "OPEN_ENDED" {
+			fork.LossWindow.End = time.UnixMilli(window.EndUnixMs).Sub(r.startTime)
+		}
+	}
+	r.history.Forks = append(r.history.Forks, fork)
+	r.primary, r.standby, r.timeline = r.standby, r.primary, result.Timeline
+}
+
+func (r *run) switchOver() {
+	r.repeatCommand(nil, "site", "set-replicas", "3", "--site", r.standby)
+	r.changePrimary(false, r.random.IntN(2) == 0, "switchover", "--site", r.primary)
+}
+
+// cutLinkBeforeCommit cuts the link and returns once a later commit was acknowledged, which a failover must lose.
+func (r *run) cutLinkBeforeCommit() {
+	r.waitUntil("a commit is acknowledged within the lag limit", func() error {
+		r.changeLink("--cut")
+		ctx, cancel := context.WithTimeout(r.t.Context(), r.history.LagLimit)
+		defer cancel()
+		if operation := r.commitColdRows(ctx); operation.Outcome != history.Succeeded {
+			r.changeLink("--reset")
+			r.waitForRecovery()
+			return fmt.Errorf("%v: %s", operation, operation.Error)
+		}
+		return nil
+	})
+}
+
+// failoverOptions says what happens around a forced failover.
+type failoverOptions struct {
+	stopsOneStream, cutsLink, killsPrimary, crashesInPromotion, crashesInRejoin bool
+}
+
+func (r *run) failOverAtRandom() {
+	choose := func() bool { return r.random.IntN(2) == 0 }
+	r.failOver(failoverOptions{choose(), choose(), choose(), choose(), choose()})
+}
+
+// failOver promotes the standby by force, restores its redundancy, and rejoins the old primary.
+func (r *run) failOver(options failoverOptions) {
+	r.logStep("failing over with %+v", options)
+	// The standby has everything before this call, so the rejoin may move only later commits.
+	catchUp := history.CatchUp{Interval: history.Interval{Start: r.getTime()}, Cause: "the rejoin of " + r.primary}
+	r.waitForStandby()
+	oldNodes, newNodes := r.cluster.NodeIDsOf(r.primary), r.cluster.NodeIDsOf(r.standby)
+	if options.stopsOneStream {
+		r.stopOneStream()
+		time.Sleep(500 * time.Millisecond)
+	}
+	if options.cutsLink {
+		r.cutLinkBeforeCommit()
+		r.hold()
+	}
+	if options.killsPrimary {
+		r.setFaults(faults.Set{HeldCommitCount: 5}, oldNodes...)
+		time.Sleep(100 * time.Millisecond)
+		r.requireNoError(r.cluster.Kill(oldNodes...))
+	}
+	r.changePrimary(true, options.crashesInPromotion, "promote", "--force", "--site", r.standby)
+	r.setFaults(faults.Set{}, newNodes...)
+	r.observeMinorityFault("the promotion")
+	r.repeatCommand(nil, "site", "set-replicas", "3", "--site", r.primary)
+	r.waitForCommits()
+
+	rejoinTime, bytesBefore := r.getTime(), r.fetchLinkBytes()
+	r.changeLink("--reset")
+	r.startNodes(oldNodes...)
+	r.rejoinStandby(options.crashesInRejoin)
+	catchUp.TransferredBytes, catchUp.End = r.fetchLinkBytes()-bytesBefore, r.getTime()
+	catchUp.TransferDuration = catchUp.End - rejoinTime
+	r.logStep("the rejoin moved %d bytes", catchUp.TransferredBytes)
+	r.history.CatchUps = append(r.history.CatchUps, catchUp)
+}
+
+func (r *run) rejoinStandby(crashes bool) {
+	r.logStep("rejoining %s (crash: %t)", r.standby, crashes)
+	rejoin := func() error { return r.runCommand(nil, "rejoin", "--site", r.standby) }
+	if crashes {
+		r.runDuringCrash(r.standby, func() { _ = rejoin() })
+	}
+	r.waitUntil("the old primary is the standby", func() error {
+		err := rejoin()
+		if status, _ := r.fetchSiteStatus(r.standby); status.Role == "STANDBY" {
+			return nil
+		}
+		return fmt.Errorf("site %s is not the standby: %w", r.standby, err)
+	})
+	r.waitForRecovery()
+}
