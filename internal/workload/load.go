@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
@@ -13,8 +14,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// loadBatchRows is the row count of one bulk load transaction.
-const loadBatchRows = 500
+const (
+	// loadBatchRows is the row count of one bulk load transaction.
+	loadBatchRows = 500
+	// loadRowBytes is the usual size of a loaded key and value.
+	loadRowBytes = 320
+	// minLoadBatchCount keeps a cluster with few shards busy.
+	minLoadBatchCount = 16
+)
 
 // loadsPerCore is the number of shards that are loaded at once, per core.
 const loadsPerCore = 2
@@ -55,26 +62,34 @@ func (w *Workload) loadShard(ctx context.Context, shard int, ids []uint32, rowCo
 	if len(existing) > 0 {
 		return fmt.Errorf("the namespace already holds key %q; choose another namespace", existing[0].Key)
 	}
-	var rows []client.Row
-	var buffer []byte
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(max(minLoadBatchCount/w.shardCount, 1))
 	for rowTable := range tableCount {
 		idCount, _ := slices.BinarySearch(ids, uint32(w.countInitialRows(rowTable)))
 		for batch := range slices.Chunk(ids[:idCount], loadBatchRows) {
-			rows, buffer = rows[:0], buffer[:0]
-			for _, id := range batch {
-				row, keyStart := rowID{table: rowTable, id: uint64(id)}, len(buffer)
-				buffer = w.keys.appendKey(buffer, row)
-				valueStart := len(buffer)
-				buffer = w.appendInitialValue(buffer, row)
-				rows = append(rows, client.Row{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
+			if groupContext.Err() != nil {
+				return cmp.Or(group.Wait(), ctx.Err())
 			}
-			if _, err := w.store.PutRows(ctx, rows); err != nil {
-				return err
-			}
-			w.committedBytes.Add(int64(len(buffer)))
-			rowCount.Add(uint64(len(batch)))
+			group.Go(func() error { return w.loadBatch(groupContext, rowTable, batch, rowCount) })
 		}
 	}
+	return group.Wait()
+}
+
+func (w *Workload) loadBatch(ctx context.Context, rowTable table, ids []uint32, rowCount *atomic.Uint64) error {
+	rows, buffer := make([]client.Row, 0, len(ids)), make([]byte, 0, len(ids)*loadRowBytes)
+	for _, id := range ids {
+		row, keyStart := rowID{table: rowTable, id: uint64(id)}, len(buffer)
+		buffer = w.keys.appendKey(buffer, row)
+		valueStart := len(buffer)
+		buffer = w.appendInitialValue(buffer, row)
+		rows = append(rows, client.Row{Key: buffer[keyStart:valueStart], Value: buffer[valueStart:]})
+	}
+	if _, err := w.store.PutRows(ctx, rows); err != nil {
+		return err
+	}
+	w.committedBytes.Add(int64(len(buffer)))
+	rowCount.Add(uint64(len(ids)))
 	return nil
 }
 
