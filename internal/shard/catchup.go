@@ -18,7 +18,10 @@ import (
 
 const (
 	// maxFetchCount bounds the row diffs that one worker fetches at a time.
-	maxFetchCount    = 8
+	maxFetchCount = 8
+	// maxFullCopyCount is the stricter limit for copies into an empty base within the site.
+	// They share one rate limit, and the source retains its whole log until a copy ends.
+	maxFullCopyCount = 2
 	maxDeclinedCount = 50
 	fetchRetryDelay  = 200 * time.Millisecond
 )
@@ -66,10 +69,17 @@ func (r *replica) tickCatchUp() {
 		}
 		return
 	}
-	if r.checkpoints.isRunning || r.worker.env.Now() < r.repair.nextAttempt || r.worker.countFetches() >= maxFetchCount {
+	r.maybeStartCatchUp()
+}
+
+func (r *replica) maybeStartCatchUp() {
+	if r.catchUp != nil || r.checkpoints.isRunning || r.worker.env.Now() < r.repair.nextAttempt || r.worker.countFetches() >= maxFetchCount {
 		return
 	}
 	if source, found := r.findPeerSource(); found {
+		if r.store.CheckpointTimestamp() == 0 && r.worker.countFetches() >= maxFullCopyCount {
+			return
+		}
 		r.repair.attemptCount++
 		r.startCatchUp(&catchUp{}, source, func(err error) { r.finishCatchUp(source, err) })
 	} else if r.leader != nil && r.leader.needsRefill() {
@@ -189,6 +199,9 @@ func (r *replica) installDiff(metadata []storage.Meta) {
 		r.store.FinishImport(c.target)
 		return nil
 	}, func() { w.openInBackground(r.shard) })
+	for _, other := range w.replicas {
+		other.maybeStartCatchUp()
+	}
 }
 
 // checkMetadata returns the metadata to install with the staged rows.
