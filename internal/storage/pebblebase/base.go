@@ -25,8 +25,11 @@ type base struct {
 	writerOptions sstable.WriterOptions
 
 	usesLastLevelFilters atomic.Bool
-	// tableBytes is the size of the tables before the last batch with rows.
+	// tableBytes is the size of the tables after the last batch.
 	tableBytes atomic.Int64
+	// tableVersion rises when idle iterators must be reopened.
+	tableVersion   atomic.Uint64
+	readCompaction readCompaction
 
 	// closing tells long reads to give up useMutex.
 	closing atomic.Bool
@@ -93,6 +96,7 @@ func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
 
 func (b *base) Close() error {
 	b.closing.Store(true)
+	b.readCompaction.cancel()
 	b.useMutex.Lock()
 	defer b.useMutex.Unlock()
 	if b.db == nil {
@@ -108,9 +112,19 @@ func (b *base) Close() error {
 	return err
 }
 
+// refreshAfterWrite makes later reads use the current tables.
+func (b *base) refreshAfterWrite() {
+	b.adaptToSize(b.db.Metrics())
+	b.tableVersion.Add(1)
+	for _, open := range b.listViews() {
+		open.closeIdleIterators()
+	}
+}
+
 // adaptToSize updates the settings that depend on the size of the tables.
 func (b *base) adaptToSize(metrics *pebble.Metrics) {
 	b.tableBytes.Store(metrics.Total().TablesSize)
+	b.readCompaction.setRunCount(metrics.ReadAmp())
 	b.chooseFilterUse(metrics)
 }
 

@@ -19,8 +19,7 @@ const stallPollInterval = 50 * time.Millisecond
 // grows and admission slows the writes to this shard.
 func (b *base) waitForCompactions() error {
 	for {
-		if metrics := b.db.Metrics(); metrics.Levels[0].Sublevels < stallRunCount {
-			b.adaptToSize(metrics)
+		if b.db.Metrics().Levels[0].Sublevels < stallRunCount {
 			return nil
 		}
 		if b.closing.Load() {
@@ -47,9 +46,7 @@ func (b *base) commit(written *batch, timestamp kv.Timestamp, meta []storage.Met
 	}
 	b.state.Store(next)
 	b.deleteObsoleteFiles(previous, next)
-	for _, open := range b.listViews() {
-		open.closeIdleIterators()
-	}
+	b.refreshAfterWrite()
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package pebblebase
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -42,6 +43,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 		return nil, errors.Join(err, b.db.Close())
 	}
 	b.state.Store(current)
+	b.readCompaction.ctx, b.readCompaction.cancel = context.WithCancel(context.Background())
 	b.adaptToSize(b.db.Metrics())
 	return b, nil
 }

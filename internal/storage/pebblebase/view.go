@@ -60,12 +60,12 @@ func (v *view) withIterator(read func(iterator *pebble.Iterator) error) error {
 		return storage.ErrClosed
 	}
 	defer v.base.endUse()
-	stateBefore := v.base.state.Load()
+	tableVersion := v.base.tableVersion.Load()
 	iterator, err := v.takeIterator()
 	if err != nil {
 		return err
 	}
-	if err = read(iterator); err == nil && v.keepIterator(iterator, stateBefore) {
+	if err = read(iterator); err == nil && v.keepIterator(iterator, tableVersion) {
 		return nil
 	}
 	return cmp.Or(err, iterator.Close())
@@ -85,12 +85,12 @@ func (v *view) takeIterator() (*pebble.Iterator, error) {
 	return v.snapshot.NewIter(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
 }
 
-// keepIterator makes iterator an idle one, unless there are enough already or the base
-// has had a commit since stateBefore.
-func (v *view) keepIterator(iterator *pebble.Iterator, stateBefore *state) bool {
+// keepIterator makes iterator an idle one, unless there are enough already or the tables
+// have changed since tableVersion.
+func (v *view) keepIterator(iterator *pebble.Iterator, tableVersion uint64) bool {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	if v.snapshot == nil || len(v.idleIterators) >= maxIdleIteratorCount || stateBefore != v.base.state.Load() {
+	if v.snapshot == nil || len(v.idleIterators) >= maxIdleIteratorCount || tableVersion != v.base.tableVersion.Load() {
 		return false
 	}
 	v.idleIterators = append(v.idleIterators, iterator)
@@ -139,6 +139,7 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 	if len(r.End) > 0 {
 		end = appendRowKey(nil, r.End)
 	}
+	v.base.recordScan()
 	return v.withIterator(func(iterator *pebble.Iterator) error {
 		// The upper bound stops the iterator from skipping tombstones beyond r.
 		iterator.SetBounds(nil, end)
