@@ -30,8 +30,8 @@ func (h *harness) answerReads(rows []*pb.Row) {
 				case read.Range == nil || !(kv.Range{Start: read.Range.Start, End: read.Range.End}).Contains(row.Key):
 				case len(result.Rows) < int(read.RowLimit):
 					result.Rows = append(result.Rows, row)
-				default:
-					result.More = true
+				case result.NextKey == nil:
+					result.NextKey = row.Key
 				}
 			}
 			h.deliver(2, result)

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"container/heap"
+	"math"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -15,19 +17,21 @@ const (
 	// maxPageRowCount bounds the time that one merge takes on the loop.
 	maxPageRowCount = 10_000
 	maxPageBytes    = 4 << 20
-	// refillGrowthFactor multiplies a shard's limits each time the merge runs out of its rows.
+	// surplusDeviations is how many standard deviations above its even share of a page
+	// a shard is asked for. More rows cost bandwidth, and fewer cost refills.
+	surplusDeviations = 1.5
+	// refillGrowthFactor multiplies a shard's byte limit each time its rows run out.
 	refillGrowthFactor = 4
 )
 
-// scanOperation serves Scan by merging the shards' rows. Each shard is first
-// asked for a little more than its even share of the page. A shard whose rows
-// run out before the page is full is asked again, for more.
+// scanOperation serves Scan by merging the shards' rows. Each shard is first asked
+// for a little more than its even share of the page, and also names its next key.
+// The shards whose next keys may belong to the page are asked again, all at once.
 type scanOperation struct {
 	bounds   *pb.KeyRange
 	rowLimit int
-	// cursors is parallel to Call.requests. nonEmpty holds those with rows.
-	cursors  []scanCursor
-	nonEmpty cursorHeap
+	// cursors is parallel to Call.requests.
+	cursors []scanCursor
 
 	rows      []*pb.Row
 	byteCount int
@@ -35,18 +39,42 @@ type scanOperation struct {
 
 // scanCursor holds the rows of one shard that have not been merged yet.
 type scanCursor struct {
-	request             *shardRequest
-	rows                []*pb.Row
-	hasMore             bool
-	rowLimit, byteLimit int
+	request *shardRequest
+	rows    []*pb.Row
+	// nextKey is the key after rows. It is empty if the shard has no more.
+	nextKey []byte
+	// receivedCount counts the rows of all results, and byteLimit is that of the last request.
+	receivedCount, byteLimit int
+}
+
+func (cursor *scanCursor) isExhausted() bool {
+	return len(cursor.rows) == 0 && len(cursor.nextKey) == 0
+}
+
+func (cursor *scanCursor) getFirstKey() []byte {
+	if len(cursor.rows) == 0 {
+		return cursor.nextKey
+	}
+	return cursor.rows[0].Key
 }
 
 // cursorHeap is a heap.Interface ordered by each cursor's first key.
 type cursorHeap []*scanCursor
 
+func newCursorHeap(cursors []scanCursor) cursorHeap {
+	h := make(cursorHeap, 0, len(cursors))
+	for index := range cursors {
+		if !cursors[index].isExhausted() {
+			h = append(h, &cursors[index])
+		}
+	}
+	heap.Init(&h)
+	return h
+}
+
 func (h cursorHeap) Len() int { return len(h) }
 func (h cursorHeap) Less(i, j int) bool {
-	return bytes.Compare(h[i].rows[0].Key, h[j].rows[0].Key) < 0
+	return bytes.Compare(h[i].getFirstKey(), h[j].getFirstKey()) < 0
 }
 func (h cursorHeap) Swap(i, j int)    { h[i], h[j] = h[j], h[i] }
 func (h *cursorHeap) Push(cursor any) { *h = append(*h, cursor.(*scanCursor)) }
@@ -54,6 +82,21 @@ func (h *cursorHeap) Pop() any {
 	last := (*h)[len(*h)-1]
 	*h = (*h)[:len(*h)-1]
 	return last
+}
+
+// takeRow removes the row with the lowest key. It returns nil if only that key is known.
+func (h *cursorHeap) takeRow() *pb.Row {
+	cursor := (*h)[0]
+	if len(cursor.rows) == 0 {
+		return nil
+	}
+	row := cursor.rows[0]
+	if cursor.rows = cursor.rows[1:]; cursor.isExhausted() {
+		heap.Pop(h)
+	} else {
+		heap.Fix(h, 0)
+	}
+	return row
 }
 
 func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
@@ -75,60 +118,76 @@ func (*scanOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
 
 func (scan *scanOperation) resume(g *Gateway, call *Call) {
 	g.startBindingCheck(call)
-	// The surplus of a half plus 4 rows covers the variance of hashed keys.
-	rowShare := scan.rowLimit*3/(2*len(scan.cursors)) + 4
+	// With hashed keys, a shard's rows in the page follow a Poisson distribution.
+	mean := float64(scan.rowLimit) / float64(len(scan.cursors))
+	rowShare := int(math.Ceil(mean + surplusDeviations*math.Sqrt(mean)))
 	byteShare := max(2*maxPageBytes/len(scan.cursors), minReadBytes)
 	for index := range scan.cursors {
 		scan.cursors[index].request = &call.requests[index]
-		scan.readRows(g, &scan.cursors[index], scan.bounds, rowShare, byteShare)
+		scan.readRows(g, &scan.cursors[index], scan.bounds, min(rowShare, scan.rowLimit), byteShare)
 	}
 }
 
 func (scan *scanOperation) readRows(g *Gateway, cursor *scanCursor, bounds *pb.KeyRange, rowLimit, byteLimit int) {
-	cursor.rowLimit = min(rowLimit, scan.rowLimit-len(scan.rows))
 	cursor.byteLimit = min(byteLimit, maxPageBytes-scan.byteCount)
-	g.startRead(cursor.request, &wire.Read{Range: bounds, RowLimit: uint32(cursor.rowLimit), ByteLimit: uint32(cursor.byteLimit)})
+	g.startRead(cursor.request, &wire.Read{Range: bounds, RowLimit: uint32(rowLimit), ByteLimit: uint32(cursor.byteLimit)})
 }
 
 func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
-	cursor := &scan.cursors[request.index]
-	cursor.rows, cursor.hasMore = result.Rows, result.More
-	if len(cursor.rows) > 0 {
-		heap.Push(&scan.nonEmpty, cursor)
-	} else if cursor.hasMore {
+	if len(result.Rows) == 0 && len(result.NextKey) > 0 {
 		g.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d returned an empty page that is not the last", request.shard))
 		return
 	}
+	cursor := &scan.cursors[request.index]
+	if len(cursor.rows) == 0 {
+		cursor.rows = result.Rows
+	} else {
+		cursor.rows = slices.Concat(cursor.rows, result.Rows)
+	}
+	cursor.nextKey = result.NextKey
+	cursor.receivedCount += len(result.Rows)
 	if request.call.pendingCount == 0 {
 		scan.mergeRows(g, request.call)
 	}
 }
 
-// mergeRows fills the page. It replies, or reads on from a shard whose next key is unknown.
+func (scan *scanOperation) hasRoom(rowCount, byteCount int) bool {
+	return rowCount < scan.rowLimit && byteCount < maxPageBytes
+}
+
+// mergeRows fills the page and replies, unless it reaches a row that has not been read.
 func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
-	var nextKey []byte
-	for len(scan.nonEmpty) > 0 {
-		cursor := scan.nonEmpty[0]
-		row := cursor.rows[0]
-		scan.rows, cursor.rows = append(scan.rows, row), cursor.rows[1:]
-		scan.byteCount += len(row.Key) + len(row.Value)
-		if len(cursor.rows) > 0 {
-			heap.Fix(&scan.nonEmpty, 0)
-		} else {
-			heap.Pop(&scan.nonEmpty)
-		}
-		if len(scan.rows) == scan.rowLimit || scan.byteCount >= maxPageBytes {
-			if cursor.hasMore || len(scan.nonEmpty) > 0 {
-				nextKey = kv.GetSuccessor(row.Key)
-			}
-			break
-		}
-		if len(cursor.rows) == 0 && cursor.hasMore {
-			rest := &pb.KeyRange{Start: kv.GetSuccessor(row.Key), End: scan.bounds.End}
-			scan.readRows(g, cursor, rest, cursor.rowLimit*refillGrowthFactor, cursor.byteLimit*refillGrowthFactor)
+	cursors := newCursorHeap(scan.cursors)
+	for len(cursors) > 0 && scan.hasRoom(len(scan.rows), scan.byteCount) {
+		row := cursors.takeRow()
+		if row == nil {
+			scan.refillCursors(g)
 			return
 		}
+		scan.rows = append(scan.rows, row)
+		scan.byteCount += len(row.Key) + len(row.Value)
 	}
-	call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: nextKey, ReadPoint: g.newReadPoint(call)}
+	call.response.Scan = &pb.ScanResponse{Rows: scan.rows, ReadPoint: g.newReadPoint(call)}
+	if len(cursors) > 0 {
+		call.response.Scan.NextKey = kv.GetSuccessor(scan.rows[len(scan.rows)-1].Key)
+	}
 	g.finishRead(call, false)
+}
+
+// refillCursors continues the merge on a copy of the cursors, and reads on from every
+// shard whose next key it reaches. Unread rows can only end the page earlier.
+func (scan *scanOperation) refillCursors(g *Gateway) {
+	copies := newCursorHeap(slices.Clone(scan.cursors))
+	for rowCount, byteCount := len(scan.rows), scan.byteCount; len(copies) > 0 && scan.hasRoom(rowCount, byteCount); rowCount++ {
+		if row := copies.takeRow(); row != nil {
+			byteCount += len(row.Key) + len(row.Value)
+			continue
+		}
+		cursor := &scan.cursors[copies[0].request.index]
+		heap.Pop(&copies)
+		// The shard is asked for twice the share of the rest that it had so far.
+		remainingCount := scan.rowLimit - rowCount
+		rowLimit := min(2*cursor.receivedCount*remainingCount/rowCount+2, remainingCount)
+		scan.readRows(g, cursor, &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, rowLimit, cursor.byteLimit*refillGrowthFactor)
+	}
 }

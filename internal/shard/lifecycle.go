@@ -116,6 +116,7 @@ func (w *Worker) finishChange(shard kv.ShardID) {
 // lastJob and closes the store in the background, and then calls done.
 func (r *replica) close(lastJob func() error, done func()) {
 	w := r.worker
+	r.startScans()
 	w.host.CloseReplica(r.raft)
 	delete(w.byShard, r.shard)
 	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })

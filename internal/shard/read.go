@@ -11,8 +11,6 @@ const (
 	defaultReadBytes = 4 << 20
 	// maxReadAheadKeyCount bounds the rows that one read loads at a time.
 	maxReadAheadKeyCount = 64
-	// maxJobCount refuses scans while a replica's background jobs pile up.
-	maxJobCount = 1024
 )
 
 // read is a wire.Read in progress.
@@ -130,36 +128,6 @@ func (rd *read) loadAhead() {
 	}
 	keys := rd.request.Keys[len(rd.result.Values):]
 	rd.replica.load(keys[:min(len(keys), maxReadAheadKeyCount)], rd.resume)
-}
-
-func (rd *read) scan() {
-	r, keyRange, at := rd.replica, toRange(rd.request.Range), rd.at
-	if rd.leader != nil {
-		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
-			rd.leader.waitForRelease(writer, rd.run)
-			return
-		}
-	}
-	if r.jobCount >= maxJobCount {
-		rd.fail(wire.Failure_FAILURE_OVERLOADED)
-		return
-	}
-	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.getByteLimit())
-	if !ok {
-		rd.fail(wire.Failure_FAILURE_EXPIRED)
-		return
-	}
-	r.runJob(func() error { return rd.setRows(scan.Run()) }, rd.finish)
-}
-
-func (rd *read) setRows(rows []kv.Row, more bool, err error) error {
-	converted := make([]plimsollv1.Row, len(rows))
-	rd.result.Rows, rd.result.More = make([]*plimsollv1.Row, len(rows)), more
-	for i, row := range rows {
-		converted[i].Key, converted[i].Value, converted[i].Version = row.Key, row.Value, uint64(row.Version)
-		rd.result.Rows[i] = &converted[i]
-	}
-	return err
 }
 
 func (rd *read) fail(failure wire.Failure) { rd.replica.worker.reject(rd.from, rd.request, failure) }

@@ -24,6 +24,7 @@ type replica struct {
 	leader *leader
 
 	loads       loadQueue
+	scans       []pendingScan
 	checkpoints checkpointSchedule
 	pins        []*pin
 	history     timestampHistory
@@ -138,6 +139,7 @@ func (r *replica) markDirty() {
 
 func (r *replica) flush() {
 	r.maybeStartLoad()
+	r.startScans()
 	if r.leader != nil {
 		r.leader.maybePropose()
 	}

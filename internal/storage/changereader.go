@@ -37,14 +37,14 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		}
 		reader.usesScan = true
 	}
-	rows, more, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, byteLimit)
+	rows, nextKey, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, byteLimit)
 	for _, row := range rows {
 		changes = reader.appendIfNewer(changes, row)
 	}
-	if more {
-		reader.start = kv.GetSuccessor(rows[len(rows)-1].Key)
+	if nextKey != nil {
+		reader.start = nextKey
 	}
-	return changes, more, err
+	return changes, nextKey != nil, err
 }
 
 func (reader *ChangeReader) readListedKeys(byteLimit int) (changes []Change, more bool, err error) {

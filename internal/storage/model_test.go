@@ -243,10 +243,14 @@ func (model *storeModel) beginScan(t *rapid.T) {
 	}
 	scan, _ := model.store.NewScan(r, at, rowLimit, byteLimit)
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
-		rows, more, err := scan.Run()
+		rows, nextKey, err := scan.Run()
 		requireNoError(t, err)
 		requireEqual(t, "Scan rows", rows, all[:expectedCount])
-		requireEqual(t, "Scan more", more, expectedCount < len(all))
+		var expectedNextKey []byte
+		if expectedCount < len(all) {
+			expectedNextKey = all[expectedCount].Key
+		}
+		requireEqual(t, "Scan next key", nextKey, expectedNextKey)
 	})
 }
 

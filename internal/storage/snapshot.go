@@ -8,6 +8,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+// These limits bound the memory that a scan allocates for rows that may not exist.
+const (
+	maxPreallocatedRowCount = 32
+	maxPreallocatedBytes    = 8 << 10
+)
+
 // Snapshot is the immutable state of a replica at one timestamp. It is safe for
 // concurrent use, its reads block, and checkpoints do not affect it. It retains
 // the delta as of its creation and the base rows that are overwritten later.
@@ -107,23 +113,30 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 	return row, true, nil
 }
 
-// Scan returns the first rows of r, and whether r has more. It stops at rowLimit
-// rows or once keys and values reach byteLimit; a limit of zero is no limit.
-func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, more bool, err error) {
+// Scan returns the first rows of r, and the key of the next row or nil. It stops at
+// rowLimit rows or once keys and values reach byteLimit; a limit of zero is no limit.
+func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, nextKey []byte, err error) {
 	var copier rowCopier
 	byteCount := 0
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
-		if more = rowLimit > 0 && len(rows) >= rowLimit || byteLimit > 0 && byteCount >= byteLimit; more {
+		if rowLimit > 0 && len(rows) >= rowLimit || byteLimit > 0 && byteCount >= byteLimit {
+			nextKey = bytes.Clone(row.Key)
 			return false
+		}
+		if rows == nil {
+			// The first row predicts the size of the next few.
+			rowBytes := len(row.Key) + len(row.Value)
+			rowCount := max(min(rowLimit, maxPreallocatedRowCount, maxPreallocatedBytes/max(rowBytes, 1)), 1)
+			rows, copier.buffer = make([]kv.Row, 0, rowCount), make([]byte, 0, rowCount*rowBytes)
 		}
 		rows = append(rows, copier.copyRow(row))
 		byteCount += len(row.Key) + len(row.Value)
 		return true
 	})
 	if err != nil {
-		return nil, false, err
+		return nil, nil, err
 	}
-	return rows, more, nil
+	return rows, nextKey, nil
 }
 
 // visitRows merges the base and the delta within r until visit returns false. A
@@ -179,7 +192,7 @@ func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit, byteLimit int) (*
 }
 
 // Run reads the rows. It blocks.
-func (scan *Scan) Run() (rows []kv.Row, more bool, err error) {
+func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
 	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.byteLimit)
 }

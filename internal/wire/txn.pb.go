@@ -368,7 +368,8 @@ type ReadResult struct {
 	// For a prefix of Read.keys; all of them unless byte_limit was reached.
 	Values []*plimsollv1.Value `protobuf:"bytes,4,rep,name=values,proto3" json:"values,omitempty"`
 	Rows   []*plimsollv1.Row   `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`
-	More   bool                `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`
+	// The key of the row after rows. Empty if the range has no more.
+	NextKey []byte `protobuf:"bytes,6,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// The remaining fields describe the snapshot of a bound read.
 	Timestamp        uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	LeaderToken      uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
@@ -442,11 +443,11 @@ func (x *ReadResult) GetRows() []*plimsollv1.Row {
 	return nil
 }
 
-func (x *ReadResult) GetMore() bool {
+func (x *ReadResult) GetNextKey() []byte {
 	if x != nil {
-		return x.More
+		return x.NextKey
 	}
-	return false
+	return nil
 }
 
 func (x *ReadResult) GetTimestamp() uint64 {
@@ -1530,7 +1531,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
-	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xc8\x02\n" +
+	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xcf\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1538,8 +1539,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x120\n" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12*\n" +
 	"\x06values\x18\x04 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x12$\n" +
-	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x12\n" +
-	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1c\n" +
+	"\x04rows\x18\x05 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\x12\x19\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
 	"\fleader_token\x18\b \x01(\x06R\vleaderToken\x12,\n" +
 	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\"\x8a\x02\n" +
