@@ -57,6 +57,24 @@ func TestEpochsIncreaseAcrossFailures(t *testing.T) {
 	}
 }
 
+func TestElectionOnSlowDisksTakesOneTerm(t *testing.T) {
+	const writeDuration = 400 * time.Millisecond
+	s := newSite(t, config.Primary, 3)
+	previous := s.getLeader()
+	previous.isPaused = true
+	for _, n := range s.nodes {
+		n.isLogStalled = true
+	}
+	// The survivors' writes complete in turn.
+	for index := range 10 {
+		s.advance(writeDuration / 2)
+		s.nodes[1+index%2].log.Sync()
+	}
+	if term, expected := s.getLeader().agent.leader.term, previous.agent.leader.term+1; term != expected {
+		t.Fatalf("the new leader's term is %d, expected %d", term, expected)
+	}
+}
+
 func TestStandbyIssuesNoEpoch(t *testing.T) {
 	if epoch := newSite(t, config.Standby, 3).fetchEpoch(); epoch != 0 {
 		t.Fatalf("a standby issued epoch %d", epoch)

@@ -15,8 +15,8 @@ const (
 	leaderSilenceTimeout = 1500 * time.Millisecond
 	// campaignStagger separates the campaigns of consecutive voters.
 	campaignStagger = 60 * time.Millisecond
-	// campaignTimeout is the time allowed for one election. It doubles with each
-	// term that elects nobody, so that slow disks cannot prevent elections.
+	// campaignTimeout is the time allowed for one election, apart from this node's log write.
+	// It doubles with each term that elects nobody, so that a slow peer cannot prevent elections.
 	campaignTimeout       = 150 * time.Millisecond
 	maxCampaignDoublings  = 4
 	deferredPreVoteExpiry = 300 * time.Millisecond
@@ -34,6 +34,8 @@ type electionState struct {
 	// failure detector is often a moment ahead of ours.
 	deferredPreVote *wire.Raft
 	deferredAt      time.Duration
+	// pendingVoteCount is the number of writes of a new term or vote that are not durable yet.
+	pendingVoteCount int
 }
 
 func (r *Replica) recordLeaderContact() {
@@ -70,7 +72,7 @@ func (r *Replica) maybeCampaign() {
 	if !r.election.isScheduled {
 		r.election.isScheduled, r.election.nextCampaign = true, now+r.getCampaignDelay()
 	}
-	if now >= r.election.nextCampaign {
+	if now >= r.election.nextCampaign && r.election.pendingVoteCount == 0 {
 		// Campaign returns no error for a local request.
 		_ = r.raft.Campaign()
 		r.refreshStatus()
@@ -87,6 +89,16 @@ func (r *Replica) deferCampaign() {
 	timeout := campaignTimeout << min(failedTermCount, maxCampaignDoublings)
 	jitter := time.Duration(r.host.env.Random() % uint64(timeout/2))
 	r.election.isScheduled, r.election.nextCampaign = true, r.host.env.Now()+timeout+jitter+r.getCampaignDelay()
+}
+
+// finishVoteWrite restarts the election's timeout once this replica's term or vote is
+// durable. It adds writeDuration, because a peer's write may have to wait for an earlier one.
+func (r *Replica) finishVoteWrite(writeDuration time.Duration) {
+	r.election.pendingVoteCount--
+	if r.election.isScheduled {
+		r.deferCampaign()
+		r.election.nextCampaign += min(writeDuration, campaignTimeout<<maxCampaignDoublings)
+	}
 }
 
 // getCampaignDelay returns one campaignStagger per voter that is preferred to this one.

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,9 @@ type pendingWrite struct {
 	responses []*raftpb.Message
 	// commitsMembership means that the write has the commit index of a membership change.
 	commitsMembership bool
+	// changesVote means that the write has a new term or vote. startedAt is set only then.
+	changesVote bool
+	startedAt   time.Duration
 }
 
 // processReady performs all work that the library has pending.
@@ -51,9 +55,9 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 	if request.Term != nil {
 		state = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
 	}
-	mustWrite := len(request.Entries) > 0 || state.Term != r.loggedState.Term || state.Vote != r.loggedState.Vote
+	changesVote := state.Term != r.loggedState.Term || state.Vote != r.loggedState.Vote
 	r.loggedState = state
-	if !mustWrite {
+	if len(request.Entries) == 0 && !changesVote {
 		if len(r.writes) == 0 {
 			r.deliverResponses(request.Responses)
 			return
@@ -69,7 +73,12 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 	}
 	r.host.updates = append(r.host.updates, update)
 	r.host.writers = append(r.host.writers, r)
-	r.writes = append(r.writes, pendingWrite{entries: request.Entries, responses: request.Responses})
+	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
+	if changesVote {
+		write.startedAt = r.host.env.Now()
+		r.election.pendingVoteCount++
+	}
+	r.writes = append(r.writes, write)
 }
 
 // completeWrite is called when the oldest pending write has become durable.
@@ -80,6 +89,9 @@ func (r *Replica) completeWrite() {
 	write := r.writes[0]
 	r.writes[0] = pendingWrite{}
 	r.writes = r.writes[1:]
+	if write.changesVote {
+		r.finishVoteWrite(r.host.env.Now() - write.startedAt)
+	}
 	r.log.appendDurable(write.entries)
 	r.deliverResponses(write.responses)
 }
