@@ -22,6 +22,7 @@ type base struct {
 	fs            vfs.FS
 	directory     string
 	db            *pebble.DB
+	scheduler     *schedulerClient
 	writerOptions sstable.WriterOptions
 
 	usesLastLevelFilters atomic.Bool
@@ -125,6 +126,7 @@ func (b *base) refreshAfterWrite() {
 func (b *base) adaptToSize(metrics *pebble.Metrics) {
 	b.tableBytes.Store(metrics.Total().TablesSize)
 	b.readCompaction.setRunCount(metrics.ReadAmp())
+	b.scheduler.setBehind(metrics.Levels[0].Sublevels >= behindRunCount)
 	b.chooseFilterUse(metrics)
 }
 

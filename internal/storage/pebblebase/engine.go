@@ -54,7 +54,7 @@ type Options struct {
 	// takes time in proportion to the data, and needs the keys that changed meanwhile.
 	DiffBudgetPercent int64
 	// CompactionConcurrency bounds the compactions of all shards together. The
-	// default is a quarter of GOMAXPROCS, between 1 and 4.
+	// default is a quarter of GOMAXPROCS, between 1 and 4. It doubles while a shard is behind.
 	CompactionConcurrency int
 	Logger                *slog.Logger
 	// OnFailure is called from any goroutine when background work fails or finds

@@ -19,6 +19,8 @@ const (
 	// to compactionRunSpread, so that shards with equal load compact at different times.
 	compactionRunCount  = 14
 	compactionRunSpread = 7
+	// behindRunCount is the depth of L0 at which a shard's compactions get priority.
+	behindRunCount = 28
 	// stallRunCount is the depth of L0 at which batches wait for compactions.
 	// Pebble itself never stalls an ingestion.
 	stallRunCount = 48
@@ -36,7 +38,7 @@ const (
 	syncIntervalBytes = 512 << 10
 )
 
-func (engine *Engine) newPebbleOptions(shard kv.ShardID) *pebble.Options {
+func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.CompactionScheduler) *pebble.Options {
 	options := &pebble.Options{
 		FS:        engine.options.FS,
 		Cache:     engine.cache,
@@ -61,7 +63,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { engine.reportFailure(info.Details) },
 		},
 	}
-	options.Experimental.CompactionScheduler = engine.scheduler.newClient()
+	options.Experimental.CompactionScheduler = scheduler
 	// Pebble's default hands a scan to the kernel's read-ahead, which may be many MiB.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)

@@ -16,6 +16,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 	b := &base{
 		engine:    engine,
 		shard:     shard,
+		scheduler: engine.scheduler.newClient(),
 		fs:        engine.options.FS,
 		directory: engine.getShardDirectory(shard),
 		views:     map[*view]struct{}{},
@@ -31,7 +32,7 @@ func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 	if err != nil {
 		return nil, err
 	}
-	options := engine.newPebbleOptions(shard)
+	options := engine.newPebbleOptions(shard, b.scheduler)
 	if b.db, err = pebble.Open(b.getPath(rowsName), options); err != nil {
 		return nil, err
 	}

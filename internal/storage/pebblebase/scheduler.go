@@ -10,13 +10,15 @@ import (
 // compactionScheduler bounds the compactions of all databases of a node, and
 // grants them first come, first served. Shards fill at the same rate, so without
 // it they would all compact at once and take every core from transactions.
+// While a database is behind, it goes first and twice as many compactions may run.
 type compactionScheduler struct {
 	concurrency int
 
 	mutex sync.Mutex
 	// changed is signaled on every change of the fields below.
-	changed   *sync.Cond
-	freeCount int
+	changed *sync.Cond
+	// runningCount includes an offer.
+	runningCount, behindCount int
 	// waiting holds each client at most once.
 	waiting []*schedulerClient
 	// offered is the client whose database the granting goroutine is calling.
@@ -25,7 +27,7 @@ type compactionScheduler struct {
 }
 
 func newCompactionScheduler(concurrency int) *compactionScheduler {
-	scheduler := &compactionScheduler{concurrency: concurrency, freeCount: concurrency}
+	scheduler := &compactionScheduler{concurrency: concurrency}
 	scheduler.changed = sync.NewCond(&scheduler.mutex)
 	go scheduler.grantCompactions()
 	return scheduler
@@ -44,7 +46,7 @@ func (scheduler *compactionScheduler) stop() { scheduler.update(func() { schedul
 func (scheduler *compactionScheduler) countPending() int {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
-	return scheduler.concurrency - scheduler.freeCount + len(scheduler.waiting)
+	return scheduler.runningCount + len(scheduler.waiting)
 }
 
 func (scheduler *compactionScheduler) grantCompactions() {
@@ -54,7 +56,7 @@ func (scheduler *compactionScheduler) grantCompactions() {
 		accepted := isWaiting && client.db.Schedule(client)
 		scheduler.update(func() {
 			if scheduler.offered = nil; !accepted {
-				scheduler.freeCount++
+				scheduler.runningCount--
 			}
 		})
 	}
@@ -65,9 +67,15 @@ func (scheduler *compactionScheduler) takeNextClient() *schedulerClient {
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	for !scheduler.stopped {
-		if scheduler.freeCount > 0 && len(scheduler.waiting) > 0 {
-			scheduler.freeCount--
-			scheduler.offered, scheduler.waiting = scheduler.waiting[0], scheduler.waiting[1:]
+		limit := scheduler.concurrency
+		if scheduler.behindCount > 0 {
+			limit *= 2
+		}
+		if scheduler.runningCount < limit && len(scheduler.waiting) > 0 {
+			index := max(slices.IndexFunc(scheduler.waiting, func(client *schedulerClient) bool { return client.isBehind }), 0)
+			scheduler.runningCount++
+			scheduler.offered = scheduler.waiting[index]
+			scheduler.waiting = slices.Delete(scheduler.waiting, index, index+1)
 			return scheduler.offered
 		}
 		scheduler.changed.Wait()
@@ -81,6 +89,7 @@ type schedulerClient struct {
 	scheduler    *compactionScheduler
 	db           pebble.DBForCompaction
 	isRegistered bool
+	isBehind     bool
 }
 
 func (scheduler *compactionScheduler) newClient() *schedulerClient {
@@ -94,11 +103,24 @@ func (client *schedulerClient) enqueue() {
 	}
 }
 
+// setBehind records whether the database approaches the depth that stalls its checkpoints.
+func (client *schedulerClient) setBehind(isBehind bool) {
+	client.scheduler.update(func() {
+		if client.isBehind {
+			client.scheduler.behindCount--
+		}
+		if client.isBehind = isBehind; isBehind {
+			client.scheduler.behindCount++
+		}
+	})
+}
+
 func (client *schedulerClient) Register(_ int, db pebble.DBForCompaction) {
 	client.scheduler.update(func() { client.db, client.isRegistered = db, true })
 }
 
 func (client *schedulerClient) Unregister() {
+	client.setBehind(false)
 	scheduler := client.scheduler
 	scheduler.update(func() {
 		client.isRegistered = false
@@ -118,7 +140,7 @@ func (client *schedulerClient) TrySchedule() (bool, pebble.CompactionGrantHandle
 // Done queues the database again, because one compaction may make another due.
 func (client *schedulerClient) Done() {
 	client.scheduler.update(func() {
-		client.scheduler.freeCount++
+		client.scheduler.runningCount--
 		client.enqueue()
 	})
 }
