@@ -33,7 +33,7 @@ break_rule() {
 }
 
 break_rule "T1 join the fetch in flight" gateway/epoch.go \
-	'{ g.epochs.waiting.pushBack(' '{ if g.epochs.isInFlight { g.epochs.served.pushBack(&call.waitLink, call); return }; g.epochs.waiting.pushBack('
+	'{ g.epochs.waiting.pushBack(' '{ if g.epochs.countInFlight() > 0 { g.epochs.getFetch(g.epochs.sequence).calls.pushBack(&call.waitLink, call); return }; g.epochs.waiting.pushBack('
 break_rule "T1 trust the sequencer without a majority" gateway/epoch.go \
 	'> len(leader.Voters)/2' '> 0'
 break_rule "T1 a late prepare has an old epoch" gateway/early.go \

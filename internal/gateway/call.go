@@ -185,9 +185,10 @@ func (g *Gateway) recordLatency(call *Call, histogram *Histogram, indicatesLoad 
 
 // describeWait names what call is waiting for, for its timeout error.
 func (g *Gateway) describeWait(call *Call) string {
-	switch call.waitLink.list {
-	case &g.epochs.waiting, &g.epochs.served:
+	if g.epochs.isAwaited(call) {
 		return "the sequencer"
+	}
+	switch call.waitLink.list {
 	case &g.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"
 	case &g.lagWaiters:

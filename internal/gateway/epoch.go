@@ -20,6 +20,11 @@ const (
 	// busyCallCount is the number of calls past their fetch from which a gateway is
 	// busy. Their results then start a postponed fetch long before the next tick.
 	busyCallCount = 32
+	// With one fetch at a time, a call would wait for the rest of the previous fetch
+	// first. So a fetch that has taken overlapDelay no longer holds back the next.
+	overlapDelay = 1500 * time.Microsecond
+	// maxFetchCount is a power of two, because sequence numbers may wrap around.
+	maxFetchCount = 4
 	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
 	transactionIDLifetime = 10 * time.Second
 )
@@ -30,23 +35,34 @@ type epochSample struct {
 	time  time.Duration
 }
 
-// epochFetcher has at most one fetch in flight. A fetch serves the calls and
-// workers that were waiting when it was first sent (T1). A retransmission keeps
-// the sequence number, so a round trip of any length completes.
-type epochFetcher struct {
-	waiting, served               list[Call]
-	waitingWorkers, servedWorkers []*wire.FreshEpochRequest
-	// These commits have sent all but their late prepares.
-	waitingCommits, servedCommits []*commitOperation
+// epochFetch serves the calls and workers that were waiting when it was first sent (T1).
+type epochFetch struct {
+	calls   list[Call]
+	workers []*wire.FreshEpochRequest
+	commits []*commitOperation
 
-	isInFlight          bool
-	sequence            uint64
-	startTime, sendTime time.Duration
+	startTime     time.Duration
+	startWallTime int64
+	responses     []*wire.EpochResponse
+}
+
+// epochFetcher tracks the fetches in flight. The result of one also serves the
+// earlier ones. A retransmission keeps the sequence number, so a round trip of
+// any length completes.
+type epochFetcher struct {
+	waiting        list[Call]
+	waitingWorkers []*wire.FreshEpochRequest
+	// waitingCommits have sent all but their late prepares.
+	waitingCommits []*commitOperation
+
+	// The fetches in (servedSequence, sequence] are in flight. While a fetch
+	// resumes its calls, servedSequence is its number.
+	servedSequence, sequence uint64
+	fetches                  [maxFetchCount]epochFetch
+	sendTime                 time.Duration
 	// busyInterval is the minimum time between the fetches of a busy gateway.
 	busyInterval        time.Duration
-	startWallTime       int64
 	unansweredTickCount int
-	responses           []*wire.EpochResponse
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
 	isPaused bool
 
@@ -56,6 +72,22 @@ type epochFetcher struct {
 	history []epochSample
 	// expired is an epoch that was issued at least transactionIDLifetime ago.
 	expired kv.Epoch
+}
+
+func (f *epochFetcher) getFetch(sequence uint64) *epochFetch {
+	return &f.fetches[sequence%maxFetchCount]
+}
+
+func (f *epochFetcher) countInFlight() uint64 { return f.sequence - f.servedSequence }
+
+// isAwaited reports whether call waits for an epoch.
+func (f *epochFetcher) isAwaited(call *Call) bool {
+	for index := range f.fetches {
+		if call.waitLink.list == &f.fetches[index].calls {
+			return true
+		}
+	}
+	return call.waitLink.list == &f.waiting
 }
 
 func (f *epochFetcher) countWaitingCalls() int { return f.waiting.length + len(f.waitingCommits) }
@@ -76,33 +108,37 @@ func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
 	f.waitingWorkers = append(f.waitingWorkers, request)
 }
 
-// serveDueWorkers assigns the requests that are due to the fetch that is starting.
-func (f *epochFetcher) serveDueWorkers() {
+// assignDueWorkers moves the requests that are due to fetch, which is starting.
+func (f *epochFetcher) assignDueWorkers(fetch *epochFetch) {
 	f.waitingWorkers = slices.DeleteFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
-		isDue := request.NotBefore <= int64(f.startTime)
+		isDue := request.NotBefore <= int64(fetch.startTime)
 		if isDue {
-			f.servedWorkers = append(f.servedWorkers, request)
+			fetch.workers = append(fetch.workers, request)
 		}
 		return isDue
 	})
 }
 
-// reset forgets the timeline's epochs and the fetch in flight. Workers keep waiting.
+// reset forgets the timeline's epochs and the fetches in flight. Workers keep waiting.
 func (f *epochFetcher) reset() {
-	newerRequests := f.waitingWorkers
-	f.waitingWorkers, f.servedWorkers = f.servedWorkers, nil
-	for _, request := range newerRequests {
+	var requests []*wire.FreshEpochRequest
+	for f.countInFlight() > 0 {
+		f.servedSequence++
+		fetch := f.getFetch(f.servedSequence)
+		requests, fetch.workers, fetch.commits = append(requests, fetch.workers...), nil, nil
+	}
+	requests, f.waitingWorkers = append(requests, f.waitingWorkers...), nil
+	for _, request := range requests {
 		f.addWorkerRequest(request)
 	}
-	f.isInFlight, f.unansweredTickCount = false, 0
+	f.unansweredTickCount, f.waitingCommits = 0, nil
 	f.newest, f.history, f.expired = 0, nil, 0
-	f.waitingCommits, f.servedCommits = nil, nil
 }
 
 // addResponse returns the leader's response once a majority of its voters has
 // reported no higher term, and nil until then. Every response was created after
 // the fetch began, so no later leader had issued an epoch by then.
-func (f *epochFetcher) addResponse(response *wire.EpochResponse) *wire.EpochResponse {
+func (f *epochFetch) addResponse(response *wire.EpochResponse) *wire.EpochResponse {
 	// Within a term, a leader's later response may name other voters, so it replaces the earlier one.
 	index := slices.IndexFunc(f.responses, func(known *wire.EpochResponse) bool {
 		return known.ReplicaId == response.ReplicaId && known.Term == response.Term
@@ -120,7 +156,7 @@ func (f *epochFetcher) addResponse(response *wire.EpochResponse) *wire.EpochResp
 	return nil
 }
 
-func (f *epochFetcher) countConfirmations(leader *wire.EpochResponse) (count int) {
+func (f *epochFetch) countConfirmations(leader *wire.EpochResponse) (count int) {
 	for _, voter := range leader.Voters {
 		if slices.ContainsFunc(f.responses, func(response *wire.EpochResponse) bool {
 			return response.ReplicaId == voter && response.Term <= leader.Term
@@ -148,23 +184,25 @@ func (g *Gateway) awaitFreshEpoch(call *Call) { g.epochs.waiting.pushBack(&call.
 func (g *Gateway) isFetchDue() bool {
 	f := &g.epochs
 	isBusy := g.overload.callCount-f.countWaitingCalls() >= busyCallCount
-	return f.hasDemand(g.env.Now()) && (!isBusy || g.env.Now()-f.startTime >= f.busyInterval)
+	elapsed := g.env.Now() - f.getFetch(f.sequence).startTime
+	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= overlapDelay
+	return mayStart && (!isBusy || elapsed >= f.busyInterval) && f.hasDemand(g.env.Now())
 }
 
 func (g *Gateway) startEpochFetch() {
 	f := &g.epochs
-	if f.isInFlight || !g.getRole().IsPrimary() {
+	if !g.getRole().IsPrimary() {
 		return
 	}
-	f.isInFlight, f.startTime, f.responses = true, g.env.Now(), f.responses[:0]
-	f.startWallTime = g.env.WallTime().UnixNano()
 	f.sequence++
+	fetch := f.getFetch(f.sequence)
+	fetch.startTime, fetch.startWallTime, fetch.responses = g.env.Now(), g.env.WallTime().UnixNano(), fetch.responses[:0]
 	f.waiting.drain(func(call *Call) {
-		f.served.pushBack(&call.waitLink, call)
+		fetch.calls.pushBack(&call.waitLink, call)
 		g.announceBoundRead(call)
 	})
-	f.servedCommits, f.waitingCommits = f.waitingCommits, f.servedCommits
-	f.serveDueWorkers()
+	fetch.commits, f.waitingCommits = f.waitingCommits, fetch.commits
+	f.assignDueWorkers(fetch)
 	g.sendEpochRequest()
 }
 
@@ -180,7 +218,7 @@ func (g *Gateway) tickEpochFetch() {
 	f := &g.epochs
 	f.isPaused = false
 	switch elapsed := g.env.Now() - f.sendTime; {
-	case f.isInFlight:
+	case f.countInFlight() > 0:
 		f.unansweredTickCount++
 		if elapsed >= epochRetransmitInterval {
 			g.sendEpochRequest()
@@ -192,34 +230,42 @@ func (g *Gateway) tickEpochFetch() {
 
 func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	f := &g.epochs
-	if !f.isInFlight || response.Sequence != f.sequence {
+	if f.sequence-response.Sequence >= f.countInFlight() {
 		return
 	}
-	leader := f.addResponse(response)
+	answered := f.getFetch(response.Sequence)
+	leader := answered.addResponse(response)
 	if leader == nil {
 		return
 	}
-	f.isInFlight, f.unansweredTickCount, g.isCutOff = false, 0, false
-	for _, request := range f.servedWorkers {
+	f.unansweredTickCount, g.isCutOff = 0, false
+	if f.isPaused = leader.Timeline != g.getTimeline(); !f.isPaused {
+		f.recordEpoch(kv.Epoch(leader.Epoch), g.env.Now())
+		g.publishedEpoch.Store(uint64(f.newest))
+		g.lag.addSample(epochSample{kv.Epoch(leader.Epoch), answered.startTime})
+	}
+	for f.servedSequence != response.Sequence {
+		f.servedSequence++
+		g.serveFetch(f.getFetch(f.servedSequence), leader, answered.startWallTime)
+	}
+}
+
+// serveFetch empties fetch with leader's answer to it or to a later fetch, which was sent at wallTime.
+func (g *Gateway) serveFetch(fetch *epochFetch, leader *wire.EpochResponse, wallTime int64) {
+	for _, request := range fetch.workers {
 		g.env.Send(g.config.NodeID, &wire.FreshEpoch{
-			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: f.startWallTime,
+			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: wallTime,
 		})
 	}
-	f.servedWorkers = f.servedWorkers[:0]
-	if leader.Timeline != g.getTimeline() {
-		f.isPaused = true
-		f.served.drain(g.awaitFreshEpoch)
-		f.waitingCommits, f.servedCommits = append(f.waitingCommits, f.servedCommits...), nil
-		return
+	if f, epoch := &g.epochs, kv.Epoch(leader.Epoch); f.isPaused {
+		fetch.calls.drain(g.awaitFreshEpoch)
+		f.waitingCommits = append(f.waitingCommits, fetch.commits...)
+	} else {
+		for _, commit := range fetch.commits {
+			commit.sendLatePrepares(g, epoch)
+		}
+		fetch.calls.drain(func(call *Call) { g.useFreshEpoch(call, epoch) })
 	}
-	epoch := kv.Epoch(leader.Epoch)
-	f.recordEpoch(epoch, g.env.Now())
-	g.publishedEpoch.Store(uint64(f.newest))
-	g.lag.addSample(epochSample{epoch, f.startTime})
-	for _, commit := range f.servedCommits {
-		commit.sendLatePrepares(g, epoch)
-	}
-	clear(f.servedCommits)
-	f.servedCommits = f.servedCommits[:0]
-	f.served.drain(func(call *Call) { g.useFreshEpoch(call, epoch) })
+	clear(fetch.commits)
+	fetch.workers, fetch.commits = fetch.workers[:0], fetch.commits[:0]
 }

@@ -113,3 +113,25 @@ func TestOnlyBusyGatewayPostponesFetch(t *testing.T) {
 	h.advance(actor.TickInterval)
 	takeMessages[*wire.Prepare](h, 1)
 }
+
+func TestOverlappingFetchServesItsOwnAndEarlierCalls(t *testing.T) {
+	h := newHarness(t)
+	var results []*reply
+	var sequences []uint64
+	for range 3 {
+		results = append(results, h.submitWithoutEpoch(newBegin(nil)))
+		sequences = append(sequences, takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence)
+		h.env.Advance(h.gateway, actor.TickInterval)
+	}
+	answer := func(sequence, epoch uint64) {
+		h.deliver(1, &wire.EpochResponse{Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: epoch, Voters: []uint64{1}, Timeline: testTimeline})
+	}
+	answer(sequences[1], 201)
+	answer(sequences[0], 200)
+	for _, result := range results[:2] {
+		requireEqual(t, "epoch", result.GetBegin().GetReadPoint().GetTimestamp()>>16, 201)
+	}
+	h.requirePending(results[2])
+	answer(sequences[2], 202)
+	requireEqual(t, "last epoch", results[2].GetBegin().GetReadPoint().GetTimestamp()>>16, 202)
+}

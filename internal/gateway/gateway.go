@@ -117,8 +117,9 @@ func New(env actor.Env, config Config) *Gateway {
 		transactions: make(map[kv.TxnID]*transaction),
 		// Random starting values keep answers to an earlier process from matching.
 		nextRequestID: env.Random(),
-		epochs:        epochFetcher{sequence: env.Random()},
 	}
+	g.epochs.sequence = env.Random()
+	g.epochs.servedSequence = g.epochs.sequence
 	g.topologyVersion.Store(env.Random() >> 32)
 	g.publishTopology()
 	return g

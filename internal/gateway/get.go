@@ -123,7 +123,7 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
 	get.lockedCount = 1
 	request := &call.requests[0]
-	read := &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: g.epochs.sequence, ReadPendingWrites: get.readsPendingWrites}
+	read := &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: g.epochs.servedSequence, ReadPendingWrites: get.readsPendingWrites}
 	if get.lockOwner == 0 {
 		g.startRead(request, read)
 		return
