@@ -43,6 +43,8 @@ type health struct {
 	socketReadCount  atomic.Uint64
 	probeOutstanding atomic.Bool
 	handshakeDone    atomic.Bool
+	// hasResponded is set by any response but a probe's, and cleared every refreshTicks.
+	hasResponded atomic.Bool
 	// successCount is the number of successful responses since the last tick.
 	successCount atomic.Int64
 	// While remainingAvoidTicks is positive, other nodes are preferred.
@@ -66,6 +68,9 @@ type health struct {
 func (h *health) isAvoided() bool { return h.remainingAvoidTicks.Load() > 0 }
 
 func (h *health) recordResponse(response *pb.Response) {
+	if !h.hasResponded.Load() {
+		h.hasResponded.Store(true)
+	}
 	switch response.Error.GetCode() {
 	case pb.Error_CODE_UNSPECIFIED:
 		h.consecutiveFailureCount = 0
@@ -110,7 +115,9 @@ func (conn *connection) tick(refresh bool) {
 	if conn.silentTicks > 0 && conn.probeOutstanding.Load() {
 		conn.checkProbeTimeout()
 	}
-	if refresh || tickCount%refreshTicks == 0 || (pendingCount > 0 && conn.silentTicks >= probeAfterTicks) {
+	// A response also brings the epoch and the topology's version.
+	isRefreshDue := tickCount%refreshTicks == 0 && !conn.hasResponded.Swap(false)
+	if refresh || isRefreshDue || (pendingCount > 0 && conn.silentTicks >= probeAfterTicks) {
 		conn.sendProbe()
 	}
 }

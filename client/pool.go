@@ -10,8 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
@@ -54,6 +52,9 @@ type pool struct {
 	mutex        sync.Mutex
 	nodes        map[string]*node
 	deploymentID string
+	// members is the latest member list. Topologies with an equal one share it, so that
+	// a leader change, which every node reports, does not cost the cube of the node count.
+	members []*pb.NodeAddress
 	// superseded holds every timeline that is known to have a descendant.
 	superseded map[uint64]bool
 }
@@ -144,12 +145,14 @@ func (p *pool) recordTopology(n *node, response *pb.Response) error {
 	if topology.DeploymentId != p.deploymentID {
 		return fmt.Errorf("belongs to deployment %q, expected %q", topology.DeploymentId, p.deploymentID)
 	}
-	// The epoch changes all the time, and is taken from every BatchResponse.
-	topology.Epoch = 0
-	if proto.Equal(topology, n.topology) {
+	if hasSameRoutes(topology, n.topology) {
 		return nil
 	}
-	n.topology, n.failure = proto.CloneOf(topology), nil
+	n.topology, n.failure = topology.CloneVT(), nil
+	if hasSameMembers(topology.Nodes, p.members) {
+		n.topology.Nodes = p.members
+	}
+	p.members = n.topology.Nodes
 	for index := range len(topology.Timelines) - 1 {
 		p.superseded[topology.Timelines[index]] = true
 	}
@@ -159,15 +162,32 @@ func (p *pool) recordTopology(n *node, response *pb.Response) error {
 	return nil
 }
 
+// hasSameRoutes ignores the epoch, which changes all the time and is taken from every BatchResponse.
+func hasSameRoutes(next, previous *pb.GetTopologyResponse) bool {
+	return previous != nil && next.NodeId == previous.NodeId && next.Role == previous.Role && slices.Equal(next.Timelines, previous.Timelines) &&
+		slices.Equal(next.ShardLeaders, previous.ShardLeaders) && hasSameMembers(next.Nodes, previous.Nodes)
+}
+
+func hasSameMembers(left, right []*pb.NodeAddress) bool {
+	return slices.EqualFunc(left, right, func(a, b *pb.NodeAddress) bool {
+		return a.Id == b.Id && a.Site == b.Site && a.ClientAddress == b.ClientAddress
+	})
+}
+
 // updateMembership connects to the listed nodes, and forgets the disconnected
 // ones that no node lists. The caller holds the mutex.
 func (p *pool) updateMembership() {
 	connectedIDs := make(map[uint32]bool)
 	listedIDs := make(map[string]uint32)
+	// isVisited identifies a shared member list by its first element.
+	isVisited := make(map[*pb.NodeAddress]bool)
 	for _, n := range p.nodes {
 		connectedIDs[n.topology.GetNodeId()] = true
-		for _, member := range n.topology.GetNodes() {
-			listedIDs[member.ClientAddress] = member.Id
+		if members := n.topology.GetNodes(); len(members) > 0 && !isVisited[members[0]] {
+			isVisited[members[0]] = true
+			for _, member := range members {
+				listedIDs[member.ClientAddress] = member.Id
+			}
 		}
 	}
 	for address, id := range listedIDs {

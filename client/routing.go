@@ -79,7 +79,7 @@ func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) si
 	site := siteRoutes{timeline: selectTimeline(nodes, preferredTimeline), leaders: make([]*connection, shardCount)}
 	// A node that is cut off from its peers may still claim its shards, so the
 	// claim that the most nodes confirm wins.
-	confirmationCounts := make([]int, shardCount)
+	claimantIDs := make([]uint32, shardCount)
 	for _, n := range nodes {
 		if getTimeline(n.topology) != site.timeline {
 			continue
@@ -89,8 +89,8 @@ func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) si
 			if leaderID != n.topology.NodeId {
 				continue
 			}
-			if count := countConfirmations(nodes, shard, leaderID); count > confirmationCounts[shard] {
-				site.leaders[shard], confirmationCounts[shard] = n.conn, count
+			if rivalID := claimantIDs[shard]; rivalID == 0 || countConfirmations(nodes, shard, leaderID) > countConfirmations(nodes, shard, rivalID) {
+				site.leaders[shard], claimantIDs[shard] = n.conn, leaderID
 			}
 		}
 	}
