@@ -89,9 +89,24 @@ func TestRebalanceCopiesOnlyWhatItMust(t *testing.T) {
 		if copies := CountCopies(initial, target); copies != test.expectedCopies {
 			t.Errorf("%s: %d copies, expected %d", name, copies, test.expectedCopies)
 		}
-		if spread := getSpread(target, listNodes(test.nodeCount), selectLeader); spread > 2 {
+		if spread := getSpread(target, listNodes(test.nodeCount), selectLeader); spread > 1 {
 			t.Errorf("%s: leader counts differ by %d", name, spread)
 		}
+	}
+}
+
+func TestGrowingSiteKeepsFewReplicationPeers(t *testing.T) {
+	shards := PlaceShards(288, listNodes(6), 3)
+	for _, nodeCount := range []int{12, 24, 36} {
+		shards = Rebalance(shards, listNodes(nodeCount), 3)
+	}
+	for _, node := range listNodes(36) {
+		if peers := listReplicationPeers(shards, node); len(peers) > 3*replicationPeerCount {
+			t.Errorf("node %d replicates with %d peers", node, len(peers))
+		}
+	}
+	if spread := getSpread(shards, listNodes(36), selectLeader); spread != 0 {
+		t.Errorf("leader counts differ by %d", spread)
 	}
 }
 

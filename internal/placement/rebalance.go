@@ -66,12 +66,14 @@ func (b *balancer) resizeShard(shard, replicaCount int) {
 
 // moveReplica moves one replica to the idlest node from a node with the most
 // replicas, unless they are balanced. It prefers a replica that is not in current,
-// which costs no extra copy, and then a shard that has not changed yet.
+// which costs no extra copy, then a shard that has not changed yet, and then one
+// that gives the idlest node the fewest new peers.
 func (b *balancer) moveReplica(current []*wire.Placement) bool {
 	highestCount, idlest := b.replicaCounts[slices.MaxFunc(b.nodes, b.compareLoad)], slices.MinFunc(b.nodes, b.compareLoad)
 	if highestCount-b.replicaCounts[idlest] <= 1 {
 		return false
 	}
+	isPeer := b.findPeers(idlest)
 	var best *uint32
 	bestCost := math.MaxInt
 	for shard, replicas := range b.shards {
@@ -82,6 +84,13 @@ func (b *balancer) moveReplica(current []*wire.Placement) bool {
 			cost := 0
 			if slices.Contains(current[shard].Nodes, node) {
 				cost = 1 + countMissing(replicas, current[shard].Nodes)
+			}
+			// The number of new peers is below len(replicas), so it only breaks ties.
+			cost *= len(replicas)
+			for _, other := range replicas {
+				if other != node && !isPeer[other] {
+					cost++
+				}
 			}
 			if cost < bestCost {
 				best, bestCost = &replicas[index], cost
@@ -95,24 +104,65 @@ func (b *balancer) moveReplica(current []*wire.Placement) bool {
 	return true
 }
 
-// balanceLeaders reorders replicas until no follower leads two shards fewer than its leader.
-func (b *balancer) balanceLeaders() {
-	leaderCounts := map[uint32]int{}
+// findPeers returns, indexed by node ID, which nodes share a shard with node.
+func (b *balancer) findPeers(node uint32) []bool {
+	isPeer := make([]bool, len(b.replicaCounts))
 	for _, replicas := range b.shards {
-		leaderCounts[replicas[0]]++
-	}
-	for isImproved := true; isImproved; {
-		isImproved = false
-		for _, replicas := range b.shards {
-			best := slices.MinFunc(replicas, func(left, right uint32) int { return cmp.Compare(leaderCounts[left], leaderCounts[right]) })
-			if leaderCounts[replicas[0]]-leaderCounts[best] > 1 {
-				leaderCounts[replicas[0]]--
-				leaderCounts[best]++
-				replicas[slices.Index(replicas, best)], replicas[0] = replicas[0], best
-				isImproved = true
+		if slices.Contains(replicas, node) {
+			for _, peer := range replicas {
+				isPeer[peer] = true
 			}
 		}
 	}
+	return isPeer
+}
+
+// balanceLeaders reorders replicas until no chain of followers connects a node to
+// one that leads two shards fewer. With few peers per node, single moves do not suffice.
+func (b *balancer) balanceLeaders() {
+	ledShards := make([][]int, len(b.replicaCounts))
+	for shard, replicas := range b.shards {
+		ledShards[replicas[0]] = append(ledShards[replicas[0]], shard)
+	}
+	for isImproved := true; isImproved; {
+		isImproved = false
+		for _, node := range b.nodes {
+			isImproved = b.shiftLeadership(node, ledShards) || isImproved
+		}
+	}
+}
+
+// shiftLeadership searches breadth-first for a node that leads two shards fewer
+// than source, and passes one leadership along each step of the path to it.
+func (b *balancer) shiftLeadership(source uint32, ledShards [][]int) bool {
+	// reachedBy maps a node to the shard that it would take over.
+	reachedBy := map[uint32]int{source: -1}
+	for queue := []uint32{source}; len(queue) > 0; queue = queue[1:] {
+		node := queue[0]
+		if len(ledShards[source])-len(ledShards[node]) > 1 {
+			for node != source {
+				node = b.makeLeader(reachedBy[node], node, ledShards)
+			}
+			return true
+		}
+		for _, shard := range ledShards[node] {
+			for _, follower := range b.shards[shard][1:] {
+				if _, isReached := reachedBy[follower]; !isReached {
+					reachedBy[follower], queue = shard, append(queue, follower)
+				}
+			}
+		}
+	}
+	return false
+}
+
+// makeLeader makes node, a follower of shard, its leader, and returns the previous one.
+func (b *balancer) makeLeader(shard int, node uint32, ledShards [][]int) uint32 {
+	replicas, previous := b.shards[shard], b.shards[shard][0]
+	replicas[slices.Index(replicas, node)], replicas[0] = previous, node
+	ledShards[previous] = slices.DeleteFunc(ledShards[previous], func(led int) bool { return led == shard })
+	ledShards[node] = append(ledShards[node], shard)
+	return previous
 }
 
 // spreadSuccessors orders the followers so that a leader's shards have different successors.
