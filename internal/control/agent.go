@@ -83,6 +83,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	}
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
+	a.detector.markNeighbors(a.state)
 	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetNodes(a.localNodes)
@@ -151,7 +152,7 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 func (a *Agent) Tick() {
 	a.ensureStarted()
 	if a.detector.tick(a.getTickInterval()) {
-		a.sendHeartbeats()
+		a.sendHeartbeats(false)
 	}
 	a.publishLiveness()
 	a.tickActivity()
@@ -223,6 +224,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	a.host.SetNodes(a.localNodes)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)
+	a.detector.markNeighbors(state)
 	if a.group != nil {
 		a.group.replica.SetPlacement(state.Control.Nodes)
 	}

@@ -13,6 +13,10 @@ import (
 const (
 	heartbeatInterval = 100 * time.Millisecond
 	silenceTimeout    = 400 * time.Millisecond
+	// Heartbeats between nodes that are not neighbors are this much further apart for
+	// each node of the site, so that a node's total does not grow with the site.
+	distantIntervalPerNode = 5 * time.Millisecond
+	maxDistantInterval     = 500 * time.Millisecond
 	// unheardTimeout is the time that a peer gets to hear this node again, after
 	// it has said that it does not. It covers a restart or a pause of this node.
 	unheardTimeout = 200 * time.Millisecond
@@ -47,6 +51,10 @@ type detector struct {
 // peer is what the detector knows about another node. Times are on its clock.
 type peer struct {
 	node kv.NodeID
+	// isNeighbor means that the two nodes share a shard, or that one is in the control
+	// group. Only then does an election or the watermark wait for the verdict.
+	isNeighbor    bool
+	nextHeartbeat time.Duration
 	// heardUntil is when this node stops saying that it hears the peer.
 	heardUntil time.Duration
 	// aliveUntil is when the peer counts as dead. Only a heartbeat that shows
@@ -79,6 +87,25 @@ func (d *detector) setPeers(nodes []kv.NodeID) {
 	d.peers = peers
 }
 
+// markNeighbors must follow setPeers.
+func (d *detector) markNeighbors(state *wire.SiteState) {
+	self, controlNodes := uint32(d.self), state.Control.GetNodes()
+	for _, p := range d.peers {
+		p.isNeighbor = slices.Contains(controlNodes, self) || slices.Contains(controlNodes, uint32(p.node)) ||
+			slices.ContainsFunc(state.Shards, func(shard *wire.Placement) bool {
+				return slices.Contains(shard.Nodes, self) && slices.Contains(shard.Nodes, uint32(p.node))
+			})
+	}
+}
+
+// getExtraInterval returns how much later than heartbeatInterval p gets its next heartbeat.
+func (d *detector) getExtraInterval(p *peer) time.Duration {
+	if p.isNeighbor || d.clock >= p.aliveUntil {
+		return 0
+	}
+	return min(time.Duration(len(d.peers))*distantIntervalPerNode, maxDistantInterval-heartbeatInterval).Truncate(heartbeatInterval)
+}
+
 func (d *detector) findPeer(node kv.NodeID) *peer {
 	index, isFound := slices.BinarySearchFunc(d.peers, node, func(p *peer, node kv.NodeID) int { return int(p.node) - int(node) })
 	if !isFound {
@@ -108,7 +135,7 @@ func (d *detector) tick(tickInterval time.Duration) bool {
 // recordHeartbeat reports whether p was silent before, and should be answered at once.
 func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	wasSilent := d.clock >= p.heardUntil
-	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout
+	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
 	if heartbeat.HearsReceiver {
 		p.aliveUntil = p.heardUntil
 	} else {
@@ -186,17 +213,25 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	}
 }
 
-func (a *Agent) sendHeartbeats() {
+// sendHeartbeats sends to the peers whose heartbeat is due or, with hasNews, to all.
+func (a *Agent) sendHeartbeats(hasNews bool) {
 	counters := a.getCounters()
 	for _, p := range a.detector.peers {
-		a.sendHeartbeat(p, counters)
+		if hasNews || a.env.Now() >= p.nextHeartbeat {
+			a.sendHeartbeat(p, counters)
+		}
 	}
 }
 
 func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
+	extraInterval := d.getExtraInterval(p)
+	// Multiples of the interval put a node's heartbeats into few ticks.
+	interval := heartbeatInterval + extraInterval
+	p.nextHeartbeat = a.env.Now().Truncate(interval) + interval
 	a.env.Send(p.node, &wire.Heartbeat{
-		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
+		ExtraIntervalMs: uint32(extraInterval.Milliseconds()),
+		HearsReceiver:   d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
 		HearsOtherSite: d.hearsOtherSite(), Idle: !a.activity.isActive,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
@@ -216,6 +251,6 @@ func (a *Agent) publishLiveness() {
 	a.env.Send(a.config.Self, liveness)
 	a.recordActivity()
 	if liveness.Draining != wasDraining {
-		a.sendHeartbeats()
+		a.sendHeartbeats(true)
 	}
 }

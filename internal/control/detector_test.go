@@ -84,3 +84,26 @@ func TestOneWayPartitionIsDetectedAtBothEnds(t *testing.T) {
 	s.requireDead(s.nodes[0])
 	s.requireDead(s.nodes[1])
 }
+
+func TestLargeSiteSendsFewerHeartbeatsBetweenDistantNodes(t *testing.T) {
+	// Node 5 shares a shard with node 4 and none with node 60.
+	const nodeCount, paused, neighbor, distant = 64, 5, 4, 60
+	s := newSite(t, config.Primary, nodeCount)
+	counts := map[kv.NodeID]int{}
+	s.drops = func(from, to kv.NodeID) bool {
+		if from == paused {
+			counts[to]++
+		}
+		return false
+	}
+	s.advance(4 * time.Second)
+	if counts[neighbor] != 40 || counts[distant] != 10 {
+		t.Fatalf("%d heartbeats to the neighbor and %d to the distant node, expected 40 and 10", counts[neighbor], counts[distant])
+	}
+	s.requireDead(s.nodes[distant-1])
+	s.nodes[paused-1].isPaused = true
+	s.advance(silenceTimeout)
+	s.requireDead(s.nodes[neighbor-1], paused)
+	s.advance(maxDistantInterval - heartbeatInterval)
+	s.requireDead(s.nodes[distant-1], paused)
+}

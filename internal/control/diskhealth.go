@@ -101,7 +101,7 @@ func (d *detector) updateDiskHealth(stats wal.Stats) {
 	d.disk.endInterval(stats)
 	latencies := make([]time.Duration, 0, len(d.peers))
 	for _, p := range d.peers {
-		if p.last != nil && d.clock < p.aliveUntil {
+		if p.isNeighbor && p.last != nil && d.clock < p.aliveUntil {
 			latencies = append(latencies, time.Duration(p.last.WriteLatencyMs)*time.Millisecond)
 		}
 	}

@@ -37,7 +37,7 @@ func (a *Agent) recordActivity() {
 	a.activity.activeUntil = a.env.Now() + idleTimeout
 	if !a.activity.isActive {
 		a.activity.isActive = true
-		a.sendHeartbeats()
+		a.sendHeartbeats(true)
 		a.publishIdleness()
 	}
 }

@@ -139,9 +139,9 @@ func (l *leader) maybeSendBeacon() {
 			recipients = nil
 		}
 	}
-	if len(recipients) == 0 && beacon.Details != nil {
-		recipients = l.state.ListRemoteNodes()
-	} else if beacon.Details == nil && now >= schedule.nextProbe {
+	// A probe avoids the large details, unless this leader is so slow that every beacon has them.
+	isProbeDue := now >= schedule.nextProbe && (beacon.Details == nil || now >= schedule.nextProbe+detailsInterval)
+	if isProbeDue || len(recipients) == 0 && beacon.Details != nil {
 		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+probeInterval
 	}
 	for _, node := range recipients {

@@ -69,7 +69,7 @@ func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + otherS
 func (d *detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
 
 func (d *detector) updateOtherSiteContact() {
-	if d.hearsOtherSite() || !slices.ContainsFunc(d.peers, func(p *peer) bool { return !d.isDead(p.node) && p.last.GetHearsOtherSite() }) {
+	if d.hearsOtherSite() || !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.isNeighbor && !d.isDead(p.node) && p.last.GetHearsOtherSite() }) {
 		d.otherSite.unsuspectedAt = d.clock
 	}
 	d.otherSite.isLostAlone = d.clock-d.otherSite.unsuspectedAt >= otherSiteTimeout

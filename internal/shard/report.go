@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -10,7 +11,10 @@ import (
 // Unchanged reports and leader announcements are repeated, because they can be lost.
 const (
 	reportRepeatInterval = 200 * time.Millisecond
-	announcementInterval = 250 * time.Millisecond
+	// Announcements go to every node, so their interval grows with the site.
+	minAnnouncementInterval     = 250 * time.Millisecond
+	maxAnnouncementInterval     = time.Second
+	announcementIntervalPerNode = 20 * time.Millisecond
 )
 
 type reportingState struct {
@@ -36,12 +40,14 @@ func (w *Worker) sendReports() {
 		w.env.Send(w.config.Node, &wire.ShardReports{Reports: reports})
 	}
 	if now := w.env.Now(); now >= w.reporting.nextAnnouncement {
-		w.reporting.nextAnnouncement = now.Truncate(announcementInterval) + announcementInterval
-		w.announceLeaders()
+		nodes := w.site.ListLocalNodes()
+		interval := min(max(time.Duration(len(nodes))*announcementIntervalPerNode, minAnnouncementInterval), maxAnnouncementInterval)
+		w.reporting.nextAnnouncement = now.Truncate(interval) + interval
+		w.announceLeaders(nodes)
 	}
 }
 
-func (w *Worker) announceLeaders() {
+func (w *Worker) announceLeaders(nodes []kv.NodeID) {
 	leaders := &wire.Leaders{}
 	for _, r := range w.replicas {
 		if r.leader != nil {
@@ -51,7 +57,7 @@ func (w *Worker) announceLeaders() {
 	if len(leaders.Shards) == 0 {
 		return
 	}
-	for _, node := range w.site.ListLocalNodes() {
+	for _, node := range nodes {
 		w.env.Send(node, leaders)
 	}
 }

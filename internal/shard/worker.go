@@ -194,6 +194,11 @@ func (w *Worker) setProgress(progress *wire.SiteProgress) {
 }
 
 func (w *Worker) setLiveness(liveness *wire.Liveness) {
+	// A node that has returned may have missed the announcements.
+	returned := slices.DeleteFunc(w.site.ListLocalNodes(), func(node kv.NodeID) bool {
+		return !w.host.IsDead(node) || slices.Contains(liveness.Dead, uint32(node))
+	})
+	w.announceLeaders(returned)
 	w.host.SetLiveness(liveness)
 	for _, r := range w.replicas {
 		if r.leader != nil {

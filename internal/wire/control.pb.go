@@ -303,9 +303,11 @@ type Heartbeat struct {
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk bool `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// The sender has had no request, fault or procedure for a while.
-	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Idle bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
+	// How much later than usual the next heartbeat may come.
+	ExtraIntervalMs uint32 `protobuf:"varint,21,opt,name=extra_interval_ms,json=extraIntervalMs,proto3" json:"extra_interval_ms,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -420,6 +422,13 @@ func (x *Heartbeat) GetIdle() bool {
 		return x.Idle
 	}
 	return false
+}
+
+func (x *Heartbeat) GetExtraIntervalMs() uint32 {
+	if x != nil {
+		return x.ExtraIntervalMs
+	}
+	return 0
 }
 
 // NodeReports forwards a node's shard reports to the control leader.
@@ -1199,7 +1208,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xc1\x03\n" +
+	"\x16ControlSnapshotRequest\"\xed\x03\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1213,7 +1222,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x10hears_other_site\x18\n" +
 	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\"C\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\x12*\n" +
+	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +

@@ -97,6 +97,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HearsOtherSite = m.HearsOtherSite
 	r.SlowDisk = m.SlowDisk
 	r.Idle = m.Idle
+	r.ExtraIntervalMs = m.ExtraIntervalMs
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -590,6 +591,13 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExtraIntervalMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExtraIntervalMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Idle {
 		i--
@@ -1510,6 +1518,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.Idle {
 		n += 3
+	}
+	if m.ExtraIntervalMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraIntervalMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2524,6 +2535,25 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraIntervalMs", wireType)
+			}
+			m.ExtraIntervalMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4903,6 +4933,25 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Idle = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtraIntervalMs", wireType)
+			}
+			m.ExtraIntervalMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExtraIntervalMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
