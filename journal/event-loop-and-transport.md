@@ -88,14 +88,15 @@ calls and the Go scheduler, so only fewer wake-ups help.
 | Closing every 400 ms, acknowledging every 200 ms | 0.71, 0.73, 0.74 | No: up to 320 ms more lag |
 
 The target of one core is missed on this busy machine. Slower closing is free only while the whole site is idle,
-because one idle shard holds the cut back for all. That needs a site-wide activity signal, which was not built.
+because one idle shard holds the cut back for all. That needs a site-wide activity signal, which came later:
+see [idle-sites.md](idle-sites.md).
 
 ## Transport
 
 | Decision | Reason |
 |---|---|
 | Plain TCP with checksummed frames, not gRPC | One write carries the output of all actors, and a decoded message aliases its frame |
-| Each node dials its own connections | No tie-break for simultaneous dials, and a one-way partition affects one direction |
+| Each node dials its own connections | No tie-break for simultaneous dials, and a one-way partition affects one direction. It doubled the packets, so [nodes now share a socket](scale-out.md) |
 | A control connection per peer | Heartbeats and epoch fetches never wait behind a 17 MB append |
 | One data connection within a site, 16 across sites | One is cheaper (table above); at 120 ms, one carries only about 15 MB/s |
 | Drop when the queue is full or the dial fails | Every protocol retransmits, and a blocked worker would stall all its shards |

@@ -13,7 +13,7 @@ wrong verdict costs only time.
 | Raft's own timers, per group | Traffic grows with the shard count, heartbeats queue behind data, and the randomized timeout alone exceeds the target after a kill. Not built. |
 | Phi accrual | Adapts to a history of delays, but starvation comes in bursts that the history does not predict, and the result is no bound. Not built. |
 | SWIM gossip | Linear traffic, but verdicts take several rounds, and they are about a node, not about a pair. Not built. |
-| **Heartbeats per node pair on their own connection, as CockroachDB's store liveness has** | Chosen. 100 nodes send 1,000 small messages a second each. |
+| **Heartbeats per node pair on their own connection, as CockroachDB's store liveness has** | Chosen. 100 nodes would send 1,000 small messages a second each, so [distant pairs send fewer](scale-out.md). |
 
 ## Rules, and the case behind each
 

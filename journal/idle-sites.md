@@ -1,0 +1,40 @@
+# The cost of an idle site
+
+## Problem
+
+A default local cluster without clients used 1.2 cores. [Earlier attempts](event-loop-and-transport.md#idle-cost)
+traded that against standby lag, because one shard that closes timestamps slowly holds the cut back for all. Per
+second, a primary node ran 1,900 loop batches, 630 socket writes and 65 log syncs. No function stood out.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| The control leader decides from the shard reports | Reports and updates are paced, so the first commit would wait up to 60 ms longer. Not built. |
+| Stop closing altogether | Silence counts as lag, and the lag limit depends on that. It would need a second proof that nothing is missing. Not built. |
+| Ticks every 100 ms | About five paced steps lie between a close record and the primary's lag reading, which would come to about 1 s. Not built. |
+| **An idle bit in the heartbeats, sent at once when it clears** | Chosen. One hop wakes the site, and a beacon wakes the standby before the first change batch arrives. |
+
+A node is active for 2 s after a request of any kind, and while anything is wrong: a dead or draining node, a
+procedure, a shard without a leader or with a lagging replica, a prepare in doubt, a standby that is behind. So the
+slow pace never applies to recovery, and only its first step, the detection, can be up to 40 ms later.
+
+## Result
+
+Two clusters side by side for 8 s, at a load average of 290, including the link emulator:
+
+| | Cores | Context switches/s |
+|---|---|---|
+| Before | 1.25 | 28,000 |
+| Ticks every 50 ms, closes every 300 ms, Raft heartbeats and stream acknowledgments every 600 ms | 0.45 | 10,900 |
+
+The four intervals were not measured separately. In the simulator, the first commit after idleness is visible on the
+standby within 200 ms plus the link's delay (`TestFirstCommitWakesIdleSites`).
+
+## What went wrong
+
+- The lag reading rises to about 0.5 s, which I took for cosmetic. The control leader's own estimate also guards
+  the switchover, which it refused on a loaded machine at 1.14 s. That estimate now leaves out the idle intervals.
+- The change shifted the simulator's random numbers, and a test of shared slow disks failed. It failed for 6 of 60
+  seeds without the change too: a peer that had just finished a stalled write reported a fast disk. Reports now
+  cover four heartbeat intervals, and 0 of 60 fail.

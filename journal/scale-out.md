@@ -1,0 +1,74 @@
+# Scale-out: packets per node, and 100 nodes
+
+## Problem
+
+On 36 + 12 machines the median was 80 to 110 ms, with no loop saturated: the
+[network queued packets](performance.md#48-machines). Spacing all data writes by 5 ms had helped little.
+
+## Where the packets came from
+
+The development machine was too loaded to run that traffic. So the table is calculated, for 28,000 commits/s per
+node, 10 generators and a round trip of 4 ms. It counts what one node sends per second.
+
+| Kind | Before | After |
+|---|---|---|
+| Prepares, votes and decisions: about 2,000 messages per peer, from batches 0.5 and 1 ms apart | 38,000 to 35 peers | 10,000 |
+| Raft and leadership confirmation | In the same writes, to 18 peers | 4,000 to 6 peers |
+| Responses to clients | 12,000 | 5,000 |
+| Epoch fetches, and on a control node their answers | 750 and 8,750 | The same, but no more at a shorter round trip |
+| Heartbeats, leader announcements and reports | 900 | 500 |
+| Change batches | 400 | 400 |
+| Pure TCP acknowledgments on peer connections | Up to one per packet received | Few |
+
+One overloaded local run of 12 nodes did confirm two things. `ss` showed 1,254 pure acknowledgments for 1,862 data
+packets per node: each node sent on its own connection, so no data could carry them. And prepares, votes and
+decisions were 11,500 of 16,000 messages, and the only frequent kinds that go to all peers. I had expected
+heartbeats and watermarks to matter, and they are 2%.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| One socket per pair and lane | Built. Both nodes may still dial, and the higher ID moves to the other's socket, so no handshake has to settle a race. |
+| Delayed acknowledgments by socket option | Not built. The option does not stick, and a sender that is limited by its congestion window would stall for 40 ms. |
+| Followers among six neighbors | Built. A failed node's leaderships go to six nodes, as in a site of seven. |
+| A fixed spacing per connection | It also delays Raft, twice per entry, and small sites pay for nothing. |
+| A token bucket per node, with Raft exempt | Built, and reused for client streams at both ends. The interval follows from the number of waiting connections. |
+| Relaying through one node per cell | Not built. It would cut 35 peers to 10, but add two hops to each cross-shard commit and send its bytes twice. Rounds cost one interval and no bytes. |
+| Epoch fetches through a tree of gateways | Not built. It adds a round trip to every operation. A minimum interval per gateway bounds the same load. |
+
+The first limiter waited until its whole debt was repaid. One fast connection would then have stalled for 2 ms at a
+time; it now waits only until the debt is within the burst. The first fetch interval applied from 32 calls in flight.
+With 32 closed-loop callers all waiting for that fetch, only the next tick would have started it. It now counts the
+calls that are past their fetch. Both were found by reading, not by measuring.
+
+Adding nodes moves as few replicas as possible, which destroys the ring. Breaking ties toward existing peers keeps
+most of it, at the same number of copies:
+
+| Growth | Replication peers without the tie-break (mean, maximum) | With it |
+|---|---|---|
+| 36 to 37 nodes, 288 shards | 7, 24 | 6, 17 |
+| 6, 12, 24, 36 nodes | 12, 20 | 8, 11 |
+| 50 to 100 nodes, 1,024 shards | 20, 26 | 10, 23 |
+
+With fewer peers, swapping a leader with one of its followers got stuck at 7 to 9 leaders per node. A search for
+chains of swaps reaches 8 everywhere.
+
+## 100 nodes and 1,024 shards on one machine
+
+75 primary and 25 standby nodes started in 8 s at the first attempt, in 11 GB. What grew faster than the site:
+
+| What | Growth | Change |
+|---|---|---|
+| Heartbeats and leader announcements | Nodes squared: 990 of an idle node's 1,100 writes a second | Only neighbors and control nodes keep 100 ms. Idle CPU went from 13.9 to 8.9 cores, at a load average of 190 and 250. |
+| A client's work after a leader change: every node reports it, and each report rescanned every node's member list | Nodes cubed, under the routing lock | Equal lists are shared, and confirmations are counted only for contested shards |
+| Topology probes, once a second per connection | Nodes times shards, per client. With the row above, 16% of a generator's CPU at 1,000 commits/s. | None on a connection with traffic |
+| A standby shard that hears nothing for 200 ms searches all primary nodes every 100 ms | Shards times nodes, just when the primary is slow: 768,000 messages a second (calculated) | Both times grow by 10 ms per node |
+
+Left as they are: sockets (233 on a primary node), the status broadcast, whose interval already grows with nodes
+times shards, and the control leader's pass over all shards (4% of a core). Close records are linear in the shard
+count but dominate at low load: about 0.25 cores per node at 1,000 commits/s.
+
+Reading the beacon code after some nodes drained at start-up showed a latent fault. Probes to the other site's nodes
+went only in beacons without details, and a leader that ran less than five times a second sent no such beacon. All
+those nodes would then have drained. Whether that caused the drains, or the slow first dials did, is not known.
