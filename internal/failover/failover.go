@@ -156,10 +156,13 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	summary := &wire.SiteSummary{
 		Version: state.SummaryVersion, Role: state.Mode.Role, Timelines: state.Timelines,
 		Control: state.Control, ReplicaCount: state.ReplicaCount, LimitState: state.LimitState,
-		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover,
+		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
 	}
-	if (&transition{state: state}).isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby() {
+	switch t := (&transition{state: state}); {
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():
 		summary.PromotionId = state.SiteProcedure.Id
+	case t.isRunning(pb.ProcedureKind_REJOIN) && state.Mode.Role.IsPrimary():
+		summary.RejoinId = state.SiteProcedure.Id
 	}
 	return summary
 }

@@ -172,8 +172,8 @@ func TestRepeatedFailoversRejoinAtTheFork(t *testing.T) {
 	}
 }
 
-func TestSiblingsStopUntilOneRejoins(t *testing.T) {
-	east, west := newSites(t)
+func newSiblings(t *testing.T) (east, west *testSite) {
+	east, west = newSites(t)
 	failOver(west)
 	east.setLinkCut(false)
 	east.runBoth(time.Second)
@@ -183,6 +183,26 @@ func TestSiblingsStopUntilOneRejoins(t *testing.T) {
 	east.runBoth(time.Second)
 	east.requireRole(fencedPrimaryRole)
 	west.requireRole(fencedPrimaryRole)
+	return east, west
+}
+
+func TestSiblingsThatRejoinAtOnceKeepTheirData(t *testing.T) {
+	east, west := newSiblings(t)
+	east.start(rejoin)
+	west.start(rejoin)
+	east.runBoth(time.Second)
+	for _, site := range []*testSite{east, west} {
+		site.requireResult(pb.Procedure_FAILED)
+		site.requireRole(fencedPrimaryRole)
+	}
+	west.start(rejoin)
+	east.runBoth(time.Second)
+	east.requireRole(primaryRole)
+	west.requireRole(standbyRole)
+}
+
+func TestSiblingsStopUntilOneRejoins(t *testing.T) {
+	east, west := newSiblings(t)
 	commonFork := west.state.Mode.ForkTimestamp
 	east.start(rejoin)
 	east.runBoth(time.Second)

@@ -30,6 +30,8 @@ func (t *transition) describeStep() string {
 		return fmt.Sprintf("waiting for %d shards to change their role, shard %d among them", t.Shards.PendingCount, t.Shards.FirstPending)
 	case t.state.Fence != nil && t.Shards.InDoubtCount > 0:
 		return fmt.Sprintf("resolving %d transactions in doubt", t.Shards.InDoubtCount)
+	case t.isRunning(pb.ProcedureKind_REJOIN) && t.maySiblingRejoin():
+		return "waiting for the other site to confirm that it stays a primary"
 	case cause == wire.Fence_SWITCHOVER:
 		return fmt.Sprintf("waiting for the standby to confirm the last commit, at timestamp %v (its cut is %v)", t.Shards.LastCommit, t.Cut)
 	case cause == wire.Fence_HANDOVER:

@@ -81,7 +81,17 @@ func (t *transition) requireLaterPrimary() error {
 	if !t.state.Remote.Role.IsPrimary() {
 		return errors.New("the other site is not a primary")
 	}
+	if t.state.Remote.RejoinId != 0 {
+		return errors.New("the other site is rejoining this one: run `plimsoll rejoin` on one site only")
+	}
 	return nil
+}
+
+// maySiblingRejoin reports whether the other site could still start a rejoin of its
+// own. If both rolled back, neither might keep a valid copy of a shard.
+func (t *transition) maySiblingRejoin() bool {
+	relation, _ := t.compareWithRemote()
+	return relation == sibling && t.getRole().IsPrimary() && t.state.Remote.KnownRejoinId != t.state.SiteProcedure.Id
 }
 
 func (t *transition) advanceRejoin() {
@@ -97,7 +107,7 @@ func (t *transition) advanceRejoin() {
 		if t.getRole() == wire.Role_ROLE_FENCED_STANDBY {
 			t.setRole(wire.Role_ROLE_STANDBY)
 		}
-	case t.isDrained():
+	case t.isDrained() && !t.maySiblingRejoin():
 		t.followRemote()
 	default:
 		t.recordDestroyedShards()

@@ -107,7 +107,7 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && losesTie {
 				return false
 			}
-			if mayVote[report.From] = !report.IsUnchecked; report.Applied.GetIndex() > membership.Index {
+			if mayVote[report.From] = !report.IsUnchecked; getLogEnd(membership).isBefore(getLogEnd(report.Applied)) {
 				membership = report.Applied
 			}
 		}

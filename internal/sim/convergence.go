@@ -82,12 +82,8 @@ func (s *simulation) repairRoles() {
 	for _, site := range s.scenario.deployment.Sites {
 		state := s.monitor.siteStates[site.Name]
 		cause, other := state.GetFence().GetCause(), s.monitor.siteStates[getOtherSite(site.Name)]
-		// A site without any disk can neither accept nor decline a handover, and
-		// two sibling sites that were both told to rejoin are both standbys.
-		isUnanswered := cause == wire.Fence_HANDOVER && s.faults.hasLostStandbyData
-		lacksPrimary := site.Name == east && state.Mode.Role == wire.Role_ROLE_STANDBY && other.GetMode().GetRole() == wire.Role_ROLE_STANDBY &&
-			state.Mode.Timeline != other.Mode.Timeline
-		if (isUnanswered || lacksPrimary) && s.now-s.faults.healTime > recoveryTimeout/4 {
+		// A site without any disk can neither accept nor decline a handover.
+		if cause == wire.Fence_HANDOVER && s.faults.hasLostStandbyData && s.now-s.faults.healTime > recoveryTimeout/4 {
 			s.startProcedure(site.Name, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true})
 		}
 		if state.GetSiteProcedure().GetState() == pb.Procedure_RUNNING || other.GetSiteProcedure().GetKind() == pb.ProcedureKind_REJOIN &&

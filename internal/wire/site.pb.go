@@ -903,8 +903,11 @@ type SiteSummary struct {
 	// The ID of a running forced promotion, which asks the primary to fence.
 	PromotionId      uint64 `protobuf:"varint,8,opt,name=promotion_id,json=promotionId,proto3" json:"promotion_id,omitempty"`
 	DeclinedHandover uint64 `protobuf:"varint,9,opt,name=declined_handover,json=declinedHandover,proto3" json:"declined_handover,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The ID of a rejoin that has not rolled the site back yet, and the other site's as this site knows it.
+	RejoinId      uint64 `protobuf:"varint,10,opt,name=rejoin_id,json=rejoinId,proto3" json:"rejoin_id,omitempty"`
+	KnownRejoinId uint64 `protobuf:"varint,11,opt,name=known_rejoin_id,json=knownRejoinId,proto3" json:"known_rejoin_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -996,6 +999,20 @@ func (x *SiteSummary) GetPromotionId() uint64 {
 func (x *SiteSummary) GetDeclinedHandover() uint64 {
 	if x != nil {
 		return x.DeclinedHandover
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetRejoinId() uint64 {
+	if x != nil {
+		return x.RejoinId
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetKnownRejoinId() uint64 {
+	if x != nil {
+		return x.KnownRejoinId
 	}
 	return 0
 }
@@ -1866,7 +1883,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
-	"\aSIBLING\x10\x05\"\x98\x03\n" +
+	"\aSIBLING\x10\x05\"\xdd\x03\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -1877,7 +1894,10 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"limitState\x12*\n" +
 	"\x05fence\x18\a \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x12!\n" +
 	"\fpromotion_id\x18\b \x01(\x04R\vpromotionId\x12+\n" +
-	"\x11declined_handover\x18\t \x01(\x04R\x10declinedHandover\"\x92\x01\n" +
+	"\x11declined_handover\x18\t \x01(\x04R\x10declinedHandover\x12\x1b\n" +
+	"\trejoin_id\x18\n" +
+	" \x01(\x04R\brejoinId\x12&\n" +
+	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\"\x92\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

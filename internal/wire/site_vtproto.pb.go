@@ -215,6 +215,8 @@ func (m *SiteSummary) CloneVT() *SiteSummary {
 	r.Fence = m.Fence.CloneVT()
 	r.PromotionId = m.PromotionId
 	r.DeclinedHandover = m.DeclinedHandover
+	r.RejoinId = m.RejoinId
+	r.KnownRejoinId = m.KnownRejoinId
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -1104,6 +1106,16 @@ func (m *SiteSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.KnownRejoinId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRejoinId))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.RejoinId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RejoinId))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.DeclinedHandover != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeclinedHandover))
@@ -2186,6 +2198,12 @@ func (m *SiteSummary) SizeVT() (n int) {
 	}
 	if m.DeclinedHandover != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeclinedHandover))
+	}
+	if m.RejoinId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RejoinId))
+	}
+	if m.KnownRejoinId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownRejoinId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4224,6 +4242,44 @@ func (m *SiteSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeclinedHandover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinId", wireType)
+			}
+			m.RejoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRejoinId", wireType)
+			}
+			m.KnownRejoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRejoinId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7850,6 +7906,44 @@ func (m *SiteSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeclinedHandover |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RejoinId", wireType)
+			}
+			m.RejoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RejoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRejoinId", wireType)
+			}
+			m.KnownRejoinId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRejoinId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
