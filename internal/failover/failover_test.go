@@ -186,17 +186,13 @@ func newSiblings(t *testing.T) (east, west *testSite) {
 	return east, west
 }
 
-func TestSiblingsThatRejoinAtOnceKeepTheirData(t *testing.T) {
+func TestOnlyOneOfTwoSimultaneousRejoinsRollsBack(t *testing.T) {
 	east, west := newSiblings(t)
 	east.start(rejoin)
 	west.start(rejoin)
 	east.runBoth(time.Second)
-	for _, site := range []*testSite{east, west} {
-		site.requireResult(pb.Procedure_FAILED)
-		site.requireRole(fencedPrimaryRole)
-	}
-	west.start(rejoin)
-	east.runBoth(time.Second)
+	// east is the first to hear of the other rejoin, and gives up its own.
+	east.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)
 	west.requireRole(standbyRole)
 }
