@@ -31,13 +31,19 @@ func (r *run) observeMajorityOutage(start time.Duration) {
 	r.history.MajorityOutages = append(r.history.MajorityOutages, history.Interval{Start: start, End: r.getTime()})
 }
 
-// killCoordinator kills a node that holds prepared transactions, and measures its catch-up.
-func (r *run) killCoordinator() {
+func (r *run) killCoordinator() { r.measureCatchUp(func() {}) }
+
+// truncateLogBehindNode makes a node catch up by a row diff, if the log's retention is small.
+func (r *run) truncateLogBehindNode() { r.measureCatchUp(r.writeBulkData) }
+
+// measureCatchUp kills a node that holds prepared transactions, and restarts it after whileDown.
+func (r *run) measureCatchUp(whileDown func()) {
 	node, start := r.shuffleNodes(r.primary)[0], r.getTime()
 	r.setFaults(faults.Set{HeldCommitCount: 20}, node)
 	time.Sleep(time.Duration(r.random.Int64N(int64(300 * time.Millisecond))))
 	r.requireNoError(r.cluster.Kill(node))
 	r.observeMinorityFault("killing node %d", node)
+	whileDown()
 	restartTime := r.getTime()
 	r.startNodes(node)
 	r.waitForRecovery()
@@ -51,6 +57,7 @@ func (r *run) killCoordinator() {
 			catchUp.TransferredBytes = reported.CatchUpBytes
 		}
 	}
+	r.logStep("node %d fetched %d bytes", node, catchUp.TransferredBytes)
 	r.history.CatchUps = append(r.history.CatchUps, catchUp)
 }
 
@@ -82,7 +89,7 @@ func (r *run) impairNode() {
 		{DropTo: nodes[1:]},
 		{DropFrom: nodes[1:]},
 		{DropTo: nodes[1:2], DropFrom: nodes[1:2]},
-		{DropTo: r.cluster.NodeIDsOf(r.standby), DropFrom: r.cluster.NodeIDsOf(r.standby)},
+		{DropTo: r.listNodes(r.standby), DropFrom: r.listNodes(r.standby)},
 		{LogStalled: true},
 		{LogDelayMilliseconds: 150},
 		{LowDiskSpace: true},
@@ -154,10 +161,24 @@ func (r *run) overlapFaults() {
 
 // changeStandbyReplicaCount changes the membership while a node of that site crashes.
 func (r *run) changeStandbyReplicaCount() {
-	count := fmt.Sprint(1 + r.random.IntN(3))
-	r.logStep("setting the standby's replica count to %s", count)
-	r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, "site", "set-replicas", count, "--site", r.standby) })
-	r.repeatCommand(nil, "site", "set-replicas", count, "--site", r.standby)
+	count := 1 + r.random.IntN(3)
+	r.logStep("setting the standby's replica count to %d", count)
+	r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, "site", "set-replicas", fmt.Sprint(count), "--site", r.standby) })
+	r.setReplicaCount(r.standby, count)
+}
+
+// replaceNode adds a node to the primary and removes another, while a node crashes.
+func (r *run) replaceNode() {
+	removed := r.shuffleNodes(r.primary)[0]
+	added, err := r.cluster.AddNode(r.t.Context(), r.primary)
+	r.requireNoError(err)
+	r.logStep("replacing node %d with node %d", removed, added)
+	for _, arguments := range [][]string{{"node", "add", fmt.Sprint(added)}, {"node", "remove", fmt.Sprint(removed), "--site", r.primary}} {
+		r.runDuringCrash(r.primary, func() { _ = r.runCommand(nil, arguments...) })
+		r.repeatCommand(nil, arguments...)
+	}
+	r.removedNodes = append(r.removedNodes, removed)
+	r.requireNoError(r.cluster.Kill(removed))
 }
 
 // runDuringCrash kills and restarts a node of site at a random moment after the start of command.

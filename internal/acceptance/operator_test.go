@@ -132,6 +132,19 @@ func (o operator) fetchSiteStatus(site string) (siteStatus, error) {
 	return status.Sites[index], nil
 }
 
+func (o operator) checkRole(site, expected string) error {
+	status, err := o.fetchSiteStatus(site)
+	if err == nil && status.Role != expected {
+		return fmt.Errorf("site %s has the role %s, expected %s", site, status.Role, expected)
+	}
+	return err
+}
+
+func (o operator) waitForRole(site, expected string) {
+	o.t.Helper()
+	o.waitUntil("the role has changed", func() error { return o.checkRole(site, expected) })
+}
+
 // waitUntilHealthy waits until both sites have all their replicas and the lag limit is in force, so that any fault may follow.
 func (o operator) waitUntilHealthy() {
 	o.t.Helper()

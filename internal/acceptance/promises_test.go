@@ -47,7 +47,8 @@ var randomFaults = []func(*run){
 	(*run).killCoordinator, (*run).pauseNode, (*run).restartNodesInTurn, (*run).impairNode, (*run).impairNode,
 	(*run).stallMajority, (*run).crashSites, (*run).overlapFaults, (*run).loseDiskOfWitnessAtRandom, (*run).loseDisk,
 	(*run).changeStandbyReplicaCount, (*run).cutLink, (*run).degradeLink, (*run).stopStandby, (*run).suspendStandby,
-	(*run).switchOver, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverAtRandom,
+	(*run).switchOver, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverTwice,
+	(*run).promoteBothSites, (*run).promoteDamagedStandby, (*run).truncateLogBehindNode, (*run).replaceNode,
 }
 
 // TestPromisesUnderRandomFaults lets each seed choose a deployment and a sequence of
@@ -81,6 +82,6 @@ func chooseCluster(seed uint64) localcluster.Options {
 		ShardCount:          []int{2, 5, 8, 16}[random.IntN(4)],
 		LagLimit:            []time.Duration{3 * time.Second, 10 * time.Second}[random.IntN(2)],
 		UseTLS:              random.IntN(4) == 0,
-		Budgets:             config.Budgets{LogRetention: []config.ByteSize{0, config.MiB}[random.IntN(2)]},
+		Budgets:             []config.Budgets{{}, {LogRetention: config.MiB}, {LogRetention: config.MiB, Memory: 64 * config.MiB}}[random.IntN(3)],
 	}
 }

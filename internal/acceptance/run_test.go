@@ -45,6 +45,7 @@ type run struct {
 	history          history.History
 	primary, standby string
 	timeline         history.TimelineID
+	removedNodes     []kv.NodeID
 	stopWorkload     func()
 }
 
@@ -65,8 +66,9 @@ func startRun(t *testing.T, options runOptions) *run {
 		standby:  localcluster.West,
 	}
 	t.Cleanup(r.saveArtifacts)
+	// The ballast never changes, so a catch-up that copies a shard exceeds the limit of P9.
 	for tag := range tagCount {
-		r.repeatOperation(func(ctx context.Context) *history.Operation { return r.writeBallast(ctx, tag) })
+		r.repeatOperation(func(ctx context.Context) *history.Operation { return r.writeLargeRows(ctx, "ballast/", tag) })
 	}
 	r.timeline = r.waitForStandby().Timeline
 	r.history.FirstTimeline = r.timeline
@@ -141,9 +143,22 @@ func (r *run) waitForRecovery() {
 // hold lets a fault last for a random time.
 func (r *run) hold() { time.Sleep(time.Duration(r.random.Int64N(int64(r.options.maxHold)))) }
 
+// writeBulkData writes more than a small memory budget or log retention holds, and waits for the next checkpoints.
+func (r *run) writeBulkData() {
+	r.logStep("writing bulk data")
+	for index := range 2 * tagCount {
+		r.repeatOperation(func(ctx context.Context) *history.Operation { return r.writeLargeRows(ctx, "bulk/", index%tagCount) })
+	}
+	time.Sleep(checkpointAge)
+}
+
+func (r *run) listNodes(site string) []kv.NodeID {
+	return slices.DeleteFunc(r.cluster.NodeIDsOf(site), func(node kv.NodeID) bool { return slices.Contains(r.removedNodes, node) })
+}
+
 // shuffleNodes returns the nodes of site in random order.
 func (r *run) shuffleNodes(site string) []kv.NodeID {
-	nodes := r.cluster.NodeIDsOf(site)
+	nodes := r.listNodes(site)
 	r.random.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 	return nodes
 }

@@ -2,8 +2,9 @@ package acceptance
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/acceptance/history"
@@ -37,11 +38,11 @@ func (r *run) degradeLink() {
 func (r *run) stopOneStream() {
 	shard := kv.ShardID(r.random.IntN(r.database.ShardCount()))
 	r.logStep("stopping the stream of shard %d", shard)
-	r.setFaults(faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{shard: 0}}, r.cluster.NodeIDsOf(r.standby)...)
+	r.setFaults(faults.Set{StreamBytesPerSecond: map[kv.ShardID]int{shard: 0}}, r.listNodes(r.standby)...)
 }
 
 func (r *run) stopStandby() {
-	nodes, choice := r.cluster.NodeIDsOf(r.standby), r.random.IntN(4)
+	nodes, choice := r.listNodes(r.standby), r.random.IntN(4)
 	r.logStep("stopping the standby by %s", []string{"a crash", "a pause", "a stalled apply", "one stream"}[choice])
 	switch choice {
 	case 0:
@@ -58,54 +59,69 @@ func (r *run) stopStandby() {
 	r.setFaults(faults.Set{}, nodes...)
 }
 
-// suspendStandby writes without the standby until past the lag limit.
+// suspendStandby writes without the standby until past the lag limit. With a small
+// memory budget, the primary checkpoints meanwhile, and the standby needs a refill.
 func (r *run) suspendStandby() {
 	r.logStep("suspending the standby")
-	nodes := r.cluster.NodeIDsOf(r.standby)
+	nodes := r.listNodes(r.standby)
 	r.requireNoError(r.cluster.Kill(nodes...))
 	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
 	time.Sleep(r.history.LagLimit)
-	r.waitForCommits()
-	r.hold()
+	r.writeBulkData()
 	r.startNodes(nodes...)
 	r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
 }
 
-// changePrimary repeats a command until the standby is the primary, and records the fork.
-// The site's status has the result even if a crash has interrupted the command.
-func (r *run) changePrimary(isForced, crashes bool, arguments ...string) {
-	r.logStep("%v (crash: %t)", arguments, crashes)
-	fork := history.Fork{Interval: history.Interval{Start: r.getTime()}, IsForced: isForced}
-	if crashes {
-		r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, arguments...) })
-	}
+// tryChangingPrimary runs a command once. If the standby is then the primary, it records
+// the fork, whose command was first run at start. The site's status has the result even if a crash has interrupted the command.
+func (r *run) tryChangingPrimary(start time.Duration, arguments ...string) error {
 	var result procedure
-	r.waitUntil("the standby is the primary", func() error {
-		err := r.runCommand(&result, arguments...)
-		if err != nil || result.Timeline == 0 {
-			status, _ := r.fetchSiteStatus(r.standby)
-			result = status.Procedure
-		}
-		if result.State != "SUCCEEDED" || result.Timeline == r.timeline || result.Timeline == 0 {
-			return fmt.Errorf("the last procedure is %+v: %w", result, err)
-		}
-		return nil
-	})
+	err := r.runCommand(&result, arguments...)
+	if err != nil || result.Timeline == 0 {
+		status, _ := r.fetchSiteStatus(r.standby)
+		result = status.Procedure
+	}
+	isKnown := func(fork history.Fork) bool { return fork.Timeline == result.Timeline }
+	if result.State != "SUCCEEDED" || result.Timeline == 0 || slices.ContainsFunc(r.history.Forks, isKnown) {
+		return fmt.Errorf("the last procedure is %+v: %w", result, err)
+	}
 	r.logStep("%+v", result)
-	fork.End, fork.Timeline, fork.Parent = r.getTime(), result.Timeline, history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp}
-	if window := result.LossWindow; isForced && window.Bound != "EMPTY" {
-		fork.LossWindow = &history.Interval{Start: time.UnixMilli(window.StartUnixMs).Sub(r.startTime), End: math.MaxInt64}
+	fork := history.Fork{
+		Interval: history.Interval{Start: start, End: r.getTime()}, IsForced: arguments[0] == "promote",
+		Timeline: result.Timeline, Parent: history.Position{Timeline: r.timeline, Timestamp: result.ForkTimestamp},
+	}
+	if window := result.LossWindow; fork.IsForced && window.Bound != "EMPTY" {
+		fork.LossWindow = &history.Interval{Start: time.UnixMilli(window.StartUnixMs).Sub(r.startTime), End: history.OpenEnd}
 		if window.Bound != "OPEN_ENDED" {
 			fork.LossWindow.End = time.UnixMilli(window.EndUnixMs).Sub(r.startTime)
 		}
 	}
 	r.history.Forks = append(r.history.Forks, fork)
 	r.primary, r.standby, r.timeline = r.standby, r.primary, result.Timeline
+	return nil
+}
+
+// changePrimary repeats a command until the standby is the primary.
+func (r *run) changePrimary(crashes bool, arguments ...string) {
+	r.logStep("%v (crash: %t)", arguments, crashes)
+	start := r.getTime()
+	if crashes {
+		r.runDuringCrash(r.standby, func() { _ = r.runCommand(nil, arguments...) })
+	}
+	r.waitUntil("the standby is the primary", func() error { return r.tryChangingPrimary(start, arguments...) })
+}
+
+func (r *run) promoteStandby(crashes bool) {
+	r.changePrimary(crashes, "promote", "--force", "--site", r.standby)
+}
+
+func (r *run) setReplicaCount(site string, count int) {
+	r.repeatCommand(nil, "site", "set-replicas", fmt.Sprint(count), "--site", site)
 }
 
 func (r *run) switchOver() {
-	r.repeatCommand(nil, "site", "set-replicas", "3", "--site", r.standby)
-	r.changePrimary(false, r.random.IntN(2) == 0, "switchover", "--site", r.primary)
+	r.setReplicaCount(r.standby, 3)
+	r.changePrimary(r.random.IntN(2) == 0, "switchover", "--site", r.primary)
 }
 
 // cutLinkBeforeCommit cuts the link and returns once a later commit was acknowledged, which a failover must lose.
@@ -139,7 +155,7 @@ func (r *run) failOver(options failoverOptions) {
 	// The standby has everything before this call, so the rejoin may move only later commits.
 	catchUp := history.CatchUp{Interval: history.Interval{Start: r.getTime()}, Cause: "the rejoin of " + r.primary}
 	r.waitForStandby()
-	oldNodes, newNodes := r.cluster.NodeIDsOf(r.primary), r.cluster.NodeIDsOf(r.standby)
+	oldNodes, newNodes := r.listNodes(r.primary), r.listNodes(r.standby)
 	if options.stopsOneStream {
 		r.stopOneStream()
 		time.Sleep(500 * time.Millisecond)
@@ -153,16 +169,17 @@ func (r *run) failOver(options failoverOptions) {
 		time.Sleep(100 * time.Millisecond)
 		r.requireNoError(r.cluster.Kill(oldNodes...))
 	}
-	r.changePrimary(true, options.crashesInPromotion, "promote", "--force", "--site", r.standby)
+	r.promoteStandby(options.crashesInPromotion)
 	r.setFaults(faults.Set{}, newNodes...)
 	r.observeMinorityFault("the promotion")
-	r.repeatCommand(nil, "site", "set-replicas", "3", "--site", r.primary)
+	r.setReplicaCount(r.primary, 3)
 	r.waitForCommits()
 
 	rejoinTime, bytesBefore := r.getTime(), r.fetchLinkBytes()
 	r.changeLink("--reset")
 	r.startNodes(oldNodes...)
 	r.rejoinStandby(options.crashesInRejoin)
+	r.waitForRecovery()
 	catchUp.TransferredBytes, catchUp.End = r.fetchLinkBytes()-bytesBefore, r.getTime()
 	catchUp.TransferDuration = catchUp.End - rejoinTime
 	r.logStep("the rejoin moved %d bytes", catchUp.TransferredBytes)
@@ -176,11 +193,66 @@ func (r *run) rejoinStandby(crashes bool) {
 		r.runDuringCrash(r.standby, func() { _ = rejoin() })
 	}
 	r.waitUntil("the old primary is the standby", func() error {
-		err := rejoin()
-		if status, _ := r.fetchSiteStatus(r.standby); status.Role == "STANDBY" {
-			return nil
+		commandError := rejoin()
+		if err := r.checkRole(r.standby, "STANDBY"); err != nil {
+			return errors.Join(err, commandError)
 		}
-		return fmt.Errorf("site %s is not the standby: %w", r.standby, err)
+		return nil
 	})
-	r.waitForRecovery()
+}
+
+// failOverTwice promotes the old primary again as soon as it has rejoined, possibly before the lag limit is back.
+func (r *run) failOverTwice() {
+	r.setReplicaCount(r.standby, 3)
+	for range 2 {
+		r.stopOneStream()
+		r.hold()
+		r.promoteStandby(false)
+		r.setFaults(faults.Set{}, r.listNodes(r.primary)...)
+		r.waitForCommits()
+		r.rejoinStandby(false)
+	}
+	r.history.Forks[len(r.history.Forks)-1].MayExceedLagLimit = true
+}
+
+// promoteBothSites creates sibling timelines, and then gives up a random one.
+func (r *run) promoteBothSites() {
+	r.setReplicaCount(r.standby, 3)
+	parent := r.timeline
+	r.stopOneStream()
+	time.Sleep(time.Duration(r.random.Int64N(int64(time.Second))))
+	r.promoteStandby(false)
+	r.setFaults(faults.Set{}, r.listNodes(r.primary)...)
+	r.waitForRole(r.standby, "FENCED")
+	r.changeLink("--cut")
+	sibling := r.timeline
+	r.timeline = parent
+	r.promoteStandby(false)
+	r.hold()
+	r.changeLink("--reset")
+	r.waitForRole(r.primary, "FENCED")
+	if r.random.IntN(2) == 0 {
+		r.primary, r.standby, r.timeline = r.standby, r.primary, sibling
+	}
+	r.rejoinStandby(false)
+}
+
+// promoteDamagedStandby tries to promote a standby that has lost a disk and cannot refill. The promotion may be refused.
+func (r *run) promoteDamagedStandby() {
+	node := r.shuffleNodes(r.standby)[0]
+	r.requireNoError(r.cluster.SaveDisk(node))
+	r.hold()
+	r.waitForStandby()
+	r.changeLink("--cut")
+	r.requireNoError(r.cluster.Kill(node))
+	forgettingFaults[r.random.IntN(len(forgettingFaults))](r, node)
+	r.startNodes(node)
+	r.hold()
+	err := r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
+	r.logStep("the promotion of the damaged standby returned %.300v", err)
+	r.changeLink("--reset")
+	if err == nil {
+		r.setReplicaCount(r.primary, 3)
+		r.rejoinStandby(false)
+	}
 }

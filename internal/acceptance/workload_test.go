@@ -2,6 +2,7 @@ package acceptance
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/base64"
 	"fmt"
 	"math/rand/v2"
@@ -18,9 +19,8 @@ const (
 	// One operation in shortTimeoutPeriod has a timeout below maxShortTimeout, and often ends in the middle of its commit.
 	shortTimeoutPeriod = 40
 	maxShortTimeout    = 10 * time.Millisecond
-	// The ballast is data that never changes, so that copying a shard exceeds the limit of P9.
-	ballastRowsPerTag = 16
-	ballastValueBytes = 32 << 10
+	largeRowCount      = 16
+	largeValueBytes    = 32 << 10
 )
 
 type transaction func(*session, context.Context)
@@ -86,14 +86,13 @@ func (s *session) runTransaction(run transaction) {
 	run(s, ctx)
 }
 
-// writeBallast writes incompressible rows under one tag.
-func (s *session) writeBallast(ctx context.Context, tag int) *history.Operation {
-	source := rand.NewChaCha8([32]byte{byte(tag)})
-	return s.commit(ctx, "write ballast", func(a *attempt, _ *client.OneShot) {
-		value := make([]byte, ballastValueBytes)
-		for index := range ballastRowsPerTag {
-			_, _ = source.Read(value) // It cannot fail.
-			a.mutate(history.Mutation{Kind: history.Put, Key: fmt.Sprintf("ballast/{%d}/%d", tag, index), Value: base64.StdEncoding.EncodeToString(value)})
+// writeLargeRows writes random rows under one tag.
+func (s *session) writeLargeRows(ctx context.Context, prefix string, tag int) *history.Operation {
+	return s.commit(ctx, "write large rows", func(a *attempt, _ *client.OneShot) {
+		value := make([]byte, largeValueBytes)
+		for index := range largeRowCount {
+			_, _ = cryptorand.Read(value) // It cannot fail.
+			a.mutate(history.Mutation{Kind: history.Put, Key: fmt.Sprintf("%s{%d}/%d", prefix, tag, index), Value: base64.StdEncoding.EncodeToString(value)})
 		}
 	})
 }

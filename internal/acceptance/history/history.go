@@ -11,7 +11,10 @@
 // at most once.
 package history
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // MarkerPrefix starts every marker key. Only one attempt ever writes a given marker.
 const MarkerPrefix = "marker/"
@@ -30,6 +33,9 @@ type Position struct {
 
 // Interval is a period of real time, as offsets from History.StartTime on a monotonic clock.
 type Interval struct{ Start, End time.Duration }
+
+// OpenEnd is the End of a loss window that has none, because the lag limit was not known to be in force.
+const OpenEnd = time.Duration(math.MaxInt64)
 
 // History is the record of one run.
 type History struct {
@@ -167,6 +173,8 @@ type Fork struct {
 	// Parent is the last position that Timeline inherits.
 	Parent   Position
 	IsForced bool
+	// MayExceedLagLimit is true unless the lag limit was in force before the fork.
+	MayExceedLagLimit bool
 	// LossWindow is nil if the command reported that nothing is lost.
 	LossWindow *Interval
 }
