@@ -220,7 +220,7 @@ func testStandbyShowsWholeTransactions(t *testing.T, db *client.Client) {
 		return err
 	}
 	checkError(t, db.ViewStandby(t.Context(), readAll), nil)
-	point, err := db.WaitForStandby(t.Context(), result.CommitTimestamp)
+	point, err := db.WaitForStandby(t.Context(), result)
 	if err != nil || point.Timestamp < result.CommitTimestamp {
 		t.Fatalf("WaitForStandby(%d) returned %+v and error %v", result.CommitTimestamp, point, err)
 	}
@@ -231,7 +231,7 @@ func testSnapshotOutlivesOrdinaryReadPoint(t *testing.T, db *client.Client) {
 	key := []byte("snapshot/key")
 	result, err := commit(t, db, func(o *client.OneShot) { o.Put(key, []byte("old")) })
 	checkError(t, err, nil)
-	_, err = db.WaitForStandby(t.Context(), result.CommitTimestamp)
+	_, err = db.WaitForStandby(t.Context(), result)
 	checkError(t, err, nil)
 	var snapshots []*client.Snapshot
 	for _, standby := range []bool{false, true} {

@@ -33,8 +33,8 @@ type reader struct {
 	standby, pinned bool
 	// pinID tells this holder of a pinned timestamp from others.
 	pinID uint64
-	// minimum is a lower bound on the timestamp of a standby read.
-	minimum Timestamp
+	// minimum is a commit that a standby read must include.
+	minimum ReadPoint
 	// mayBind permits a read point that is bound to a shard's leader, which saves
 	// a round trip. A change of that leader fails later reads with ErrConflict.
 	mayBind bool
@@ -72,10 +72,13 @@ func (floor *standbyFloor) raise(point ReadPoint, current TimelineID) {
 }
 
 // WaitForStandby returns the read point that is visible on the standby, as soon
-// as its timestamp is at least minimum. With a commit timestamp as minimum, later
-// standby reads of this Client observe that commit. With zero it does not wait.
-func (c *Client) WaitForStandby(ctx context.Context, minimum Timestamp) (ReadPoint, error) {
-	source := reader{client: c, standby: true, minimum: minimum}
+// as it includes commit. Later standby reads of this Client observe that commit.
+// If a forced promotion has lost it, the error is ErrSnapshotExpired.
+//
+// It uses only CommitTimestamp and Timeline. Without the first it does not wait,
+// and without the second it assumes the current timeline.
+func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, error) {
+	source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
 	failure := source.begin(ctx)
 	return source.point, failure.asError()
 }
@@ -130,8 +133,13 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 		return
 	}
 	point.Timeline = uint64(routeTimeline)
-	if r.standby {
-		point.MinTimestamp = uint64(max(r.minimum, r.client.standbyFloor.getMinimum(routeTimeline)))
+	switch {
+	case !r.standby:
+	case r.minimum.Timestamp != 0 && r.minimum.Timeline != 0 && r.minimum.Timeline != routeTimeline:
+		// Only the node knows whether its timeline has inherited the commit.
+		point.Timeline, point.MinTimestamp = uint64(r.minimum.Timeline), uint64(r.minimum.Timestamp)
+	default:
+		point.MinTimestamp = uint64(max(r.minimum.Timestamp, r.client.standbyFloor.getMinimum(routeTimeline)))
 	}
 }
 

@@ -99,7 +99,7 @@ func (d *demo) killNode(ctx context.Context) error {
 }
 
 func (d *demo) loseSite(ctx context.Context) error {
-	point, err := d.database.WaitForStandby(ctx, 0)
+	point, err := d.database.WaitForStandby(ctx, client.Result{})
 	if err != nil {
 		return err
 	}

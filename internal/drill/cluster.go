@@ -218,7 +218,7 @@ func (t *trial) commitProbe(ctx context.Context) (client.Result, error) {
 func (t *trial) waitForStandby() {
 	timestamp := t.fetchTimestamp()
 	t.waitUntil("the standby to catch up", func(ctx context.Context) error {
-		_, err := t.database.WaitForStandby(ctx, timestamp)
+		_, err := t.database.WaitForStandby(ctx, client.Result{CommitTimestamp: timestamp})
 		return err
 	})
 }

@@ -27,7 +27,7 @@ func TestIdleShardsDoNotHoldTheCutBack(t *testing.T) {
 		write.Add([]byte("probe"), 1)
 		result, err := database.Commit(ctx, &write)
 		require(err)
-		_, err = database.WaitForStandby(ctx, result.CommitTimestamp)
+		_, err = database.WaitForStandby(ctx, result)
 		require(err)
 	}
 	setCut := func(isCut bool) (shippedBytes int64) {

@@ -73,6 +73,6 @@ func TestReadAtBoundPointWaitsForLeaderCheck(t *testing.T) {
 
 func TestBindingOfUnknownShardIsRefused(t *testing.T) {
 	h := newHarness(t)
-	point := &pb.ReadPoint{Timestamp: 1, Binding: &pb.LeaderBinding{Shard: testShardCount}}
+	point := &pb.ReadPoint{Timestamp: 1, Timeline: testTimeline, Binding: &pb.LeaderBinding{Shard: testShardCount}}
 	h.requireError(h.submit(&pb.Request{Get: &pb.GetRequest{ReadPoint: point}}), pb.Error_INVALID_ARGUMENT, "binding.shard")
 }

@@ -62,11 +62,12 @@ func TestFetchFollowsChangeOfVoters(t *testing.T) {
 
 func TestClientTimestampIsCheckedAgainstSequencer(t *testing.T) {
 	h := newHarness(t)
-	known := h.submitWithoutEpoch(newBegin(&pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp())}))
+	known := h.submitWithoutEpoch(newBegin(&pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp()), Timeline: testTimeline}))
 	requireEqual(t, "known timestamp", known.Begin.ReadPoint.Timestamp, uint64(h.epoch.Timestamp()))
 	takeMessages[*wire.EpochRequest](h, 0)
 
-	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1 << 60})), pb.Error_INVALID_ARGUMENT, "above the newest")
+	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1 << 60, Timeline: testTimeline})), pb.Error_INVALID_ARGUMENT, "above the newest")
+	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1})), pb.Error_INVALID_ARGUMENT, "without read_point.timeline")
 
 	h.epoch += 1000
 	_, commit := h.newCommit(0)

@@ -143,7 +143,7 @@ func (s *ClientStore) Get(ctx context.Context, key []byte) (client.Value, error)
 
 // ProbeStandby implements Store.
 func (s *ClientStore) ProbeStandby(ctx context.Context, key []byte, timestamp client.Timestamp, onVisible func()) (value client.Value, err error) {
-	if _, err := s.prober.WaitForStandby(ctx, timestamp); err != nil {
+	if _, err := s.prober.WaitForStandby(ctx, client.Result{CommitTimestamp: timestamp}); err != nil {
 		return value, err
 	}
 	onVisible()
@@ -195,6 +195,6 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 
 // WaitForStandby implements Store.
 func (s *ClientStore) WaitForStandby(ctx context.Context, timestamp client.Timestamp) error {
-	_, err := s.scanner.WaitForStandby(ctx, timestamp)
+	_, err := s.scanner.WaitForStandby(ctx, client.Result{CommitTimestamp: timestamp})
 	return err
 }

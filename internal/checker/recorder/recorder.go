@@ -173,7 +173,7 @@ func (r *Recorder) BuildHistory(ctx context.Context) (history *checker.History, 
 	if history.FinalPrimary, latest, err = r.readAllGroups(ctx, r.database.View); err != nil {
 		return nil, err
 	}
-	if _, err := r.database.WaitForStandby(ctx, latest); err != nil {
+	if _, err := r.database.WaitForStandby(ctx, client.Result{CommitTimestamp: latest}); err != nil {
 		return nil, err
 	}
 	history.FinalStandby, _, err = r.readAllGroups(ctx, r.database.ViewStandby)
