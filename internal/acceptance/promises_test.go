@@ -4,6 +4,8 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,10 +14,11 @@ import (
 )
 
 var (
-	seedCount = flag.Int("seeds", 0, "number of runs of TestPromisesUnderRandomFaults")
-	firstSeed = flag.Uint64("first-seed", 1, "seed of the first run")
-	duration  = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
-	rate      = flag.Float64("rate", 1000, "operations per second that a run offers")
+	seedCount    = flag.Int("seeds", 0, "number of runs of TestPromisesUnderRandomFaults")
+	firstSeed    = flag.Uint64("first-seed", 1, "seed of the first run")
+	duration     = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
+	rate         = flag.Float64("rate", 1000, "operations per second that a run offers")
+	faultPattern = flag.String("faults", "", "regular expression that selects the faults by name")
 )
 
 // TestPromises runs a fixed sequence with one fault of each main kind.
@@ -43,12 +46,49 @@ func TestPromises(t *testing.T) {
 	}
 }
 
-var randomFaults = []func(*run){
-	(*run).killCoordinator, (*run).pauseNode, (*run).restartNodesInTurn, (*run).impairNode, (*run).impairNode,
-	(*run).stallMajority, (*run).crashSites, (*run).overlapFaults, (*run).loseDiskOfWitnessAtRandom, (*run).loseDisk,
-	(*run).changeStandbyReplicaCount, (*run).cutLink, (*run).degradeLink, (*run).stopStandby, (*run).suspendStandby,
-	(*run).switchOver, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverAtRandom, (*run).failOverTwice,
-	(*run).promoteBothSites, (*run).promoteDamagedStandby, (*run).truncateLogBehindNode, (*run).replaceNode,
+var randomFaults = []struct {
+	name   string
+	weight int
+	inject func(*run)
+}{
+	{"kill-coordinator", 1, (*run).killCoordinator},
+	{"pause-node", 1, (*run).pauseNode},
+	{"restart-nodes", 1, (*run).restartNodesInTurn},
+	{"impair-node", 2, (*run).impairNode},
+	{"stall-majority", 1, (*run).stallMajority},
+	{"crash-sites", 1, (*run).crashSites},
+	{"overlap", 1, (*run).overlapFaults},
+	{"truncate-log", 1, (*run).truncateLogBehindNode},
+	{"replace-node", 1, (*run).replaceNode},
+	{"standby-replicas", 1, (*run).changeStandbyReplicaCount},
+	{"disk", 1, (*run).loseDisk},
+	{"disk-of-witness", 1, (*run).loseDiskOfWitnessAtRandom},
+	{"cut-link", 1, (*run).cutLink},
+	{"degrade-link", 1, (*run).degradeLink},
+	{"stop-standby", 1, (*run).stopStandby},
+	{"suspend-standby", 1, (*run).suspendStandby},
+	{"switchover", 1, (*run).switchOver},
+	{"failover", 3, (*run).failOverAtRandom},
+	{"failover-twice", 1, (*run).failOverTwice},
+	{"failover-both-sites", 1, (*run).promoteBothSites},
+	{"failover-damaged-standby", 1, (*run).promoteDamagedStandby},
+}
+
+// listSelectedFaults repeats each fault that -faults matches by its weight.
+func listSelectedFaults(t *testing.T) (selected []func(*run)) {
+	pattern, err := regexp.Compile(*faultPattern)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, fault := range randomFaults {
+		if pattern.MatchString(fault.name) {
+			selected = append(selected, slices.Repeat([]func(*run){fault.inject}, fault.weight)...)
+		}
+	}
+	if len(selected) == 0 {
+		t.Fatalf("-faults %q matches no fault", *faultPattern)
+	}
+	return selected
 }
 
 // TestPromisesUnderRandomFaults lets each seed choose a deployment and a sequence of
@@ -57,6 +97,7 @@ func TestPromisesUnderRandomFaults(t *testing.T) {
 	if *seedCount == 0 {
 		t.Skip("needs -seeds N")
 	}
+	selected := listSelectedFaults(t)
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount); seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
@@ -64,7 +105,7 @@ func TestPromisesUnderRandomFaults(t *testing.T) {
 			t.Logf("%+v", options)
 			r := startRun(t, options)
 			for r.getTime() < *duration {
-				randomFaults[r.random.IntN(len(randomFaults))](r)
+				selected[r.random.IntN(len(selected))](r)
 				r.waitForRecovery()
 			}
 			r.finish()

@@ -54,6 +54,10 @@ func (r *recorder) finishOperation(ctx context.Context, operation *history.Opera
 	}
 }
 
+func convertToResult(commit history.Position) client.Result {
+	return client.Result{CommitTimestamp: client.Timestamp(commit.Timestamp), Timeline: client.TimelineID(commit.Timeline)}
+}
+
 func classifyError(err error) history.Outcome {
 	switch {
 	case err == nil:

@@ -102,7 +102,7 @@ func (r *run) waitForStandby() history.Position {
 	r.t.Helper()
 	commit := r.repeatOperation(r.commitColdRows).Commit
 	r.waitUntil("the standby has a new commit", func() error {
-		_, err := r.database.WaitForStandby(r.t.Context(), client.Timestamp(commit.Timestamp))
+		_, err := r.database.WaitForStandby(r.t.Context(), convertToResult(commit))
 		return err
 	})
 	return commit
@@ -175,10 +175,11 @@ func (r *run) applyLostEntries() {
 	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
 	// An entry is refused if the other command was first, or if an Add is now out of bounds.
 	// The export says which ones were applied.
-	apply := func() { _ = r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite") }
+	apply := func() error { return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite") }
 	var commands sync.WaitGroup
-	commands.Go(apply)
-	commands.Go(apply)
+	for range 2 {
+		commands.Go(func() { _ = apply() })
+	}
 	time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
 	node := r.shuffleNodes(r.primary)[0]
 	err := r.cluster.Kill(node)
@@ -186,11 +187,11 @@ func (r *run) applyLostEntries() {
 	r.requireNoError(err)
 	r.startNodes(node)
 	r.waitForRecovery()
-	r.waitUntil("every entry without a bound is applied", func() error {
-		apply()
+	r.waitUntil("every complete entry without a bound is applied", func() error {
+		err := apply()
 		for _, entry := range r.exportEntries() {
-			if entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" }) {
-				return fmt.Errorf("entry %s is %s", entry.ID, entry.State)
+			if entry.Complete && entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" }) {
+				return fmt.Errorf("entry %s is %s: %w", entry.ID, entry.State, err)
 			}
 		}
 		return nil

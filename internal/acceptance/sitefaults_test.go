@@ -124,19 +124,20 @@ func (r *run) switchOver() {
 	r.changePrimary(r.random.IntN(2) == 0, "switchover", "--site", r.primary)
 }
 
-// cutLinkBeforeCommit cuts the link and returns once a later commit was acknowledged, which a failover must lose.
-func (r *run) cutLinkBeforeCommit() {
+// cutLinkBeforeCommit cuts the link and returns a later acknowledged commit, which a failover must lose.
+func (r *run) cutLinkBeforeCommit() (operation *history.Operation) {
 	r.waitUntil("a commit is acknowledged within the lag limit", func() error {
 		r.changeLink("--cut")
 		ctx, cancel := context.WithTimeout(r.t.Context(), r.history.LagLimit)
 		defer cancel()
-		if operation := r.commitColdRows(ctx); operation.Outcome != history.Succeeded {
+		if operation = r.commitColdRows(ctx); operation.Outcome != history.Succeeded {
 			r.changeLink("--reset")
 			r.waitForRecovery()
 			return fmt.Errorf("%v: %s", operation, operation.Error)
 		}
 		return nil
 	})
+	return operation
 }
 
 // failoverOptions says what happens around a forced failover.
@@ -160,8 +161,9 @@ func (r *run) failOver(options failoverOptions) {
 		r.stopOneStream()
 		time.Sleep(500 * time.Millisecond)
 	}
+	var lost *history.Operation
 	if options.cutsLink {
-		r.cutLinkBeforeCommit()
+		lost = r.cutLinkBeforeCommit()
 		r.hold()
 	}
 	if options.killsPrimary {
@@ -184,6 +186,11 @@ func (r *run) failOver(options failoverOptions) {
 	catchUp.TransferDuration = catchUp.End - rejoinTime
 	r.logStep("the rejoin moved %d bytes", catchUp.TransferredBytes)
 	r.history.CatchUps = append(r.history.CatchUps, catchUp)
+	if lost != nil {
+		ctx, cancel := context.WithTimeout(r.t.Context(), operationTimeout)
+		defer cancel()
+		r.readCommitOnStandby(ctx, lost)
+	}
 }
 
 func (r *run) rejoinStandby(crashes bool) {

@@ -285,8 +285,12 @@ func (s *session) readOnStandby(ctx context.Context) {
 }
 
 func (s *session) readOwnCommitOnStandby(ctx context.Context) {
-	written := s.commitColdRows(ctx)
-	if _, err := s.database.WaitForStandby(ctx, client.Timestamp(written.Commit.Timestamp)); err != nil {
+	s.readCommitOnStandby(ctx, s.commitColdRows(ctx))
+}
+
+// readCommitOnStandby records nothing unless WaitForStandby confirms the commit of written.
+func (s *session) readCommitOnStandby(ctx context.Context, written *history.Operation) {
+	if _, err := s.database.WaitForStandby(ctx, convertToResult(written.Commit)); err != nil {
 		return
 	}
 	operation := s.startOperation("read own commit on standby")

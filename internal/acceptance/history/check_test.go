@@ -192,6 +192,10 @@ var doctoredHistories = []struct {
 	{"standby shows part of a transaction", StandbyPrefix, "no row, expected", func(h *History) { h.replaceRead("standby read", Position{first, 15}, Row{"a", "1", 10}) }},
 	{"standby goes back", StandbyPrefix, "went back", func(h *History) { h.replaceRead("later standby read", Position{first, 5}) }},
 	{"standby lacks an awaited commit", StandbyPrefix, "had waited for", func(h *History) { h.getOperation("standby read").Minimum = Position{first, 20} }},
+	{"standby confirms a lost commit", StandbyPrefix, "had waited for", func(h *History) {
+		read := h.getOperation("later standby read")
+		read.Minimum, read.Attempts[0].ReadPoint = Position{switched, 120}, Position{promoted, 200}
+	}},
 	{"standby ends different", StandbyPrefix, "final state of the standby", func(h *History) { h.FinalStandbyRows = h.FinalStandbyRows[1:] }},
 
 	{"acknowledgment past the lag limit", BoundedLag, "after the standby had stopped", func(h *History) { h.StandbyOutages[0].Start = 9 * time.Second }},

@@ -198,6 +198,7 @@ type CatchUp struct {
 
 // LostEntry is one line of `reconcile export`.
 type LostEntry struct {
+	// Commit is on the abandoned timeline, which may have inherited it.
 	Commit        Position
 	TransactionID string
 	IsComplete    bool

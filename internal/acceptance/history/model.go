@@ -182,9 +182,8 @@ func (h *History) includes(timeline TimelineID, position Position) bool {
 	return isAncestor && position.Timestamp <= limit
 }
 
-// locateFinalVersion returns the position of a version in the final state.
-func (h *History) locateFinalVersion(timestamp Timestamp) Position {
-	timeline := h.FinalTimeline
+// locateCommit returns where a commit was made that timeline has at timestamp, possibly by inheritance.
+func (h *History) locateCommit(timeline TimelineID, timestamp Timestamp) Position {
 	for fork := h.findFork(timeline); fork != nil && timestamp <= fork.Parent.Timestamp; fork = h.findFork(timeline) {
 		timeline = fork.Parent.Timeline
 	}

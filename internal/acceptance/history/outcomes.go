@@ -81,9 +81,9 @@ func (c *checker) determineOutcome(operation *Operation, attemptIndex int, found
 		committed.Position = operation.Commit
 		c.checkAcknowledgedCommit(committed, found)
 	case found.entry != nil:
-		committed.Position = found.entry.Commit
+		committed.Position = c.locateCommit(found.entry.Commit.Timeline, found.entry.Commit.Timestamp)
 	case found.finalVersion != 0:
-		committed.Position = c.locateFinalVersion(found.finalVersion)
+		committed.Position = c.locateCommit(c.FinalTimeline, found.finalVersion)
 	default:
 		return
 	}
@@ -115,10 +115,10 @@ func (c *checker) checkAcknowledgedCommit(committed commit, found evidence) {
 func (c *checker) checkLostEntry(committed commit, found evidence) {
 	c.report.LostCommits++
 	entry, operation := found.entry, committed.operation
-	switch {
-	case c.includes(c.FinalTimeline, entry.Commit):
+	switch position := c.locateCommit(entry.Commit.Timeline, entry.Commit.Timestamp); {
+	case c.includes(c.FinalTimeline, position):
 		c.addViolation(Reconciliation, "%v has an entry at %v, which no fork has cut off", operation, entry.Commit)
-	case entry.Commit != committed.Position || entry.TransactionID != operation.TransactionID:
+	case position != committed.Position || entry.TransactionID != operation.TransactionID:
 		c.addViolation(Reconciliation, "%v at %v has the entry %s at %v", operation, committed.Position, entry.TransactionID, entry.Commit)
 	case !entry.IsComplete || !slices.Equal(sortMutations(entry.Mutations), sortMutations(committed.attempt.Mutations)):
 		c.addViolation(Reconciliation, "%v wrote %.40v, and its entry (complete: %t) has %.40v", operation, committed.attempt.Mutations, entry.IsComplete, entry.Mutations)

@@ -60,8 +60,8 @@ func (c *checker) checkStandbyReadPoint(known *knowledge, operation *Operation, 
 	if floor := known.standbyFloors[clientTimeline{operation.ClientIndex, point.Timeline}]; point.Timestamp < floor {
 		c.addViolation(StandbyPrefix, "%v went back from %d to %d", operation, floor, point.Timestamp)
 	}
-	if point.Timeline == operation.Minimum.Timeline && point.Timestamp < operation.Minimum.Timestamp {
-		c.addViolation(StandbyPrefix, "%v read at %d after it had waited for %d", operation, point.Timestamp, operation.Minimum.Timestamp)
+	if awaited := operation.Minimum; awaited.Timestamp != 0 && (point.Timestamp < awaited.Timestamp || !c.includes(point.Timeline, awaited)) {
+		c.addViolation(StandbyPrefix, "%v read at %v after it had waited for %v", operation, point, awaited)
 	}
 	for _, fork := range c.Forks {
 		if fork.Parent.Timeline == point.Timeline && valid.start > fork.Parent.Timestamp {
