@@ -22,7 +22,7 @@ node, 10 generators and a round trip of 4 ms. It counts what one node sends per 
 
 One overloaded local run of 12 nodes did confirm two things. `ss` showed 1,254 pure acknowledgments for 1,862 data
 packets per node: each node sent on its own connection, so no data could carry them. And prepares, votes and
-decisions were 11,500 of 16,000 messages, and the only frequent kinds that go to all peers. I had expected
+decisions were 11,500 of 16,000 messages, with 2,700 queries from the overload and 900 Raft messages. I had expected
 heartbeats and watermarks to matter, and they are 2%.
 
 ## Options

@@ -107,3 +107,22 @@ func TestLargeSiteSendsFewerHeartbeatsBetweenDistantNodes(t *testing.T) {
 	s.advance(maxDistantInterval - heartbeatInterval)
 	s.requireDead(s.nodes[distant-1], paused)
 }
+
+func TestPartitionBetweenDistantNodesWithdrawsOne(t *testing.T) {
+	const remaining, withdrawing = 20, 50
+	s := newSite(t, config.Primary, 64)
+	requireWithdrawn := func(expected kv.NodeID) {
+		t.Helper()
+		for _, n := range s.nodes {
+			if isWithdrawn := getLast[*wire.Liveness](n).Withdrawn; isWithdrawn != (n.id == expected) {
+				t.Fatalf("node %d: withdrawn is %t, expected it only for node %d", n.id, isWithdrawn, expected)
+			}
+		}
+	}
+	s.drops = func(from, to kv.NodeID) bool { return from == remaining && to == withdrawing }
+	s.advance(1400 * time.Millisecond)
+	requireWithdrawn(withdrawing)
+	s.drops = nil
+	s.advance(time.Second)
+	requireWithdrawn(0)
+}
