@@ -44,3 +44,12 @@ second round trip and nothing else. A `GetForUpdate` has both done while it is q
 
 With it went the client's confirmation reads and their predictor, `SubmitRead`, and the leader's refusal after a stall.
 A plain `Get` gained the saved round trip too.
+
+## Does the simulator notice?
+
+It checks every read, whatever becomes of its transaction. A bound read must be the state at one timestamp that is not
+below any call that had finished before it, and at its own timestamp if a later read or a commit succeeded there.
+
+At first, 2,000 seeds did not notice a leader that confirmed nothing, for bound reads or any other. A deposed leader's
+gateway heard of the new leader at once, so hardly a read reached the old one. The fault "deposed leader" now drops those
+announcements, and both broken rules fail within 150 seeds.

@@ -138,3 +138,13 @@ Rejected by reasoning, and not built:
 | Order the queue by the transaction's age | Under overload it serves exactly those that are about to time out. |
 | A blind write that was refused twice takes the lock itself | One `GetForUpdate` on an account with 10,000 `Add`s/s would turn them all into lock owners, and that queue never drains. |
 | Let some cross-shard writes pass a held lock | A stream of them makes every owner fail validation. |
+
+## 5. Turns on a slow network
+
+With pending writes off, a turn is a round trip to the client plus a replication. On separate machines that was below
+the 69 updates/s of `freight`'s hottest row. On a busy shard the owner's commit record also waited for the entry in
+flight, and each turn began just after another entry had started, so it paid two replications and not one and a half.
+
+The record of an owner for whose lock others are queued now starts an entry at once. With 4 ms added to every peer
+message and 20 blind writers on the same shard (load average 260, both versions at the same time), one row took 46, 46
+and 43 turns/s before, and 89, 86 and 80 after. Other transactions still share entries.

@@ -88,8 +88,11 @@ that failed with the named check; seeds move with every change to the code.
 | T2 | reads do not raise `max_ts` | P4 read | 2 |
 | T2 | decisions do not raise `max_ts` | P4 validation | 129 |
 | T2 | a new leader votes without a fresh epoch | P4 read | 365 |
-| T2 | reads do not confirm the leadership | P4 read | 946 |
-| T5 | no vote floor after a provisional read | P4 real-time order | 1 |
+| T2 | reads do not confirm the leadership | P4 read | 147 |
+| T1 | a late prepare has an old epoch | P4 real-time order | 2 |
+| T5 | a bound read does not confirm the leadership | P4 read | 112 |
+| T5 | any leader accepts a bound read point | P4 read | 407 |
+| C6 | every bound read returns pending writes | P4 read | 1 |
 | C1 | a timeout aborts | P2 outcome | 1 |
 | C1 | a no vote is not replicated | P2 outcome | 1 |
 | C3 | a refusal is not recorded | P2 outcome | 1 |

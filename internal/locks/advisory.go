@@ -110,6 +110,11 @@ func (a *Advisory) EstimateWait(key []byte) time.Duration {
 // CountWaiters returns the length of the queue of key, which must be locked.
 func (a *Advisory) CountWaiters(key []byte) int { return len(a.keys[string(key)].waiters) }
 
+// IsAwaited reports whether another owner is queued for a lock of owner.
+func (a *Advisory) IsAwaited(owner uint64) bool {
+	return slices.ContainsFunc(a.owners[owner], func(key string) bool { return len(a.keys[key].waiters) > 0 })
+}
+
 // Release frees all locks of owner.
 func (a *Advisory) Release(owner uint64, now time.Duration) {
 	keys := a.owners[owner]

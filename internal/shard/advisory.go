@@ -152,6 +152,13 @@ func (l *leader) deferResumption(resume func()) func() {
 	}
 }
 
+// expediteTurn keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
+func (l *leader) expediteTurn(t *transaction) {
+	if owner := t.request.GetLockOwner(); owner != 0 && l.advisory.IsAwaited(owner) {
+		l.isEntryUrgent = true
+	}
+}
+
 // waitForAdvisoryLocks returns true if t writes a key that another owner has
 // locked, and so waits or is refused. Such writes run between two owners, so that
 // neither starves the other.

@@ -99,3 +99,23 @@ func TestRetriedCrossShardWriteWaitsBrieflyForItsTurn(t *testing.T) {
 	c.unlockKey(leader, 1)
 	c.requireVote(take[*wire.Vote](c), prepared, noFailure)
 }
+
+func TestOnlyAwaitedOwnerSkipsWaitForEntryInFlight(t *testing.T) {
+	for lastOwner, expectsEntry := range map[uint64]bool{1: false, 2: true} {
+		c, leader := startWithQueue(t, lastOwner)
+		isEntrySent := false
+		c.drops = func(_ *testNode, message wire.Message) bool {
+			raft, isRaft := message.(*wire.Raft)
+			isEntrySent = isEntrySent || len(raft.GetEntries()) > 0
+			return isRaft
+		}
+		c.send(leader, c.newPrepare(newPut("other", "in flight")))
+		isEntrySent = false
+		update := c.newPrepare(newPut("key", "1"))
+		update.LockOwner = 1
+		c.send(leader, update)
+		if isEntrySent != expectsEntry {
+			t.Fatalf("with %d owners, a second entry was sent: %t, expected %t", lastOwner, isEntrySent, expectsEntry)
+		}
+	}
+}

@@ -43,6 +43,7 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)
+			l.expediteTurn(t)
 			if commitTimestamp != 0 {
 				l.publishPendingWrites(t, commitTimestamp)
 			}

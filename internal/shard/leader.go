@@ -13,7 +13,7 @@ import (
 
 const (
 	// Records collect while an entry is in flight, so entries grow with the load.
-	// A further entry starts early once pipelineEntryBytes have collected.
+	// A further entry starts early once pipelineEntryBytes have collected, or if it is urgent.
 	pipelineEntryBytes = 256 << 10
 	maxPipelineDepth   = 8
 	// maxUnproposedBytes refuses votes while the log does not keep up.
@@ -34,6 +34,8 @@ type leader struct {
 
 	// entry has the records that are not proposed yet. Their order is final.
 	entry shardstate.EntryBuilder
+	// isEntryUrgent means that the queue of a hot row waits for entry.
+	isEntryUrgent bool
 	// mode is the newest Mode in the log or in entry.
 	mode *wire.Mode
 
@@ -154,10 +156,11 @@ func (l *leader) maybePropose() {
 	l.resumeWaiters()
 	raft := l.replica.raft
 	depth := raft.UnappliedCount()
-	isDue := depth == 0 || depth < maxPipelineDepth && l.entry.Len() >= pipelineEntryBytes
+	isDue := depth == 0 || depth < maxPipelineDepth && (l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
 	if l.entry.Len() == 0 || !isDue || !raft.CanPropose() {
 		return
 	}
+	l.isEntryUrgent = false
 	if !raft.Propose(l.entry.Finish(&l.replica.worker.scratch)) {
 		// The replica was removed from its group. Its votes are void.
 		l.replica.SetLeading(false)

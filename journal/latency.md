@@ -1,0 +1,78 @@
+# Round trips and light-load latency
+
+## Problem
+
+At 200 commits/s on one machine the median was 2.5 ms for one shard and 3.1 ms across shards, against targets of 1 and
+1.5 ms. On separate machines, the sequential round trips of a transaction multiply the network's jitter into its p99.
+
+## Where a commit's time goes
+
+A temporary build wrote a monotonic timestamp to a shared ring at every hand-off in every process. One client ran one
+operation at a time. The table has the medians of the `Put`s that met no close round. The machine had a load average of
+310, so every wake-up was slow and a log write took four times as long as on an idle disk: read the proportions.
+
+| Step | µs |
+|---|---|
+| The caller, to the client's sending goroutine | 89 |
+| gRPC, to the node's stream goroutine | 220 |
+| To the gateway | 37 |
+| Epoch fetch: 38 to the socket, 92 across, 41 in the agent, 86 back | 257 |
+| To the shard worker | 53 |
+| Vote, encode, and reach the socket | 103 |
+| To the follower's worker | 109 |
+| To its log writer | 67 |
+| Write and sync, in parallel with the leader's | 592 |
+| Back to the leader's worker | 154 |
+| Apply, and reach the stream's sender | 98 |
+| gRPC, back to the caller | 279 |
+| Sum of the medians | 2,058 |
+| Median of the total | 2,570 |
+
+A `Get` took 1,320 µs, of which 480 were gRPC and 500 the fetch beside the confirmation. An interactive transaction is a
+`Get` and then a `Put` without the fetch.
+
+These guesses were wrong: no timer, client batching or pacing is on the path at light load, and the leader's log write
+already overlaps the followers'. A hand-off between goroutines mostly takes 2 to 40 µs. What costs is crossing between
+processes, six times for a one-shot commit and eight for an interactive one, and gRPC's crossing costs 2.5 times the peer
+transport's. Writing into zeroed instead of allocated space gained 18 µs of 513, and `O_DSYNC` nothing.
+
+## Close records
+
+The trace showed about 625 log syncs a second on each primary node, for 100 writes a second. Any write makes a worker
+close its shards every 20 ms. Each worker's request started its own fetch, and each node had its own phase, so there
+were three long bursts per round and a commit often waited for a sync that was under way.
+
+Workers now ask one tick ahead and share one fetch, and all nodes align their ticks to the wall clock. The clock decides
+only the phase. Syncs fell from 605-665 to 447-531 a second per node. The latency of those runs was lost in the noise.
+The phase below one millisecond stays random, because paced batches that start together on all nodes would make every
+hop wait a whole interval.
+
+The load generator used to oversleep each start and then block its thread, so that another had to wake to send the
+request. It now polls the clock for the last 250 µs and yields. That changes the measurement, not the product.
+
+## Sequential round trips
+
+To make round trips stand out from the noise, a temporary build delayed every peer message by 4 ms. Five builds ran at
+the same time, three times, at 2,000 commits/s on 4 shards and a load average of 210 to 240. Each row adds one change.
+The figures are medians in ms.
+
+| Build | Read | `file_customs` | `book` | `update_status` | `settle` |
+|---|---|---|---|---|---|
+| [Bound reads](bound-reads.md) | 35, 26, 28 | 66, 47, 50 | 86, 62, 65 | 75, 53, 57 | 96, 67, 71 |
+| Early prepares | 37, 26, 29 | 66, 46, 53 | 76, 50, 56 | 78, 54, 60 | 101, 68, 75 |
+| Four confirmation rounds in flight | 29, 24, 25 | 58, 46, 49 | 63, 50, 52 | 64, 51, 54 | 82, 66, 67 |
+| **Four epoch fetches in flight** | 22, 18, 20 | 52, 41, 46 | 59, 45, 51 | 57, 45, 51 | 76, 59, 67 |
+| Three Raft entries in flight (dropped) | 26, 18, 21 | 54, 36, 41 | 62, 40, 47 | 63, 41, 48 | 81, 54, 62 |
+
+More entries in flight cost 6 to 16% more CPU, so only [a hot row's turn](hot-rows.md) gets one. Overlapping fetches cost 4
+to 9% at this low rate. They start only once a fetch has taken 1.5 ms, so a fast network sees none.
+
+**Early prepares.** The commit timestamp is the highest vote, so one vote above a fresh epoch orders a commit after all
+that finished before it. A cross-shard commit without reads sends its other prepares at once. The late one usually goes to
+the gateway's own node, so the fetch takes the place of the round trip to a remote leader. A shard with a condition or a
+bound is always late, because its refusal reveals a value. An early shard can still refuse an `Add` for a non-integer or
+an overflow. That error describes the latest committed value, but is not ordered against other shards.
+
+**A one-shard commit cannot overlap its fetch.** Its record must hold the timestamp. If the timestamp followed in a second
+record, a new leader could not tell which one had been acknowledged. If the leader guessed it, the commit would be durable
+before the guess proved too low.
