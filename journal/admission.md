@@ -67,3 +67,36 @@ Transactions that have already read may exceed the limit twofold, and resolution
 `go test -bench . ./internal/gateway`, AMD EPYC, three runs: a three-shard commit takes 3.5-3.9 µs and
 10 allocations from `NewCall` to the reply, the test's own votes included. Resolving 50,000 two-shard
 orphans takes 65-83 ms.
+
+## A backlog is not an overload
+
+Problem: in 13 of 40 node-fault drills at 70% load, up to 97,000 transactions failed. The progress lines named
+the cause: "too many requests are in flight". A stall of 0.7 s leaves a backlog that needs 1.6 s to drain, and
+to the gateway that looks like overload, so it refuses the part above 100 ms of work. That is harmless in itself.
+The failures came from the client: its retry budget was 10,000 tokens, and a retry without one was final.
+
+| Option | Verdict |
+|---|---|
+| A larger burst of tokens | Rejected on paper: the right size depends on the rate and the stall. |
+| An admission queue in the gateway, with a long CoDel interval | Rejected on paper. It would help other clients too, but not with refusals for lag or a full shard, which also follow a failure. |
+| Wait for a token | Not enough alone: retries at a tenth of the successes would need 7 s for that backlog. |
+| Wait for a token, and refund it unless the retry is refused again | Chosen. The retry rate rises by a tenth of the success rate per tick until refusals use that up. |
+
+Only duration tells a backlog from an overload, so after 10 s of shortage retries fail at once, as before.
+The cost: in the first 10 s of a real overload, the Go client reports `ErrThrottled` late.
+
+## Slow disks are not an overload
+
+A limit of 100 ms of completions assumes that the latency is a queue. If every commit takes 150 ms because the
+disks are slow, each limit lowers the completions, and so the next limit. The limit now stays at or above the
+recent peak of the completions, which halves in 7 s.
+
+| Model: 40,000 commits/s offered for 3 s, no queue | Limit from the last period | Limit from the peak |
+|---|---|---|
+| Delay uniform around 150 ms | 32,069 commits | 67,087 |
+| Delay uniform around 300 ms | 21,380 | 38,100 |
+| Delay exactly 150 ms | 66,006 | 63,557 |
+
+The last row was my first model, and hid the effect: completions came in waves, and each empty period reset the
+controller. The overload model is unchanged, with 900 commits queued. Full goodput would need a test of whether
+a lower limit lowers the latency, as in BBR; it was not built.

@@ -124,6 +124,37 @@ func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 	requireEqual(t, "the queue drains within 20 ticks", len(queue) < 20*capacityPerTick, true)
 }
 
+// The shard has no queue, but for 3 s its disk delays the commits by 150 ms on average.
+func TestSlowDisksDoNotCollapseCallLimit(t *testing.T) {
+	const commitsPerTick, healthyTickCount, slowTickCount, delayTickCount = 400, 200, 300, 15
+	h := newHarness(t)
+	dueVotes := map[int][]kv.TxnID{}
+	seen := map[kv.TxnID]bool{}
+	for tick := range healthyTickCount + slowTickCount {
+		for range commitsPerTick {
+			_, request := h.newCommit(0)
+			h.submitWithoutEpoch(request)
+		}
+		h.answerEpochFetch()
+		h.advance(actor.TickInterval)
+		for index, prepare := range actortest.Take[*wire.Prepare](h.env) {
+			dueTick := tick
+			if tick >= healthyTickCount {
+				dueTick += delayTickCount/2 + (tick+index)%delayTickCount
+			}
+			if id := prepare.Message.TxnID(); !seen[id] {
+				seen[id], dueVotes[dueTick] = true, append(dueVotes[dueTick], id)
+			}
+		}
+		for _, id := range dueVotes[tick] {
+			h.deliverVote(id, 0, committed, 1)
+		}
+	}
+	slowCommitCount := h.gateway.stats.OneShardCommitCount.Load() - commitsPerTick*healthyTickCount
+	t.Logf("%d of %d commits while slow", slowCommitCount, commitsPerTick*slowTickCount)
+	requireEqual(t, "goodput is above half", slowCommitCount > commitsPerTick*slowTickCount/2, true)
+}
+
 func TestInFlightBoundSparesResolution(t *testing.T) {
 	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.MaxInFlightCalls = 1 })
 	_, request := h.newCommit(0)

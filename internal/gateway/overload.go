@@ -25,6 +25,10 @@ const (
 	slowLatency = 50 * time.Millisecond
 	// slowIntervalLimit exceeds the burst of late completions after a leader change.
 	slowIntervalLimit = 3
+	// The completions per period are averaged over about averagedIntervalCount periods,
+	// and the peak of that average loses peakDecay per period, or half in 7 s.
+	averagedIntervalCount = 8
+	peakDecay             = 0.01
 	// minCallLimit keeps a site with slow disks, and no queue, from being throttled.
 	minCallLimit = 512
 	// maxQueueDelay bounds the time that new work may have waited before Submit.
@@ -42,6 +46,8 @@ type overloadLimiter struct {
 	intervalStart                          time.Duration
 	completedCount, sampleCount, slowCount int
 	slowIntervalCount                      int
+	// averageCompletions and peakCompletions are per overloadInterval.
+	averageCompletions, peakCompletions float64
 }
 
 func newOverloadLimiter(config Config) overloadLimiter {
@@ -76,11 +82,15 @@ func (l *overloadLimiter) adjustLimit(now time.Duration) {
 	} else {
 		l.slowIntervalCount = 0
 	}
+	completions := float64(l.completedCount) * float64(overloadInterval) / float64(elapsed)
+	l.averageCompletions += (completions - l.averageCompletions) / averagedIntervalCount
+	l.peakCompletions = max(l.averageCompletions, l.peakCompletions*(1-peakDecay))
 	switch {
 	case l.slowIntervalCount >= slowIntervalLimit:
 		// Halving at most keeps one interval with few completions from refusing almost everything.
-		completedPerInterval := int(time.Duration(l.completedCount) * overloadInterval / elapsed)
-		l.callLimit = max(completedPerInterval, min(l.callLimit, l.callCount)/2, minCallLimit)
+		// If slow disks cause the latency, a lower limit lowers the completions, which without
+		// peakCompletions would lower the limit again.
+		l.callLimit = max(int(max(completions, l.peakCompletions)), min(l.callLimit, l.callCount)/2, minCallLimit)
 	case l.slowIntervalCount == 0:
 		l.callLimit += l.callLimit/4 + 1
 	}
