@@ -111,12 +111,31 @@ The new topology had queued behind the waiters on the mutex. Removing the mutex 
 been parking them, and they now fought over the runtime's channel locks, which block threads. That the two
 slow trials had this cause is likely but not shown.
 
+**11. The status said "no problems" one disk away from an outage.** `random` failed once in CI, with the end of
+its output cut off. 79 runs with that and other seeds passed: a corruption took one random draw per log segment,
+so the seed did not fix the later faults. With the segment counts forced to CI's, 2 of 64 runs hung. A wiped
+node's shard replicas were voters again, but its control replica was still a learner, and the status listed only
+shards. The drill took the site for healthy and damaged a second disk, as an operator who follows the runbook
+could have. The status now lists lagging control replicas. Two narrower windows, found by reading, are closed too:
+a voter whose promotion the others have not heard of, and one that still suspects its restored disk. After the
+fix that schedule did not hang in 90 runs; five of them missed P3 while the shared disk was saturated, which led to 12.
+
+**12. Slow disks made elections cancel each other.** At a load average of 450, with commits taking over a second,
+the control group needed five terms and 7 s for one election. The campaign timeout started at 150 ms and doubled
+per failed term, so each new term discarded votes that were still being written. It now starts when the
+replica's own vote is durable, and includes that write's duration. With 400 ms writes the test needs one term
+instead of three. My first version added each write's duration to the deadline; in simulator seed 575 the only
+electable replica then never campaigned within the 40 s allowed.
+
+**13. Transactions failed after a stall at 70% load.** See [admission](admission.md#a-backlog-is-not-an-overload).
+
 ## Mistakes in the drills themselves
 
 - `corrupt-disk` flipped a bit in an old segment that nobody read. The check that the fault was noticed
   caught it.
 - `orphaned-prepares` could not reach its count on a slow machine: the first held transaction pins the cut,
   and lag control, correctly, throttled the rest.
+- `split-brain` with a lag limit of 4 s left under 3 s for the promotion, and showed nothing if that took longer.
 - `crash-during-rejoin` counted link bytes only from the last restart, and reported 0.08 bytes per missed
   byte. Counted from the promotion it is 0.72.
 - The checker took the reads of failed attempts as committed state. Provisional reads, added later, may
