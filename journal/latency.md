@@ -38,12 +38,12 @@ transport's. Writing into zeroed instead of allocated space gained 18 µs of 513
 
 ## Close records
 
-The trace showed about 625 log syncs a second on each primary node, for 100 writes a second. Any write makes a worker
+The trace showed about 1,900 log syncs a second on the six nodes, for 100 writes a second. Any write makes a worker
 close its shards every 20 ms. Each worker's request started its own fetch, and each node had its own phase, so there
 were three long bursts per round and a commit often waited for a sync that was under way.
 
 Workers now ask one tick ahead and share one fetch, and all nodes align their ticks to the wall clock. The clock decides
-only the phase. Syncs fell from 605-665 to 447-531 a second per node. The latency of those runs was lost in the noise.
+only the phase. Syncs fell from 1,810-1,990 to 1,340-1,590 a second. The latency of those runs was lost in the noise.
 The phase below one millisecond stays random, because paced batches that start together on all nodes would make every
 hop wait a whole interval.
 
