@@ -155,6 +155,9 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	if call.bindingCheck != nil {
 		g.stopRequest(&call.bindingCheck.request)
 	}
+	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
+		pin.releaseAfterFailure(g, call)
+	}
 	g.overload.removeCall(call)
 	g.sendResponse(call, err)
 }

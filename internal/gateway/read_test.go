@@ -129,6 +129,19 @@ func TestPinReachesAllReplicasAndAwaitsLeaders(t *testing.T) {
 	requireEqual(t, "released ID", takeMessages[*wire.Pin](h, 3*testShardCount)[0].Message.PinId, pins[0].Message.PinId)
 }
 
+func TestRefusedPinIsReleasedOnAllReplicas(t *testing.T) {
+	h := newHarness(t)
+	result := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
+	pin := takeMessages[*wire.Pin](h, 3*testShardCount)[0].Message
+	leader := h.gateway.router.routes[pin.Shard].leader
+	h.deliver(leader, &wire.ReadResult{Shard: pin.Shard, RequestId: pin.RequestId, Failure: wire.Failure_FAILURE_OVERLOADED})
+	h.requireError(result, pb.Error_THROTTLED, "overloaded")
+	for _, release := range takeMessages[*wire.Pin](h, 3*testShardCount) {
+		message := release.Message
+		requireEqual(t, "TTL, ID and timestamp", [3]uint64{message.TtlMs, message.PinId, message.Timestamp}, [3]uint64{0, pin.PinId, pin.Timestamp})
+	}
+}
+
 func TestCollectDigestsReportsDeadReplicas(t *testing.T) {
 	h := newHarness(t)
 	var digests []ReplicaDigest

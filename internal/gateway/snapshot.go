@@ -67,6 +67,18 @@ func (pin *pinOperation) handleResult(g *Gateway, request *shardRequest, _ *wire
 	}
 }
 
+// releaseAfterFailure drops a new snapshot that only some replicas have pinned. Its caller cannot
+// name it, and retries would keep every replica at its limit of pins until they expire.
+func (pin *pinOperation) releaseAfterFailure(g *Gateway, call *Call) {
+	if call.timestamp == 0 || call.readPoint.GetPinned() {
+		return
+	}
+	for index := range call.requests {
+		shard := call.requests[index].shard
+		g.router.sendToReplicas(shard, &wire.Pin{Shard: uint32(shard), Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(), PinId: pin.pinID})
+	}
+}
+
 func (pin *pinOperation) finish(g *Gateway, call *Call) {
 	point := g.newReadPoint(call)
 	point.Pinned, point.PinId = true, pin.pinID
