@@ -33,26 +33,40 @@ func startBenchmarkCluster(b *testing.B) *localcluster.Cluster {
 	return localclustertest.Start(b, localcluster.Options{ShardCount: 64, MaxProcs: 8, Budgets: config.Budgets{Memory: 2048 * config.MiB}})
 }
 
+func drawRandomBytes() []byte {
+	random := make([]byte, client.MaxValueBytes)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(random) // Never fails.
+	return random
+}
+
+// startLoadedCluster returns a cluster with the benchmark's rows, and bytes for further values.
+func startLoadedCluster(b *testing.B) (cluster *localcluster.Cluster, db *client.Client, random []byte) {
+	b.Helper()
+	cluster = startBenchmarkCluster(b)
+	db, random = localclustertest.OpenClient(b, cluster), drawRandomBytes()
+	loadBenchmarkRows(b, db, random)
+	return cluster, db, random
+}
+
+// measureSizes times operation at size and at ten times that size.
+func measureSizes(b *testing.B, name string, size int, operation func(size int) error) {
+	b.Helper()
+	for _, size := range []int{size, 10 * size} {
+		b.Run(fmt.Sprintf("%s=%d", name, size), func(b *testing.B) {
+			for b.Loop() {
+				if err := operation(size); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}
+
 // BenchmarkOperations times each kind of operation, one at a time, at a size and
 // at ten times that size, on 64 shards with both sites.
 func BenchmarkOperations(b *testing.B) {
-	db := localclustertest.OpenClient(b, startBenchmarkCluster(b))
+	_, db, random := startLoadedCluster(b)
 	ctx := b.Context()
-	random := make([]byte, client.MaxValueBytes)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(random)
-	loadBenchmarkRows(b, db, random)
-
-	measure := func(name string, size int, operation func(size int) error) {
-		for _, size := range []int{size, 10 * size} {
-			b.Run(fmt.Sprintf("%s=%d", name, size), func(b *testing.B) {
-				for b.Loop() {
-					if err := operation(size); err != nil {
-						b.Fatal(err)
-					}
-				}
-			})
-		}
-	}
 	getMany := func(size int) func(*client.Txn) error {
 		return func(txn *client.Txn) error {
 			_, err := txn.GetMany(drawBenchmarkKeys(size))
@@ -64,19 +78,19 @@ func BenchmarkOperations(b *testing.B) {
 		_, err := collectRows(db.Scan(ctx, keyRange))
 		return err
 	}
-	measure("get/keys", 1, func(size int) error { return db.View(ctx, getMany(size)) })
-	measure("get/keys", 1000, func(size int) error { return db.View(ctx, getMany(size)) })
-	measure("standby_get/keys", 1, func(size int) error { return db.ViewStandby(ctx, getMany(size)) })
-	measure("one_shard_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/{07}/")), size) })
-	measure("all_shards_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
-	measure("all_shards_scan/rows", 10_000, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
-	measure("put/bytes", benchmarkValueBytes, func(size int) error { return db.Put(ctx, []byte("small"), random[:size]) })
-	measure("put/bytes", client.MaxValueBytes/10, func(size int) error { return db.Put(ctx, fmt.Append(nil, "large/", size), random[:size]) })
-	measure("get/bytes", client.MaxValueBytes/10, func(size int) error {
+	measureSizes(b, "get/keys", 1, func(size int) error { return db.View(ctx, getMany(size)) })
+	measureSizes(b, "get/keys", 1000, func(size int) error { return db.View(ctx, getMany(size)) })
+	measureSizes(b, "standby_get/keys", 1, func(size int) error { return db.ViewStandby(ctx, getMany(size)) })
+	measureSizes(b, "one_shard_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/{07}/")), size) })
+	measureSizes(b, "all_shards_scan/rows", 100, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
+	measureSizes(b, "all_shards_scan/rows", 10_000, func(size int) error { return scan(client.PrefixRange([]byte("row/")), size) })
+	measureSizes(b, "put/bytes", benchmarkValueBytes, func(size int) error { return db.Put(ctx, []byte("small"), random[:size]) })
+	measureSizes(b, "put/bytes", client.MaxValueBytes/10, func(size int) error { return db.Put(ctx, fmt.Append(nil, "large/", size), random[:size]) })
+	measureSizes(b, "get/bytes", client.MaxValueBytes/10, func(size int) error {
 		_, err := db.Get(ctx, fmt.Append(nil, "large/", size))
 		return err
 	})
-	measure("commit/keys", client.MaxTransactionKeys/10, func(size int) error {
+	measureSizes(b, "commit/keys", client.MaxTransactionKeys/10, func(size int) error {
 		var transaction client.OneShot
 		for index := range size {
 			transaction.Put(fmt.Append(nil, "many/", index), random[index:index+64])
@@ -84,10 +98,10 @@ func BenchmarkOperations(b *testing.B) {
 		_, err := db.Commit(ctx, &transaction)
 		return err
 	})
-	measure("hot_row/writers", 20, func(size int) error {
+	measureSizes(b, "hot_row/writers", 20, func(size int) error {
 		return runConcurrently(size, func(int) error { return db.Update(ctx, increment([]byte("hot"), (*client.Txn).GetForUpdate)) })
 	})
-	measure("hot_add/writers", 200, func(size int) error {
+	measureSizes(b, "hot_add/writers", 200, func(size int) error {
 		var transaction client.OneShot
 		transaction.Add([]byte("counter"), 1)
 		return runConcurrently(size, func(int) error {
@@ -95,7 +109,7 @@ func BenchmarkOperations(b *testing.B) {
 			return err
 		})
 	})
-	measure("snapshot/count", 1, func(size int) error {
+	measureSizes(b, "snapshot/count", 1, func(size int) error {
 		return runConcurrently(size, func(int) error {
 			snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{})
 			if err != nil {

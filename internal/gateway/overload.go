@@ -33,6 +33,9 @@ const (
 	minCallLimit = 512
 	// maxQueueDelay bounds the time that new work may have waited before Submit.
 	maxQueueDelay = 500 * time.Millisecond
+	// planningTimePerByte extends maxQueueDelay, which includes the request's own planning.
+	// A slow machine would otherwise refuse the largest transactions on every attempt.
+	planningTimePerByte = 200 * time.Nanosecond
 )
 
 // overloadLimiter bounds the calls in flight. Beyond the fixed bounds on memory,
@@ -119,7 +122,7 @@ func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
 		err = errTooManyCalls
 	case g.overload.byteCount >= byteLimit:
 		err = errTooManyBytes
-	case call.priority == newWork && queueDelay > maxQueueDelay:
+	case call.priority == newWork && queueDelay > maxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
 		err = errQueueDelay
 	default:
 		return nil

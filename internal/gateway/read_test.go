@@ -16,8 +16,8 @@ import (
 )
 
 // answerReads serves reads from rows, which are sorted by key, until none is left.
-// A read of keys gets one value at a time.
-func (h *harness) answerReads(rows []*pb.Row) {
+// A read of keys gets one value at a time. It returns the number of rows that ranges got.
+func (h *harness) answerReads(rows []*pb.Row) (rowCount int) {
 	for reads := actortest.Take[*wire.Read](h.env); len(reads) > 0; reads = actortest.Take[*wire.Read](h.env) {
 		for _, sent := range reads {
 			read := sent.Message
@@ -34,9 +34,11 @@ func (h *harness) answerReads(rows []*pb.Row) {
 					result.NextKey = row.Key
 				}
 			}
+			rowCount += len(result.Rows)
 			h.deliver(2, result)
 		}
 	}
+	return rowCount
 }
 
 func TestGetReturnsPrefixInRequestOrder(t *testing.T) {
@@ -97,6 +99,21 @@ func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
 			generator.Fatalf("scanned %q, expected %q", scanned, keys)
 		}
 	})
+}
+
+func TestScanReadsFewSurplusRows(t *testing.T) {
+	const limit = 2000
+	for _, rowsPerTag := range []int{1, 10, 300, 5000} {
+		var rows []*pb.Row
+		for index := range 20 * limit {
+			rows = append(rows, &pb.Row{Key: fmt.Appendf(nil, "{%05d}%05d", index/rowsPerTag, index)})
+		}
+		h := newHarness(t)
+		result := h.submit(&pb.Request{Scan: &pb.ScanRequest{Limit: limit}})
+		if readCount := h.answerReads(rows); readCount > 2*limit || !slices.Equal(result.Scan.Rows, rows[:limit]) {
+			t.Errorf("with %d rows per tag, the scan read %d rows and returned %d, expected the first %d", rowsPerTag, readCount, len(result.Scan.Rows), limit)
+		}
+	}
 }
 
 func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {

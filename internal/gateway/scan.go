@@ -20,13 +20,16 @@ const (
 	// surplusDeviations is how many standard deviations above its even share of a page
 	// a shard is asked for. More rows cost bandwidth, and fewer cost refills.
 	surplusDeviations = 1.5
-	// refillGrowthFactor multiplies a shard's byte limit each time its rows run out.
+	// refillGrowthFactor multiplies a shard's limits each time its rows run out.
 	refillGrowthFactor = 4
+	// maxRefillRowCount ends a round of refills. All but its first are speculative:
+	// where keys share hash tags, the first shard may fill the page alone.
+	maxRefillRowCount = 512
 )
 
 // scanOperation serves Scan by merging the shards' rows. Each shard is first asked
 // for a little more than its even share of the page, and also names its next key.
-// The shards whose next keys may belong to the page are asked again, all at once.
+// The shards whose next keys may belong to the page are asked again, in parallel.
 type scanOperation struct {
 	bounds   *pb.KeyRange
 	rowLimit int
@@ -174,20 +177,22 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 	g.finishRead(call, false)
 }
 
-// refillCursors continues the merge on a copy of the cursors, and reads on from every
-// shard whose next key it reaches. Unread rows can only end the page earlier.
+// refillCursors continues the merge on a copy of the cursors, and reads on from the
+// shards whose next keys it reaches. Unread rows can only end the page earlier.
 func (scan *scanOperation) refillCursors(g *Gateway) {
 	copies := newCursorHeap(slices.Clone(scan.cursors))
-	for rowCount, byteCount := len(scan.rows), scan.byteCount; len(copies) > 0 && scan.hasRoom(rowCount, byteCount); rowCount++ {
+	rowCount, byteCount, requestedCount := len(scan.rows), scan.byteCount, 0
+	for ; len(copies) > 0 && scan.hasRoom(rowCount, byteCount) && requestedCount < maxRefillRowCount; rowCount++ {
 		if row := copies.takeRow(); row != nil {
 			byteCount += len(row.Key) + len(row.Value)
 			continue
 		}
 		cursor := &scan.cursors[copies[0].request.index]
 		heap.Pop(&copies)
-		// The shard is asked for twice the share of the rest that it had so far.
+		// The shard is asked for at most twice the share of the rest that it had so far.
 		remainingCount := scan.rowLimit - rowCount
-		rowLimit := min(2*cursor.receivedCount*remainingCount/rowCount+2, remainingCount)
+		rowLimit := min(2*cursor.receivedCount*remainingCount/rowCount+2, refillGrowthFactor*cursor.receivedCount, remainingCount)
+		requestedCount += rowLimit
 		scan.readRows(g, cursor, &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, rowLimit, cursor.byteLimit*refillGrowthFactor)
 	}
 }
