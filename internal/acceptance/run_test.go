@@ -169,16 +169,18 @@ func (r *run) startNodes(nodes ...kv.NodeID) {
 	r.requireNoError(r.cluster.WaitUntilListening(r.t.Context(), nodes...))
 }
 
-// applyLostEntries lets two operators apply the same entries at once, while a node fails.
-func (r *run) applyLostEntries() {
-	r.logStep("apply the lost transactions")
+func (r *run) applyAllEntries() error {
+	return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite")
+}
+
+// applyEntriesConcurrently lets two operators apply the same entries at once, while a node fails.
+func (r *run) applyEntriesConcurrently() {
+	r.logStep("applying the lost transactions")
 	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
-	// An entry is refused if the other command was first, or if an Add is now out of bounds.
-	// The export says which ones were applied.
-	apply := func() error { return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite") }
 	var commands sync.WaitGroup
 	for range 2 {
-		commands.Go(func() { _ = apply() })
+		// An entry is refused if the other command was first. The export says which ones were applied.
+		commands.Go(func() { _ = r.applyAllEntries() })
 	}
 	time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
 	node := r.shuffleNodes(r.primary)[0]
@@ -187,10 +189,15 @@ func (r *run) applyLostEntries() {
 	r.requireNoError(err)
 	r.startNodes(node)
 	r.waitForRecovery()
-	r.waitUntil("every complete entry without a bound is applied", func() error {
-		err := apply()
+}
+
+// applyRemainingEntries leaves only the entries that are incomplete, or whose Add may be out of bounds.
+func (r *run) applyRemainingEntries() {
+	isBounded := func(mutation exportedMutation) bool { return mutation.Minimum != "" }
+	r.waitUntil("the remaining entries are applied", func() error {
+		err := r.applyAllEntries()
 		for _, entry := range r.exportEntries() {
-			if entry.Complete && entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" }) {
+			if entry.Complete && entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, isBounded) {
 				return fmt.Errorf("entry %s is %s: %w", entry.ID, entry.State, err)
 			}
 		}
@@ -200,9 +207,10 @@ func (r *run) applyLostEntries() {
 
 // finish stops the load, records the final state and checks the history.
 func (r *run) finish() history.Counts {
-	r.applyLostEntries()
+	r.applyEntriesConcurrently()
 	r.stopWorkload()
-	r.logStep("read the final state")
+	r.applyRemainingEntries()
+	r.logStep("reading the final state")
 	r.history.FinalTimeline = r.waitForStandby().Timeline
 	r.history.FinalRows, r.history.FinalStandbyRows = r.readAllRows(r.database, false), r.readAllRows(r.database, true)
 	for _, exported := range r.exportEntries() {
