@@ -19,13 +19,35 @@ The leader stages the diff beside its base. When no shard is still fetching, it 
 makes every replica's base stale, and installs the diff at that log position. Followers then use the ordinary
 in-site catch-up. A stale replica still votes but never checkpoints, so a restart derives the same state.
 
-## What it does not do
+## Keeping a promotable cut
 
-The plan was to switch all shards in one control-group step, so that there is always a promotable cut. That
-needs durable staged diffs on every replica, and stacked diffs when the first takes longer than the primary
-can hold its delta. Here the standby has no cut from the install until all streams pass the highest refill
-timestamp. Safety does not depend on the timing: each shard reports the lowest timestamp it can serve, and
+At first each shard fetched its diff at the primary's checkpoint, which differs from shard to shard. From the install until
+all streams had passed the highest of those timestamps, the standby had no cut, and a primary that died then left no usable
+copy. If the primary had checkpointed again meanwhile, that lasted for another whole transfer.
+
+| Option | Verdict |
+|---|---|
+| Buffer the stream behind each staged diff | Fails in the case that matters, a transfer that outlasts the primary's delta. Not built. |
+| Keep a hard-linked copy of the old base | Needs a restore record on every replica, and a cut that stands still. Not built. |
+| **Fetch every diff as of one timestamp** | Chosen. The diffs alone then make a cut, for any number of rounds. |
+
+The primary needed no new state: the timestamp rides on the stream's acknowledgments, which the leader already copies to
+its followers, and each replica holds an ordinary pinned snapshot. If a pin is gone, the source serves its checkpoint and the
+old window returns. Safety does not depend on any of it: each shard reports the lowest timestamp it can serve, and
 promotion checks that on fenced shards.
 
-A base that is past a fork has lost its transactions. Its rows above the fork are exported as incomplete
-entries before they are replaced; deletes in that range leave no row and are not exported.
+Two cases were found by reading. A shard whose stream is intact, but whose backlog fills before the round's timestamp,
+must fetch a diff too. And a promotion that starts between two shards' installs would cancel the second, so the two exclude each other.
+
+`promote --dry-run`, polled every 50 ms after a 28 s outage at 6,000 commits/s with 256 MiB per node, one run each at a load average of 299:
+
+| Version | Refused for | Needs the primary meanwhile |
+|---|---|---|
+| Each shard at its own checkpoint | 896 ms | Yes |
+| One timestamp | 187 ms | No |
+
+What remains is a standby node that crashes within the install, because staged diffs are not durable.
+
+## Rows past a fork
+
+A base that is past a fork has lost its transactions. Its changed rows are exported as incomplete entries before they are replaced.

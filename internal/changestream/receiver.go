@@ -40,6 +40,8 @@ type Receiver struct {
 	source      kv.NodeID
 	streamID    uint64
 
+	refillTimestamp kv.Timestamp
+
 	lastBatch, lastRestart, nextAck time.Duration
 	// lastIdle is the last tick at which the primary was idle, and so expected to be silent.
 	lastIdle time.Duration
@@ -79,6 +81,12 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) bool {
 // IsTruncated reports whether the primary no longer retains the next batch.
 func (r *Receiver) IsTruncated() bool { return r.isTruncated }
 
+// GetAccepted returns the end of the batches that have been handed to the log.
+func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
+
+// SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
+func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
+
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
@@ -97,7 +105,7 @@ func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.
 	}
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(received),
-		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID,
+		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
 	}
 	searchTime := time.Duration(len(primaryNodes)) * searchTimePerNode
 	if r.source != 0 && now-max(r.lastBatch, r.lastIdle) < max(searchTimeout, searchTime) {

@@ -252,14 +252,14 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
-		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged &&
+		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
 		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
-		RefillsStaged: update.RefillsStaged,
+		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

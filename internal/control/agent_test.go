@@ -115,6 +115,40 @@ func TestCutIgnoresUnusableReports(t *testing.T) {
 	}
 }
 
+func TestRefillsInstallOnlyWhenAllShardsReachOneTimestamp(t *testing.T) {
+	const fetching, staged = wire.Refill_REFILL_FETCHING, wire.Refill_REFILL_STAGED
+	s := newSite(t, config.Standby, 3)
+	requireRound := func(watermark, complete uint64, refills [2]wire.Refill, expectedTimestamp uint64, isInstallable bool) {
+		t.Helper()
+		summary := failover.Summarize(s.initial)
+		summary.Role = wire.Role_ROLE_PRIMARY
+		s.route(100, s.getLeader().id, &wire.Beacon{
+			Site: "remote", Summary: summary, Progress: &wire.SiteProgress{Timeline: s.initial.Mode.Timeline, Watermark: watermark},
+		})
+		s.report(complete, 10, func(shards []*wire.ShardReport) {
+			for index, refill := range refills {
+				shards[index].Refill, shards[index].CompleteTimestamp = refill, 10
+			}
+		})
+		if progress := getLast[*wire.SiteProgress](s.nodes[2]); progress.RefillTimestamp != expectedTimestamp || progress.RefillsStaged != isInstallable {
+			t.Fatalf("the progress is {%v}, expected refill timestamp %d and refills_staged %t", progress, expectedTimestamp, isInstallable)
+		}
+	}
+	s.report(10, 10, nil)
+	requireRound(50, 10, [2]wire.Refill{fetching, fetching}, 50, false)
+	// The other two shards have not received the timestamp yet.
+	requireRound(60, 40, [2]wire.Refill{staged, staged}, 50, false)
+	requireRound(70, 55, [2]wire.Refill{staged, fetching}, 50, false)
+	requireRound(80, 55, [2]wire.Refill{staged, staged}, 50, true)
+
+	// A shard that is behind the primary's checkpoint again starts the next round.
+	s.report(55, 50, func(shards []*wire.ShardReport) { shards[0].Refill, shards[0].FloorTimestamp = fetching, 50 })
+	s.requireCut(55, 50)
+	if progress := getLast[*wire.SiteProgress](s.nodes[2]); progress.RefillTimestamp != 80 || progress.RefillsStaged {
+		t.Fatalf("the progress is {%v}, expected a new round at 80", progress)
+	}
+}
+
 func TestRefillsKeepOldCutUntilAllAreStaged(t *testing.T) {
 	s := newSite(t, config.Standby, 3)
 	s.report(10, 10, func(shards []*wire.ShardReport) {

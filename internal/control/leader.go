@@ -116,7 +116,7 @@ func (l *leader) updateProgress() {
 		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) {
 			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.shards.AppliedWallTime
 		}
-		progress.RefillsStaged = l.shards.PendingCount == 0 && (l.shards.FetchingCount == 0 || !l.shards.HasCut(cut))
+		l.planRefills(progress)
 	} else {
 		progress.Watermark = uint64(l.shards.Complete)
 		if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil {
@@ -138,7 +138,8 @@ func (l *leader) observe() failover.Observation {
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
 		Shards: l.shards, Cut: kv.Timestamp(l.progress.Cut),
-		Remote: remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
+		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
+		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
 		ProcedureTime: now - l.procedureSeenAt,
 		NextEpoch:     l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),

@@ -128,6 +128,8 @@ func (l *leader) maybeSendBeacon() {
 		beacon.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
 		}
+	} else {
+		beacon.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark}
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.

@@ -58,7 +58,7 @@ func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
 // aggregate summarizes the reports under the Mode of state.
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
-	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
+	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp, CompleteUnlessStaged: kv.MaxTimestamp}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
@@ -83,6 +83,11 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		complete := kv.Timestamp(entry.CompleteTimestamp)
 		if entry.BaseStale && mode.Role.IsStandby() {
 			complete = 0
+		}
+		if entry.Refill == wire.Refill_REFILL_STAGED {
+			shards.StagedCount++
+		} else {
+			shards.CompleteUnlessStaged = min(shards.CompleteUnlessStaged, complete)
 		}
 		if complete < shards.Complete {
 			shards.Complete, shards.SlowestShard = complete, shard

@@ -42,8 +42,10 @@ type Shards struct {
 	Leaderless     []kv.ShardID
 	InDoubtCount   int
 	LostBatchCount int
-	// FetchingCount standby shards are fetching a row diff.
-	FetchingCount int
+	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
+	FetchingCount, StagedCount int
+	// CompleteUnlessStaged is Complete among the shards without a staged diff.
+	CompleteUnlessStaged kv.Timestamp
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
 	Floor kv.Timestamp
 	// Complete is the lowest resolved or received timestamp, which SlowestShard
@@ -67,6 +69,8 @@ type Observation struct {
 	Shards Shards
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
+	// IsInstallingRefills means that a standby is moving from one cut to the next.
+	IsInstallingRefills bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member

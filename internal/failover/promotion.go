@@ -65,6 +65,9 @@ func (t *transition) requirePromotable() error {
 		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
 			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.Complete)
 	}
+	if t.IsInstallingRefills {
+		return fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)
+	}
 	return t.requireCompleteCut()
 }
 

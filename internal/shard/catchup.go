@@ -82,7 +82,7 @@ func (r *replica) maybeStartCatchUp() {
 		}
 		r.repair.attemptCount++
 		r.startCatchUp(&catchUp{}, source, func(err error) { r.finishCatchUp(source, err) })
-	} else if r.leader != nil && r.leader.needsRefill() {
+	} else if r.leader != nil && r.leader.mayStartRefill() {
 		r.startRefill()
 	}
 }
@@ -121,7 +121,7 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	r.catchUp, c.target, c.timelines = c, r.store.NewImport(since), w.site.Timelines
 	request := &wire.DiffRequest{Shard: uint32(r.shard)}
 	if c.refill != nil {
-		request.Timeline = c.refill.timeline
+		request.Timeline, request.Timestamp = c.refill.timeline, uint64(c.refill.timestamp)
 	} else {
 		request.MinIndex = r.repair.staleIndex
 	}
@@ -233,7 +233,7 @@ func (r *replica) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 	}
 	r.diffSource.Serve(from, request, func() (rowdiff.Offer, bool) {
 		if request.Timeline != 0 {
-			return r.offerRefill(request.Timeline)
+			return r.offerRefill(request)
 		}
 		if r.checkpoints.replayIndex < request.MinIndex {
 			r.checkpoints.isRequested = true

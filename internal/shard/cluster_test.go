@@ -56,6 +56,9 @@ type testCluster struct {
 	isSequencerDown, isCutFrozen bool
 	// isBelowFloor stops the visible cut, as a refill of another shard does.
 	isBelowFloor bool
+	// isRefillHeld and refillTimestamp play a round of refills with other shards.
+	isRefillHeld    bool
+	refillTimestamp kv.Timestamp
 	// drops, unless nil, selects messages to lose.
 	drops       func(from *testNode, message wire.Message) bool
 	memoryBytes int64
@@ -239,7 +242,7 @@ func (c *testCluster) publishProgress() {
 			standby.VisibleCut = standby.Watermark
 		}
 	}
-	standby.RefillsStaged = true
+	standby.RefillsStaged, standby.RefillTimestamp = !c.isRefillHeld, uint64(c.refillTimestamp)
 	if n := c.findLeader(c.primary); n != nil && n.report.Timeline == primary.Timeline {
 		primary.Watermark = max(primary.Watermark, n.report.CompleteTimestamp)
 	}

@@ -43,8 +43,7 @@ func (r *replica) updatePin(request *wire.Pin) wire.Failure {
 	if request.TtlMs == 0 {
 		return wire.Failure_FAILURE_NONE
 	}
-	isShared := slices.ContainsFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == at })
-	if len(r.pins) >= maxPinCount || !isShared && !r.worker.budgets.canPin() {
+	if len(r.pins) >= maxPinCount || r.findPin(at) == nil && !r.worker.budgets.canPin() {
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	snapshot, ok := r.store.Pin(at)
@@ -53,6 +52,14 @@ func (r *replica) updatePin(request *wire.Pin) wire.Failure {
 	}
 	r.pins = append(r.pins, &pin{id: request.PinId, snapshot: snapshot, expiry: expiry})
 	return wire.Failure_FAILURE_NONE
+}
+
+// findPin returns any pin at timestamp, or nil.
+func (r *replica) findPin(timestamp kv.Timestamp) *pin {
+	if index := slices.IndexFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == timestamp }); index >= 0 {
+		return r.pins[index]
+	}
+	return nil
 }
 
 // measurePinnedBytes returns the memory that only the pins keep alive.

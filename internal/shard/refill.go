@@ -2,20 +2,24 @@ package shard
 
 import (
 	"errors"
+	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // refill is a standby leader's row diff from the primary, for a shard that the
 // change stream cannot bring up to date. The diff is staged beside the base
-// until every shard has one, so the old cut stays promotable meanwhile. The
+// until every shard can reach its timestamp, so the old cut stays promotable. The
 // leader then appends a refill record and installs the diff at that position;
 // its followers copy the result from it, so the rows cross the link once.
 type refill struct {
 	leader   *leader
 	timeline uint64
-	phase    refillPhase
+	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
+	timestamp kv.Timestamp
+	phase     refillPhase
 	// resume, if not nil, continues saving lost rows at the next tick.
 	resume func()
 }
@@ -28,18 +32,53 @@ const (
 	refillProposed
 )
 
+const (
+	// refillPinID holds a primary's snapshot for the standby. The IDs of clients' pins are random.
+	refillPinID = 1
+	// refillPinTTL outlasts a short failure of the link.
+	refillPinTTL = 5 * time.Minute
+)
+
 var errRefillAbandoned = errors.New("the replica no longer leads the standby shard, or needs no refill")
 
+// getRefillTimestamp returns the timestamp of the site's round of refills, or zero if the shard has passed it.
+func (l *leader) getRefillTimestamp() kv.Timestamp {
+	if timestamp := kv.Timestamp(l.replica.getProgress().GetRefillTimestamp()); timestamp > l.receiver.GetAccepted() {
+		return timestamp
+	}
+	return 0
+}
+
+func (l *leader) isReceiving() bool {
+	return l.receiver != nil && l.receiver.GetSource() != 0 && l.isInRole(wire.Role_ROLE_STANDBY)
+}
+
+// needsRefill is also true for a shard whose backlog cannot hold the stream up to the round's timestamp.
 func (l *leader) needsRefill() bool {
-	return l.receiver != nil && l.receiver.GetSource() != 0 && l.isInRole(wire.Role_ROLE_STANDBY) &&
-		(l.receiver.IsTruncated() || l.replica.state.IsStale())
+	r := l.replica
+	return l.isReceiving() && (l.receiver.IsTruncated() || r.state.IsStale() || l.getRefillTimestamp() != 0 && r.getFreeBacklogBytes() <= 0)
+}
+
+// mayStartRefill waits for a round, unless the site has no cut to preserve.
+func (l *leader) mayStartRefill() bool {
+	progress := l.replica.getProgress()
+	return l.needsRefill() &&
+		(l.replica.state.IsStale() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
+}
+
+// isStagedDiffUseful is false once the stream has overtaken the diff, or a later round has begun.
+func (l *leader) isStagedDiffUseful(staged kv.Timestamp) bool {
+	if !l.isReceiving() || l.replica.state.IsStale() {
+		return l.isReceiving()
+	}
+	return staged > l.receiver.GetAccepted() && staged >= l.getRefillTimestamp() && (l.receiver.IsTruncated() || l.getRefillTimestamp() != 0)
 }
 
 func (l *leader) getRefillProgress() wire.Refill {
 	switch c := l.replica.catchUp; {
 	case c != nil && c.refill != nil && c.refill.phase >= refillStaged:
 		return wire.Refill_REFILL_STAGED
-	case l.needsRefill():
+	case l.needsRefill() || c != nil && c.refill != nil:
 		return wire.Refill_REFILL_FETCHING
 	}
 	return wire.Refill_REFILL_NONE
@@ -51,7 +90,7 @@ func (r *replica) isInstallingRefill() bool {
 
 func (r *replica) startRefill() {
 	l := r.leader
-	c := &catchUp{refill: &refill{leader: l, timeline: l.mode.Timeline}}
+	c := &catchUp{refill: &refill{leader: l, timeline: l.mode.Timeline, timestamp: l.getRefillTimestamp()}}
 	r.catchUp = c
 	r.saveLostRows(c.refill, func() {
 		if !l.isCurrent() {
@@ -75,7 +114,7 @@ func (r *replica) tickRefill(c *catchUp) {
 		c.refill.resume = nil
 		resume()
 	case c.refill.phase == refillFetching:
-	case !l.isCurrent() || c.refill.phase == refillStaged && !l.needsRefill():
+	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
 		r.cancelCatchUp(errRefillAbandoned)
 	case c.refill.phase == refillStaged && (r.state.IsStale() || r.getProgress().GetRefillsStaged()):
 		c.refill.phase = refillProposed
@@ -96,11 +135,30 @@ func (r *replica) installRefill(c *catchUp) {
 	r.worker.env.Post(func() { r.installDiff(metadata) })
 }
 
-// offerRefill serves the rows at the checkpoint, where the retained commits start.
-func (r *replica) offerRefill(timeline uint64) (rowdiff.Offer, bool) {
-	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(timeline) || r.state.Applied() < r.store.CheckpointTimestamp() {
+// updateRefillPin keeps the rows as of the standby's round while checkpoints pass its timestamp.
+func (r *replica) updateRefillPin(ack *wire.StreamAck) {
+	at := kv.Timestamp(ack.RefillTimestamp)
+	if len(r.pins) == 0 && at == 0 || !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(ack.Timeline) {
+		return
+	}
+	r.dropPins(func(p *pin) bool { return p.id == refillPinID && p.snapshot.Timestamp() != at })
+	if at != 0 && at <= r.state.Applied() {
+		// After a failure, offerRefill falls back to the checkpoint.
+		r.updatePin(&wire.Pin{PinId: refillPinID, Timestamp: uint64(at), TtlMs: uint64(refillPinTTL.Milliseconds())})
+	}
+}
+
+// offerRefill serves the rows at the requested timestamp or, if those are gone,
+// at the checkpoint, where the retained commits start.
+func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
+	requested := kv.Timestamp(request.Timestamp)
+	at := max(requested, r.store.CheckpointTimestamp())
+	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(request.Timeline) || r.state.Applied() < at {
 		return rowdiff.Offer{}, false
 	}
-	snapshot, ok := r.store.Pin(r.store.CheckpointTimestamp())
+	if p := r.findPin(requested); p != nil {
+		return rowdiff.Offer{Snapshot: p.snapshot.Clone(), OnProgress: func() {}}, true
+	}
+	snapshot, ok := r.store.Pin(at)
 	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}}, ok
 }

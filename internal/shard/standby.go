@@ -90,6 +90,7 @@ func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
 func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	w := r.worker
 	r.subscription.Record(from, ack, w.env.Now())
+	r.updateRefillPin(ack)
 	if ack.Subscriber != 0 || r.leader == nil || r.leader.sender == nil {
 		return
 	}
@@ -121,12 +122,17 @@ func (l *leader) tickStreams() {
 	case w.site.FindMember(uint32(w.config.Node)) == nil:
 		// A node that was removed while it was down must not take the stream from the re-formed shard.
 	case l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY):
-		freeBytes := w.budgets.backlogBytes/len(w.replicas) - r.state.BacklogBytes()
+		freeBytes := r.getFreeBacklogBytes()
 		if w.budgets.isDiskSpaceLow {
 			freeBytes = 0
 		}
+		l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
 		l.receiver.Tick(r.state.Complete(), freeBytes, w.remoteNodes, w.isSiteIdle)
 	}
+}
+
+func (r *replica) getFreeBacklogBytes() int {
+	return r.worker.budgets.backlogBytes/len(r.worker.replicas) - r.state.BacklogBytes()
 }
 
 // fetchLost serves the commits that forks have saved for the reconciliation log.

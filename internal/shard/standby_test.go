@@ -177,6 +177,54 @@ func TestStandbyBehindPrimaryCheckpointIsRefilledOnceByRowDiff(t *testing.T) {
 	}
 }
 
+func TestRefillReachesItsRoundsTimestampWithoutThePrimary(t *testing.T) {
+	c := newCluster(t, 1)
+	standby := c.getNode(4)
+	c.crash(standby)
+	c.liftLimit()
+	c.commit(newPut("key", "early"))
+	c.advance(7 * time.Minute)
+	c.commit(newPut("key", "at the round"))
+	c.isRefillHeld = true
+	c.start(standby)
+	c.advance(3 * time.Second)
+	c.requireCatchUpBytes(standby, 0)
+	oldCut := standby.report.CompleteTimestamp
+
+	// The fetch is delayed until the primary has a new leader, and has checkpointed past the round.
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isRequest := message.(*wire.DiffRequest)
+		return isRequest
+	}
+	c.refillTimestamp = kv.Timestamp(c.primary.progress.Watermark)
+	c.advance(time.Second)
+	c.commit(newPut("key", "late"))
+	c.advance(12 * time.Minute)
+	c.crash(c.waitForLeader(c.primary))
+	c.advance(time.Second)
+	if floor := c.waitForLeader(c.primary).report.FloorTimestamp; floor <= uint64(c.refillTimestamp) {
+		t.Fatalf("the primary's checkpoint is at %d, expected it to be above %d", floor, c.refillTimestamp)
+	}
+	c.drops = nil
+	c.waitUntil("the diff is staged", time.Minute, func() bool { return standby.report.Refill == wire.Refill_REFILL_STAGED })
+	if standby.report.CompleteTimestamp != oldCut || standby.report.BaseStale {
+		t.Fatalf("the report is {%v}, expected the old cut %d", standby.report, oldCut)
+	}
+
+	for _, n := range c.primary.nodes {
+		c.crash(n)
+	}
+	c.isRefillHeld = false
+	c.advance(3 * time.Second)
+	if cut := c.standby.progress.VisibleCut; cut != uint64(c.refillTimestamp) {
+		t.Fatalf("the visible cut is %d, expected %d", cut, c.refillTimestamp)
+	}
+	read := c.newRead("key", c.refillTimestamp)
+	read.Standby = true
+	c.send(standby, read)
+	c.requireResult("at the round")
+}
+
 func TestWipedStandbyReformsFromPrimary(t *testing.T) {
 	c := newCluster(t, 1)
 	c.writeRows(0, 200)

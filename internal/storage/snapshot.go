@@ -38,6 +38,11 @@ func (s *Store) Freeze() *Snapshot {
 	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), hasMeta: true}
 }
 
+// Clone returns a Snapshot of the same state that is closed separately. snapshot must be open.
+func (snapshot *Snapshot) Clone() *Snapshot {
+	return &Snapshot{view: snapshot.view.acquire(), delta: snapshot.delta, hasMeta: snapshot.hasMeta}
+}
+
 // MeasureRetainedBytes returns the size of the commits that snapshots hold and the delta has dropped.
 func (s *Store) MeasureRetainedBytes(snapshots []*Snapshot) (byteCount int) {
 	if len(snapshots) == 0 {

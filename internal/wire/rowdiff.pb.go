@@ -34,7 +34,9 @@ type DiffRequest struct {
 	// From the other site: the timeline whose rows are requested.
 	Timeline uint64 `protobuf:"fixed64,5,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Within a site: the lowest log position at which the checkpoint is useful.
-	MinIndex      uint64 `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	MinIndex uint64 `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	// From the other site: the preferred timestamp of the rows. Zero means the checkpoint's.
+	Timestamp     uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,6 +109,13 @@ func (x *DiffRequest) GetTimeline() uint64 {
 func (x *DiffRequest) GetMinIndex() uint64 {
 	if x != nil {
 		return x.MinIndex
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
 	}
 	return 0
 }
@@ -203,7 +212,7 @@ var File_internal_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\"\xad\x01\n" +
+	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\"\xcb\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -211,7 +220,8 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12\x1b\n" +
-	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\"\xd2\x01\n" +
+	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\x12\x1c\n" +
+	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"\xd2\x01\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +

@@ -1094,11 +1094,13 @@ type SiteProgress struct {
 	VisibleWallTime int64 `protobuf:"varint,5,opt,name=visible_wall_time,json=visibleWallTime,proto3" json:"visible_wall_time,omitempty"`
 	// On a primary: shards whose standby replica is behind the others, for admission.
 	Backlogs []*ShardBacklog `protobuf:"bytes,6,rep,name=backlogs,proto3" json:"backlogs,omitempty"`
-	// On a standby: staged row diffs may be installed, because no shard is still
-	// fetching one or because there is no promotable cut to preserve.
+	// On a standby: staged row diffs may be installed, because every shard then
+	// reaches refill_timestamp or because there is no promotable cut to preserve.
 	RefillsStaged bool `protobuf:"varint,30,opt,name=refills_staged,json=refillsStaged,proto3" json:"refills_staged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// On a standby: the timestamp as of which all shards fetch their row diffs, or zero.
+	RefillTimestamp uint64 `protobuf:"varint,31,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
@@ -1178,6 +1180,13 @@ func (x *SiteProgress) GetRefillsStaged() bool {
 		return x.RefillsStaged
 	}
 	return false
+}
+
+func (x *SiteProgress) GetRefillTimestamp() uint64 {
+	if x != nil {
+		return x.RefillTimestamp
+	}
+	return 0
 }
 
 type ShardBacklog struct {
@@ -1901,7 +1910,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\rR\aleaving\"\x87\x02\n" +
+	"\aleaving\x18\x03 \x03(\rR\aleaving\"\xb2\x02\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -1910,7 +1919,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"visibleCut\x12*\n" +
 	"\x11visible_wall_time\x18\x05 \x01(\x03R\x0fvisibleWallTime\x127\n" +
 	"\bbacklogs\x18\x06 \x03(\v2\x1b.plimsoll.wire.ShardBacklogR\bbacklogs\x12%\n" +
-	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\"B\n" +
+	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\x12)\n" +
+	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\"B\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x7f\n" +

@@ -275,6 +275,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.VisibleCut = m.VisibleCut
 	r.VisibleWallTime = m.VisibleWallTime
 	r.RefillsStaged = m.RefillsStaged
+	r.RefillTimestamp = m.RefillTimestamp
 	if rhs := m.Backlogs; rhs != nil {
 		tmpContainer := make([]*ShardBacklog, len(rhs))
 		for k, v := range rhs {
@@ -1287,6 +1288,13 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RefillTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.RefillsStaged {
 		i--
 		if m.RefillsStaged {
@@ -2265,6 +2273,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	}
 	if m.RefillsStaged {
 		n += 3
+	}
+	if m.RefillTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4672,6 +4683,25 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.RefillsStaged = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
+			}
+			m.RefillTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8336,6 +8366,25 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.RefillsStaged = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
+			}
+			m.RefillTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -138,9 +138,11 @@ type StreamAck struct {
 	// The sender restarts the stream at received whenever this value changes.
 	StreamId uint64 `protobuf:"fixed64,5,opt,name=stream_id,json=streamId,proto3" json:"stream_id,omitempty"`
 	// In the copies that the primary's leader sends to its followers: the standby's node.
-	Subscriber    uint32 `protobuf:"varint,6,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Subscriber uint32 `protobuf:"varint,6,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
+	// If not zero, the primary's replicas pin this timestamp for a row diff.
+	RefillTimestamp uint64 `protobuf:"varint,20,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StreamAck) Reset() {
@@ -211,6 +213,13 @@ func (x *StreamAck) GetStreamId() uint64 {
 func (x *StreamAck) GetSubscriber() uint32 {
 	if x != nil {
 		return x.Subscriber
+	}
+	return 0
+}
+
+func (x *StreamAck) GetRefillTimestamp() uint64 {
+	if x != nil {
+		return x.RefillTimestamp
 	}
 	return 0
 }
@@ -432,7 +441,7 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\b \x01(\x03R\x10earliestWallTime\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
-	"\ttruncated\x18\a \x01(\bR\ttruncated\"\xb9\x01\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\"\xe4\x01\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -441,7 +450,8 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\tstream_id\x18\x05 \x01(\x06R\bstreamId\x12\x1e\n" +
 	"\n" +
 	"subscriber\x18\x06 \x01(\rR\n" +
-	"subscriber\"\xa9\x01\n" +
+	"subscriber\x12)\n" +
+	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\"\xa9\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +

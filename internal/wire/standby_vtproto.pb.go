@@ -59,6 +59,7 @@ func (m *StreamAck) CloneVT() *StreamAck {
 	r.WindowBytes = m.WindowBytes
 	r.StreamId = m.StreamId
 	r.Subscriber = m.Subscriber
+	r.RefillTimestamp = m.RefillTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -245,6 +246,13 @@ func (m *StreamAck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefillTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillTimestamp))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Subscriber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Subscriber))
@@ -510,6 +518,9 @@ func (m *StreamAck) SizeVT() (n int) {
 	}
 	if m.Subscriber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Subscriber))
+	}
+	if m.RefillTimestamp != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RefillTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -913,6 +924,25 @@ func (m *StreamAck) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Subscriber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
+			}
+			m.RefillTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1662,6 +1692,25 @@ func (m *StreamAck) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Subscriber |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillTimestamp", wireType)
+			}
+			m.RefillTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
