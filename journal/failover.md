@@ -121,6 +121,19 @@ for those shards' fence, and for the prepares that name them.
 
 The operator names nodes, not "whatever has no leader": a site that has just started has no leaders at all.
 
+## Memory of lost commits and pins
+
+A fork turns up to a whole delta into lost batches, and a pinned snapshot keeps the delta as of its creation, while the
+delta fills again. Neither was counted.
+
+| Option | Verdict |
+|---|---|
+| Keep lost batches on disk only | They reach the disk with the next checkpoint, which needs a cut on the new timeline, so the peak is the same. |
+| Count them as delta | A full delta refuses the very commits that merge them. |
+| **Take them from the other budgets, down to a minimum** | Chosen: the row cache or backlog first, then the delta. |
+
+A pin is charged only for segments that the delta has dropped, so the short snapshots of audits cost nothing.
+
 ## First measured times
 
 Both sites on one 32-core AMD EPYC virtual machine that other work kept at a load average of 30 to 100; 64

@@ -51,3 +51,8 @@ What remains is a standby node that crashes within the install, because staged d
 ## Rows past a fork
 
 A base that is past a fork has lost its transactions. Its changed rows are exported as incomplete entries before they are replaced.
+
+They were first appended to the shard's log as lost batches, which live in memory until both sites hold their entries. That needs
+the refill, which waited for the last row, so an hour of suspended writes would have exhausted the node. Now the collector pulls
+them from the base a page at a time, and nothing is logged. The refill is then fetched as of a timestamp above the merge, so the
+standby cannot be promoted at a cut that lacks the entries.

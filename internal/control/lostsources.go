@@ -15,7 +15,8 @@ func (l *leader) listLostSources() []*wire.LostSource {
 	sources := l.table.listLostSources()
 	if l.link.getStandbyProgress(l.state.Mode.Timeline) != nil {
 		for _, source := range l.link.details.GetLostSources() {
-			sources = append(sources, &wire.LostSource{Shard: source.Shard, Leader: source.Leader, BatchCount: source.BatchCount, Remote: true})
+			remote := source.CloneVT()
+			remote.Remote, sources = true, append(sources, remote)
 		}
 	}
 	return sources

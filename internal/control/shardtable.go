@@ -144,7 +144,7 @@ func (table shardTable) listLostSources() []*wire.LostSource {
 	var sources []*wire.LostSource
 	for index := range table {
 		if entry := &table[index]; entry.GetLostBatchCount() > 0 {
-			sources = append(sources, &wire.LostSource{Shard: entry.Shard, Leader: uint32(entry.leader), BatchCount: entry.LostBatchCount})
+			sources = append(sources, &wire.LostSource{Shard: entry.Shard, Leader: uint32(entry.leader), BatchCount: entry.LostBatchCount, BaseStale: entry.BaseStale})
 		}
 	}
 	return sources

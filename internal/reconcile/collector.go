@@ -128,7 +128,10 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 			s = &source{}
 		}
 		s.LostSource, c.sources = assigned, append(c.sources, s)
-		progress.Sources = append(progress.Sources, &wire.LostSource{Shard: s.Shard, Remote: s.Remote, BatchCount: s.mergedCount})
+		// A stale source is finished only when it has been refilled.
+		if !s.BaseStale {
+			progress.Sources = append(progress.Sources, &wire.LostSource{Shard: s.Shard, Remote: s.Remote, BatchCount: s.mergedCount})
+		}
 	}
 	c.env.Send(c.self, progress)
 }
@@ -158,7 +161,10 @@ func (c *Collector) advanceSources() {
 
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
-	request := &wire.FetchLost{Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence}
+	request := &wire.FetchLost{Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale}
+	if s.barrierSequence == s.mergedSequence {
+		request.Barrier = uint64(s.barrier)
+	}
 	if c.visibleCut >= s.barrier {
 		request.DiscardUpTo = s.barrierSequence
 	}
@@ -176,7 +182,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 			return
 		}
 		s.mergedCount, s.nextStep = s.requestedCount, c.env.Now()+pollInterval
-		if s.barrierSequence < s.mergedSequence {
+		if s.barrierSequence != s.mergedSequence {
 			c.placeBarrier(s)
 		}
 	}

@@ -9,7 +9,8 @@
 //   - A row's key depends only on the commit timestamp, the transaction ID and the
 //     shard, so merging a commit again, or the other site's copy of it, changes nothing.
 //   - A commit that the current timeline contains is never merged.
-//   - A shard discards a lost batch only after both sites hold its rows.
+//   - A shard discards a lost batch only after both sites hold its rows. It replaces
+//     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that there is no mark.
 //   - From a fork until none of its entries can be pending, deletions leave tombstones.

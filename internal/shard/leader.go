@@ -65,9 +65,11 @@ type leader struct {
 	confirmations confirmationQueue
 
 	// A primary has a sender, a standby a receiver.
-	sender           *changestream.Sender
-	receiver         *changestream.Receiver
-	hasSavedLostRows bool
+	sender   *changestream.Sender
+	receiver *changestream.Receiver
+	// lostRowsBarrier is zero until the primary has merged the lost rows of a stale base,
+	// and then above those commits. A refill as of it keeps the rows in this site too.
+	lostRowsBarrier kv.Timestamp
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration

@@ -11,65 +11,97 @@ import (
 
 const lostRowPageBytes = 1 << 20
 
-// lostRows saves what an abandoned timeline has changed in a base, before a
+// lostRows exports what an abandoned timeline has changed in a base, before a
 // refill undoes it. The transactions are gone from the delta, so the last change
 // of each key becomes an incomplete transaction of its own.
+//
+// There can be any amount of these, so the collector pulls them from the base a
+// page at a time. Nothing is logged: a new leader starts over, which is harmless.
 type lostRows struct {
-	*refill
+	leader    *leader
 	staleness *shardstate.Staleness
+	snapshot  *storage.Snapshot
 	reader    *storage.ChangeReader
-	done      func()
+	// page is served until the collector has merged it. It is nil while a job reads the next.
+	page    *wire.LostBatch
+	hasMore bool
+	// request, if not nil, is answered to requester once page is read.
+	request   *wire.FetchLost
+	requester kv.NodeID
 }
 
-// saveLostRows appends the lost rows, if there are any, to the shard's lost
-// batches. It calls done afterwards, or once the refill's leader is gone.
-func (r *replica) saveLostRows(f *refill, done func()) {
-	staleness := r.state.GetStaleness()
-	if staleness == nil || staleness.LostTimeline == 0 || f.leader.hasSavedLostRows {
-		done()
-		return
+// countLostBatches counts rows that are still to be exported as one batch.
+func (l *leader) countLostBatches() int {
+	if l.hasLostRows() {
+		return len(l.replica.state.LostBatches()) + 1
 	}
-	snapshot := r.store.Freeze()
-	rows := &lostRows{refill: f, staleness: staleness, reader: snapshot.NewChangeReader(staleness.ValidUpTo), done: func() {
-		snapshot.Close()
-		done()
-	}}
-	rows.saveNextPage()
+	return len(l.replica.state.LostBatches())
 }
 
-func (rows *lostRows) saveNextPage() {
-	l := rows.leader
-	if l.hasSavedLostRows || !l.isCurrent() {
-		rows.done()
-		return
-	}
-	if l.entry.Len() >= maxUnproposedBytes {
-		// The base is read faster than the log replicates, and an entry must fit in a frame.
-		rows.resume = rows.saveNextPage
-		return
-	}
+func (l *leader) hasLostRows() bool {
+	staleness := l.replica.state.GetStaleness()
+	return staleness != nil && staleness.LostTimeline != 0 && l.lostRowsBarrier == 0
+}
+
+func (l *leader) openLostRows() *lostRows {
+	staleness, snapshot := l.replica.state.GetStaleness(), l.replica.store.Freeze()
+	rows := &lostRows{leader: l, staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo)}
+	// The collector may still hold a sequence number of an earlier leader on this node.
+	rows.readPage(l.env.Random()>>1 + 1)
+	return rows
+}
+
+func (rows *lostRows) readPage(sequence uint64) {
 	var commits []byte
 	var hasMore bool
-	l.replica.runJob(func() error {
+	rows.page = nil
+	rows.leader.replica.runJob(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = encodeLostChanges(changes), more
+		commits, hasMore = new(wire.Scratch).Compress(nil, encodeLostChanges(changes)), more
 		return err
 	}, func() {
-		if len(commits) > 0 && l.isCurrent() {
-			l.appendRecords().AddLost(rows.newBatch(commits))
+		rows.page, rows.hasMore = rows.newBatch(sequence, commits), hasMore
+		if request := rows.request; request != nil && rows.leader.isCurrent() {
+			rows.request = nil
+			rows.serve(rows.requester, request)
 		}
-		l.hasSavedLostRows = !hasMore
-		rows.saveNextPage()
 	})
 }
 
-func (rows *lostRows) newBatch(commits []byte) *wire.LostBatch {
-	r, fork := rows.leader.replica, uint64(rows.staleness.ValidUpTo)
-	checkpoint := r.store.CheckpointTimestamp()
-	return &wire.LostBatch{ForkTimestamp: fork, Batch: &wire.ChangeBatch{
+func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch {
+	fork, checkpoint := uint64(rows.staleness.ValidUpTo), rows.snapshot.Timestamp()
+	return &wire.LostBatch{Sequence: sequence, ForkTimestamp: fork, Batch: &wire.ChangeBatch{
 		Timeline: rows.staleness.LostTimeline, After: fork, UpTo: uint64(checkpoint),
-		WallTime: r.state.GetWallTime(checkpoint), Commits: r.worker.scratch.Compress(nil, commits),
+		WallTime: rows.leader.replica.state.GetWallTime(checkpoint), Commits: commits,
 	}}
+}
+
+// serve answers with the first page that the collector has not merged.
+func (rows *lostRows) serve(from kv.NodeID, request *wire.FetchLost) {
+	if rows.page != nil && rows.page.Sequence == request.AfterSequence && rows.hasMore {
+		rows.readPage(rows.page.Sequence + 1)
+	}
+	if rows.page == nil {
+		rows.request, rows.requester = request, from
+		return
+	}
+	result := &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId}
+	if rows.page.Sequence != request.AfterSequence {
+		result.Lost = []*wire.LostBatch{rows.page}
+	} else if request.Barrier != 0 {
+		rows.leader.lostRowsBarrier = kv.Timestamp(request.Barrier)
+	}
+	rows.leader.env.Send(from, result)
+}
+
+// fetchLostRows answers the collector while the base is stale. The lost batches
+// have to wait, because the replicas of a stale shard may number them differently.
+func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
+	if c := l.replica.catchUp; c != nil && c.refill != nil && c.refill.lostRows != nil && c.refill.leader == l {
+		c.refill.lostRows.serve(from, request)
+		return
+	}
+	l.env.Send(from, &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
 func encodeLostChanges(changes []storage.Change) (commits []byte) {

@@ -20,8 +20,8 @@ type refill struct {
 	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
 	timestamp kv.Timestamp
 	phase     refillPhase
-	// resume, if not nil, continues saving lost rows at the next tick.
-	resume func()
+	// lostRows, if not nil, must be exported before the fetch begins.
+	lostRows *lostRows
 }
 
 type refillPhase uint8
@@ -92,27 +92,28 @@ func (r *replica) startRefill() {
 	l := r.leader
 	c := &catchUp{refill: &refill{leader: l, timeline: l.mode.Timeline, timestamp: l.getRefillTimestamp()}}
 	r.catchUp = c
-	r.saveLostRows(c.refill, func() {
-		if !l.isCurrent() {
-			r.catchUp = nil
+	if l.hasLostRows() {
+		c.refill.lostRows = l.openLostRows()
+		return
+	}
+	c.refill.timestamp = max(c.refill.timestamp, l.lostRowsBarrier)
+	r.startCatchUp(c, l.receiver.GetSource(), func(err error) {
+		if err != nil {
+			r.cancelCatchUp(err)
 			return
 		}
-		r.startCatchUp(c, l.receiver.GetSource(), func(err error) {
-			if err != nil {
-				r.cancelCatchUp(err)
-				return
-			}
-			c.refill.phase = refillStaged
-		})
+		c.refill.phase = refillStaged
 	})
 }
 
 func (r *replica) tickRefill(c *catchUp) {
-	switch l := c.refill.leader; {
-	case c.refill.resume != nil:
-		resume := c.refill.resume
-		c.refill.resume = nil
-		resume()
+	switch l, rows := c.refill.leader, c.refill.lostRows; {
+	case rows != nil:
+		if rows.page != nil && (!l.isCurrent() || !l.hasLostRows()) {
+			// The next tick starts the fetch.
+			rows.snapshot.Close()
+			r.catchUp = nil
+		}
 	case c.refill.phase == refillFetching:
 	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
 		r.cancelCatchUp(errRefillAbandoned)

@@ -137,8 +137,11 @@ func (r *replica) getFreeBacklogBytes() int {
 
 // fetchLost serves the commits that forks have saved for the reconciliation log.
 func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
-	// The replicas of a stale shard may number their lost batches differently.
-	if l.replica.state.IsStale() {
+	if request.BaseStale != l.replica.state.IsStale() {
+		return
+	}
+	if request.BaseStale {
+		l.fetchLostRows(from, request)
 		return
 	}
 	lost := l.replica.state.LostBatches()

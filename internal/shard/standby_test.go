@@ -47,18 +47,40 @@ func (c *testCluster) listLostKeys(site *testSite) (keys []string) {
 			return keys
 		}
 		lost := batches[0]
-		commits, err := lost.Batch.DecodeCommits()
-		if err != nil {
-			c.t.Fatal(err)
-		}
-		for _, commit := range commits {
-			for mutation := range commit.Mutations.All() {
-				if commit.Timestamp > kv.Timestamp(lost.ForkTimestamp) {
-					keys = append(keys, string(mutation.Key))
-				}
+		keys, sequence = append(keys, c.decodeLostKeys(lost)...), lost.Sequence
+	}
+}
+
+func (c *testCluster) decodeLostKeys(lost *wire.LostBatch) (keys []string) {
+	c.t.Helper()
+	commits, err := lost.Batch.DecodeCommits()
+	if err != nil {
+		c.t.Fatal(err)
+	}
+	for _, commit := range commits {
+		for mutation := range commit.Mutations.All() {
+			if commit.Timestamp > kv.Timestamp(lost.ForkTimestamp) {
+				keys = append(keys, string(mutation.Key))
 			}
 		}
-		sequence = lost.Sequence
+	}
+	return keys
+}
+
+// collectLostRows plays the collector for the standby's stale base. It returns the keys and its barrier.
+func (c *testCluster) collectLostRows() (keys []string, barrier kv.Timestamp) {
+	c.t.Helper()
+	leader, request := c.waitForLeader(c.standby), &wire.FetchLost{BaseStale: true}
+	for {
+		c.send(leader, request.CloneVT())
+		switch batches := take[*wire.FetchLostResult](c).Lost; {
+		case len(batches) > 0:
+			keys, request.AfterSequence = append(keys, c.decodeLostKeys(batches[0])...), batches[0].Sequence
+		case request.Barrier != 0:
+			return keys, kv.Timestamp(request.Barrier)
+		default:
+			request.Barrier = uint64(c.issueTimestamp())
+		}
 	}
 }
 
@@ -243,16 +265,31 @@ func TestBasePastForkIsExportedAsRowsAndRestored(t *testing.T) {
 	c.crash(c.getNode(4))
 	c.liftLimit()
 	c.commit(newPut("inserted", "2"), newPut("overwritten", "2"), newDelete("deleted"))
+	// These rows fill several pages.
+	const rowCount = 3000
+	c.writeRows(0, rowCount)
 	c.advance(7 * time.Minute)
 	c.commit(newPut("tail", "3"))
 	c.isCutFrozen = true
 	c.start(c.getNode(4))
 	c.setRole(c.standby, wire.Role_ROLE_FENCED_STANDBY)
 	c.failOver()
+	c.advance(20 * time.Second)
+	leader := c.waitForLeader(c.standby)
+	if retainedBytes := leader.stats.RetainedBytes.Load(); !leader.report.BaseStale || retainedBytes > rowBytes {
+		t.Fatalf("the report is {%v} and %d bytes are retained, expected the lost rows to wait in the base", leader.report, retainedBytes)
+	}
+	keys, barrier := c.collectLostRows()
+	if expected := []string{"deleted", "inserted", "overwritten", "row/00000"}; len(keys) != 3+rowCount || !slices.Equal(keys[:4], expected) {
+		t.Fatalf("%d lost rows were served, starting with %q; expected %d, starting with %q", len(keys), keys[:min(len(keys), 4)], 3+rowCount, expected)
+	}
 	c.advance(10 * time.Second)
+	if floor := c.waitForLeader(c.standby).report.FloorTimestamp; floor < uint64(barrier) {
+		t.Fatalf("the standby could be promoted at %d, before the lost rows were merged at %d", floor, barrier)
+	}
 	c.requireValue("overwritten", "1")
 	c.requireEqualReplicas(3, 4, 1, 2, 3)
-	c.requireLostKeys(c.standby, "tail", "deleted", "inserted", "overwritten")
+	c.requireLostKeys(c.standby, "tail")
 }
 
 func TestLeaderPastForkHandsOverToReplicaWithWholeTransactions(t *testing.T) {

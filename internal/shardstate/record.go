@@ -20,16 +20,15 @@ const (
 
 // A record is a kind byte followed by its fields. Integers are big-endian.
 const (
-	recordCommit      byte = 1  // commit
-	recordPrepare     byte = 2  // length, then: commit (with the vote as its timestamp), read keys, read ranges
-	recordDecision    byte = 3  // ID, commit timestamp or zero
-	recordClose       byte = 4  // timestamp, wall times before and after its epoch was issued
-	recordHorizon     byte = 5  // timestamp
-	recordMode        byte = 6  // length, wire.Mode
-	recordChangeBatch byte = 7  // length, wire.ChangeBatch
-	recordDiscardLost byte = 8  // sequence
-	recordAddLost     byte = 9  // length, wire.LostBatch
-	recordRefill      byte = 10 // timestamp
+	recordCommit      byte = 1 // commit
+	recordPrepare     byte = 2 // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision    byte = 3 // ID, commit timestamp or zero
+	recordClose       byte = 4 // timestamp, wall times before and after its epoch was issued
+	recordHorizon     byte = 5 // timestamp
+	recordMode        byte = 6 // length, wire.Mode
+	recordChangeBatch byte = 7 // length, wire.ChangeBatch
+	recordDiscardLost byte = 8 // sequence
+	recordRefill      byte = 9 // timestamp
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -94,11 +93,6 @@ func (b *EntryBuilder) AddChangeBatch(batch *wire.ChangeBatch) {
 
 // AddDiscardLost adds a record that deletes the lost batches up to sequence.
 func (b *EntryBuilder) AddDiscardLost(sequence uint64) { b.addInteger(recordDiscardLost, sequence) }
-
-// AddLost adds a record that saves lost under the next sequence number.
-func (b *EntryBuilder) AddLost(lost *wire.LostBatch) {
-	b.records = kv.AppendField(append(b.records, recordAddLost), wire.Marshal(lost))
-}
 
 // AddRefill adds a record that makes every replica's base stale, and continues
 // the stream of change batches at timestamp.

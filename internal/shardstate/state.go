@@ -171,12 +171,6 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		s.applyChangeBatch(batch)
 	case recordDiscardLost:
 		s.discardLost(reader.readUint64())
-	case recordAddLost:
-		lost := &wire.LostBatch{}
-		if err := lost.UnmarshalVT(reader.readField()); err != nil {
-			return fmt.Errorf("decode a lost batch record: %w", err)
-		}
-		s.saveLost(lost.Batch, kv.Timestamp(lost.ForkTimestamp))
 	case recordRefill:
 		s.applyRefill(reader.readTimestamp())
 	default:

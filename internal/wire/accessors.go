@@ -60,11 +60,13 @@ func (state *SiteState) listNodes(local bool) []kv.NodeID {
 	return nodes
 }
 
-// LostSourceID identifies a shard of either site.
+// LostSourceID identifies a shard of either site. It is another source while its base is stale.
 type LostSourceID struct {
-	Shard    uint32
-	IsRemote bool
+	Shard             uint32
+	IsRemote, IsStale bool
 }
 
 // ID returns the shard that source describes.
-func (source *LostSource) ID() LostSourceID { return LostSourceID{source.Shard, source.Remote} }
+func (source *LostSource) ID() LostSourceID {
+	return LostSourceID{source.Shard, source.Remote, source.BaseStale}
+}

@@ -792,6 +792,7 @@ type LostSource struct {
 	BatchCount uint32                 `protobuf:"varint,3,opt,name=batch_count,json=batchCount,proto3" json:"batch_count,omitempty"`
 	// The shard is in the standby site.
 	Remote        bool `protobuf:"varint,4,opt,name=remote,proto3" json:"remote,omitempty"`
+	BaseStale     bool `protobuf:"varint,5,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -850,6 +851,13 @@ func (x *LostSource) GetBatchCount() uint32 {
 func (x *LostSource) GetRemote() bool {
 	if x != nil {
 		return x.Remote
+	}
+	return false
+}
+
+func (x *LostSource) GetBaseStale() bool {
+	if x != nil {
+		return x.BaseStale
 	}
 	return false
 }
@@ -1249,14 +1257,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
-	"\x05cause\x18\x03 \x01(\tR\x05cause\"s\n" +
+	"\x05cause\x18\x03 \x01(\tR\x05cause\"\x92\x01\n" +
 	"\n" +
 	"LostSource\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x1f\n" +
 	"\vbatch_count\x18\x03 \x01(\rR\n" +
 	"batchCount\x12\x16\n" +
-	"\x06remote\x18\x04 \x01(\bR\x06remote\"\xa6\x01\n" +
+	"\x06remote\x18\x04 \x01(\bR\x06remote\x12\x1d\n" +
+	"\n" +
+	"base_stale\x18\x05 \x01(\bR\tbaseStale\"\xa6\x01\n" +
 	"\vLostSources\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12F\n" +

@@ -245,6 +245,7 @@ func (m *LostSource) CloneVT() *LostSource {
 	r.Leader = m.Leader
 	r.BatchCount = m.BatchCount
 	r.Remote = m.Remote
+	r.BaseStale = m.BaseStale
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1063,6 +1064,16 @@ func (m *LostSource) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BaseStale {
+		i--
+		if m.BaseStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Remote {
 		i--
 		if m.Remote {
@@ -1670,6 +1681,9 @@ func (m *LostSource) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchCount))
 	}
 	if m.Remote {
+		n += 2
+	}
+	if m.BaseStale {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -3506,6 +3520,26 @@ func (m *LostSource) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Remote = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5909,6 +5943,26 @@ func (m *LostSource) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Remote = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseStale = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

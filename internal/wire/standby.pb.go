@@ -305,6 +305,10 @@ type FetchLost struct {
 	RequestId     uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	AfterSequence uint64                 `protobuf:"varint,3,opt,name=after_sequence,json=afterSequence,proto3" json:"after_sequence,omitempty"`
 	DiscardUpTo   uint64                 `protobuf:"varint,4,opt,name=discard_up_to,json=discardUpTo,proto3" json:"discard_up_to,omitempty"`
+	// Asks a leader with a stale base for the pages of its lost rows instead, which have their own sequence.
+	BaseStale bool `protobuf:"varint,5,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
+	// If not zero, above the commits that have merged everything up to after_sequence.
+	Barrier       uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +367,20 @@ func (x *FetchLost) GetAfterSequence() uint64 {
 func (x *FetchLost) GetDiscardUpTo() uint64 {
 	if x != nil {
 		return x.DiscardUpTo
+	}
+	return 0
+}
+
+func (x *FetchLost) GetBaseStale() bool {
+	if x != nil {
+		return x.BaseStale
+	}
+	return false
+}
+
+func (x *FetchLost) GetBarrier() uint64 {
+	if x != nil {
+		return x.Barrier
 	}
 	return 0
 }
@@ -456,13 +474,16 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
-	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\x8b\x01\n" +
+	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\xc4\x01\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x02 \x01(\x04R\trequestId\x12%\n" +
 	"\x0eafter_sequence\x18\x03 \x01(\x04R\rafterSequence\x12\"\n" +
-	"\rdiscard_up_to\x18\x04 \x01(\x04R\vdiscardUpTo\"t\n" +
+	"\rdiscard_up_to\x18\x04 \x01(\x04R\vdiscardUpTo\x12\x1d\n" +
+	"\n" +
+	"base_stale\x18\x05 \x01(\bR\tbaseStale\x12\x18\n" +
+	"\abarrier\x18\x06 \x01(\x04R\abarrier\"t\n" +
 	"\x0fFetchLostResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -100,6 +100,8 @@ func (m *FetchLost) CloneVT() *FetchLost {
 	r.RequestId = m.RequestId
 	r.AfterSequence = m.AfterSequence
 	r.DiscardUpTo = m.DiscardUpTo
+	r.BaseStale = m.BaseStale
+	r.Barrier = m.Barrier
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -382,6 +384,21 @@ func (m *FetchLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Barrier != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Barrier))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.BaseStale {
+		i--
+		if m.BaseStale {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.DiscardUpTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardUpTo))
 		i--
@@ -566,6 +583,12 @@ func (m *FetchLost) SizeVT() (n int) {
 	}
 	if m.DiscardUpTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardUpTo))
+	}
+	if m.BaseStale {
+		n += 2
+	}
+	if m.Barrier != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Barrier))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1215,6 +1238,45 @@ func (m *FetchLost) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiscardUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseStale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			m.Barrier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Barrier |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1983,6 +2045,45 @@ func (m *FetchLost) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiscardUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BaseStale", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BaseStale = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Barrier", wireType)
+			}
+			m.Barrier = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Barrier |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
