@@ -71,6 +71,7 @@ var randomFaults = []struct {
 	{"failover", 3, (*run).failOverAtRandom},
 	{"failover-twice", 1, (*run).failOverTwice},
 	{"failover-both-sites", 1, (*run).promoteBothSites},
+	{"failover-during-refill", 1, (*run).failOverDuringRefill},
 	{"failover-damaged-standby", 1, (*run).promoteDamagedStandby},
 }
 

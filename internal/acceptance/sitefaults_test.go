@@ -72,6 +72,33 @@ func (r *run) suspendStandby() {
 	r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
 }
 
+// failOverDuringRefill kills the primary while the standby catches up after a suspension. The promotion may be refused.
+func (r *run) failOverDuringRefill() {
+	r.logStep("suspending the standby before a failover")
+	oldNodes, newNodes := r.listNodes(r.primary), r.listNodes(r.standby)
+	r.requireNoError(r.cluster.Kill(newNodes...))
+	r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
+	r.writeBulkData()
+	r.startNodes(newNodes...)
+	r.hold()
+	r.requireNoError(r.cluster.Kill(oldNodes...))
+	time.Sleep(time.Second) // Long enough for the standby's elections.
+	err := r.tryChangingPrimary(r.getTime(), "promote", "--force", "--site", r.standby)
+	r.logStep("the promotion during the refill returned %.300v", err)
+	r.startNodes(oldNodes...)
+	if err != nil {
+		r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
+		return
+	}
+	fork := &r.history.Forks[len(r.history.Forks)-1]
+	// The standby may not have heard of the suspension, and the window says that it assumes none.
+	if fork.IsLimitLifted = true; fork.LossWindow != nil {
+		fork.LossWindow.End = history.OpenEnd
+	}
+	r.setReplicaCount(r.primary, 3)
+	r.rejoinStandby(r.random.IntN(2) == 0)
+}
+
 // tryChangingPrimary runs a command once. If the standby is then the primary, it records
 // the fork, whose command was first run at start. The site's status has the result even if a crash has interrupted the command.
 func (r *run) tryChangingPrimary(start time.Duration, arguments ...string) error {
@@ -219,7 +246,7 @@ func (r *run) failOverTwice() {
 		r.waitForCommits()
 		r.rejoinStandby(false)
 	}
-	r.history.Forks[len(r.history.Forks)-1].MayExceedLagLimit = true
+	r.history.Forks[len(r.history.Forks)-1].IsLimitLifted = true
 }
 
 // promoteBothSites creates sibling timelines, and then gives up a random one.

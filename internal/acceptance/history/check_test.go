@@ -209,6 +209,10 @@ var doctoredHistories = []struct {
 	{"promotion drops a visible commit", BoundedLoss, "was then promoted", func(h *History) { h.Forks[0].Parent.Timestamp = 15 }},
 
 	{"entry is missing", Reconciliation, "has no entry", func(h *History) { h.LostEntries = nil }},
+	{"entry lacks a shard", Reconciliation, "only one is exported", func(h *History) {
+		attempt := &h.getOperation("lost").Attempts[0]
+		attempt.Mutations = append(attempt.Mutations, newMarker("lost-elsewhere"))
+	}},
 	{"entry is repeated", Reconciliation, "both export", func(h *History) { h.LostEntries = append(h.LostEntries, h.LostEntries[0]) }},
 	{"entry is incomplete", Reconciliation, "complete: false", func(h *History) { h.LostEntries[0].IsComplete = false }},
 	{"entry has other writes", Reconciliation, "and its entry", func(h *History) { h.LostEntries[0].Mutations[0].Amount = 8 }},

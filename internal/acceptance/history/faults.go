@@ -86,7 +86,7 @@ func (c *checker) checkLossWindows() {
 				c.addViolation(BoundedLoss, "%v was lost at the fork %v, outside the reported window %v", operation, fork.Parent, window)
 			}
 		}
-		if !fork.MayExceedLagLimit && lastSend-firstAcknowledgment > c.LagLimit {
+		if !fork.IsLimitLifted && lastSend-firstAcknowledgment > c.LagLimit {
 			c.addViolation(BoundedLag, "the fork %v lost the acknowledged commits of %v, and the lag limit is %v", fork.Parent, lastSend-firstAcknowledgment, c.LagLimit)
 		}
 	}

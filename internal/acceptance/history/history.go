@@ -173,8 +173,9 @@ type Fork struct {
 	// Parent is the last position that Timeline inherits.
 	Parent   Position
 	IsForced bool
-	// MayExceedLagLimit is true unless the lag limit was in force before the fork.
-	MayExceedLagLimit bool
+	// IsLimitLifted means that the lag limit may have been lifted. The fork may then
+	// lose any period of commits, and they may be exported as single rows.
+	IsLimitLifted bool
 	// LossWindow is nil if the command reported that nothing is lost.
 	LossWindow *Interval
 }

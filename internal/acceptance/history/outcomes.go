@@ -28,13 +28,16 @@ func (c *checker) determineOutcomes() {
 			if len(markers) == 0 {
 				continue
 			}
-			var found evidence
+			found := evidence{entry: entries[markers[0]]}
 			for _, marker := range markers {
+				if (entries[marker] == nil) != (found.entry == nil) {
+					c.addViolation(Reconciliation, "of the markers %q and %q of %v, only one is exported", markers[0], marker, operation)
+				}
 				if finalVersions[marker] != finalVersions[markers[0]] {
 					c.addViolation(Atomicity, "%v has the final version %d in %q and %d in %q",
 						operation, finalVersions[markers[0]], markers[0], finalVersions[marker], marker)
 				}
-				found = evidence{max(found.finalVersion, finalVersions[marker]), cmp.Or(found.entry, entries[marker])}
+				found.finalVersion = max(found.finalVersion, finalVersions[marker])
 				delete(entries, marker)
 			}
 			c.determineOutcome(operation, attemptIndex, found)
@@ -50,17 +53,26 @@ func (c *checker) indexEntriesByMarker() map[string]*LostEntry {
 	for index := range c.LostEntries {
 		entry := &c.LostEntries[index]
 		markers := listMarkers(entry.Mutations)
-		if len(markers) == 0 {
+		if len(markers) == 0 && !c.mayBeSingleRow(entry) {
 			c.addViolation(Reconciliation, "entry %s has no marker, so no client sent it", entry.TransactionID)
 		}
 		for _, marker := range markers {
-			if other := entries[marker]; other != nil {
+			switch other := entries[marker]; {
+			case other == nil || c.mayBeSingleRow(other):
+				entries[marker] = entry
+			case !c.mayBeSingleRow(entry):
 				c.addViolation(Reconciliation, "entries %s and %s both export %q", other.TransactionID, entry.TransactionID, marker)
 			}
-			entries[marker] = entry
 		}
 	}
 	return entries
+}
+
+// mayBeSingleRow reports whether entry is incomplete for the documented reason.
+func (c *checker) mayBeSingleRow(entry *LostEntry) bool {
+	return !entry.IsComplete && slices.ContainsFunc(c.Forks, func(fork Fork) bool {
+		return fork.IsLimitLifted && fork.Parent.Timeline == entry.Commit.Timeline
+	})
 }
 
 func listMarkers(mutations []Mutation) []string {
@@ -118,6 +130,7 @@ func (c *checker) checkLostEntry(committed commit, found evidence) {
 	switch position := c.locateCommit(entry.Commit.Timeline, entry.Commit.Timestamp); {
 	case c.includes(c.FinalTimeline, position):
 		c.addViolation(Reconciliation, "%v has an entry at %v, which no fork has cut off", operation, entry.Commit)
+	case position == committed.Position && c.mayBeSingleRow(entry):
 	case position != committed.Position || entry.TransactionID != operation.TransactionID:
 		c.addViolation(Reconciliation, "%v at %v has the entry %s at %v", operation, committed.Position, entry.TransactionID, entry.Commit)
 	case !entry.IsComplete || !slices.Equal(sortMutations(entry.Mutations), sortMutations(committed.attempt.Mutations)):
