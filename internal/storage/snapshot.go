@@ -104,7 +104,7 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 	}
 	isChanged := reader.hasChange && bytes.Equal(reader.change.Key, key)
 	if !isChanged || reader.change.Kind == kv.Add {
-		err = reader.snapshot.view.Get([][]byte{key}, func(_ int, stored kv.Row) { row, exists = reader.copier.copyRow(stored), true })
+		err = reader.snapshot.view.GetRecent(key, func(stored kv.Row) { row, exists = reader.copier.copyRow(stored), true })
 	}
 	if err != nil {
 		return kv.Row{}, false, fmt.Errorf("read at %v: %w", reader.snapshot.Timestamp(), err)

@@ -145,6 +145,10 @@ func (s *state) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	return nil
 }
 
+func (s *state) GetRecent(key []byte, visit func(row kv.Row)) error {
+	return s.Get([][]byte{key}, func(_ int, row kv.Row) { visit(row) })
+}
+
 func (s *state) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 	start, _ := searchRows(s.rows, r.Start)
 	for _, row := range s.rows[start:] {

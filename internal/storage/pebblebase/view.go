@@ -2,6 +2,7 @@ package pebblebase
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -20,8 +21,10 @@ type view struct {
 	base  *base
 	state *state
 
-	mutex sync.Mutex
-	// snapshot is nil once the view is released.
+	// releaseMutex is held for reading during a read of snapshot that has no iterator.
+	releaseMutex sync.RWMutex
+	mutex        sync.Mutex
+	// snapshot is nil once the view is released. Writing it needs both mutexes.
 	snapshot *pebble.Snapshot
 	// idleIterators keep their tables open between reads. They do not outlive the next
 	// commit, because an iterator prevents the deletion of compacted tables.
@@ -126,6 +129,32 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	})
 }
 
+// GetRecent stops at the newest table that has the key. An iterator would also read a
+// block of the last level, which for a large base is a random disk read per changed row.
+func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
+	if !v.base.beginUse() {
+		return storage.ErrClosed
+	}
+	defer v.base.endUse()
+	v.releaseMutex.RLock()
+	defer v.releaseMutex.RUnlock()
+	if v.snapshot == nil {
+		return storage.ErrClosed
+	}
+	stored, closer, err := v.snapshot.Get(appendRowKey(make([]byte, 0, 1+len(key)), key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	row, err := decodeRow(key, stored)
+	if err == nil {
+		visit(row)
+	}
+	return errors.Join(err, closer.Close())
+}
+
 func readRow(iterator *pebble.Iterator) (kv.Row, error) {
 	stored, err := iterator.ValueAndErr()
 	if err != nil {
@@ -185,6 +214,8 @@ func (v *view) Close() {
 }
 
 func (v *view) release() error {
+	v.releaseMutex.Lock()
+	defer v.releaseMutex.Unlock()
 	v.mutex.Lock()
 	snapshot := v.snapshot
 	v.snapshot = nil
