@@ -14,6 +14,8 @@ var (
 		t.waitUntilHealthy()
 		for t.measureCommitRate(time.Second) == 0 {
 		}
+		// An operation that spans the rollback can make the history malformed, which ends its check before P1.
+		t.stopRecorder()
 		t.killNodes(nodes...)
 		for _, node := range nodes {
 			restoreDisk(t, node)

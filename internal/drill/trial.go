@@ -164,10 +164,10 @@ func (t *trial) startLoad(ctx context.Context) {
 	stop := make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() { t.recorder.Run(ctx, stop, min(t.options.Rate/2, maxRecordedRate), nodes) })
-	t.stopRecorder = func() {
+	t.stopRecorder = sync.OnceFunc(func() {
 		close(stop)
 		running.Wait()
-	}
+	})
 }
 
 // runSteps runs steps on a goroutine that fail can end.

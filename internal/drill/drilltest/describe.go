@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +18,8 @@ const (
 	maxLineLength   = 240
 )
 
+var loadLinePattern = regexp.MustCompile(`^(load|verify): |commits/s`)
+
 func describeVerdict(report drill.Report) string {
 	text := fmt.Sprintf("verified: %t, recorded operations: %d, error: %q\n", report.Verified, report.RecordedOperationCount, report.Error)
 	for _, result := range report.Promises {
@@ -29,7 +32,7 @@ func describeVerdict(report drill.Report) string {
 
 // describeSteps returns the end of the progress output, without the load generator's lines.
 func describeSteps(progress string) string {
-	return "last steps:\n" + selectLastLines(progress, maxStepCount, func(line string) bool { return !strings.Contains(line, "commits/s") })
+	return "last steps:\n" + selectLastLines(progress, maxStepCount, func(line string) bool { return !loadLinePattern.MatchString(line) })
 }
 
 // describeNodeLogs returns the last warnings and errors in the logs that a failed trial has left in directory.
