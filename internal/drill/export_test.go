@@ -16,11 +16,17 @@ var (
 		}
 		// An operation that spans the rollback can make the history malformed, which ends its check before P1.
 		t.stopRecorder()
+		lostTimestamp := t.fetchTimestamp()
 		t.killNodes(nodes...)
 		for _, node := range nodes {
 			restoreDisk(t, node)
 		}
 		t.startNodes(nodes...)
+		// A client never reads the standby below a timestamp that it has seen. Each control term skips a range of epochs.
+		for t.fetchTimestamp() <= lostTimestamp {
+			t.killNodes(t.listPrimaryNodes()...)
+			t.startNodes(t.listPrimaryNodes()...)
+		}
 	}}
 	NoDamageScenario = Scenario{Name: "no-damage", script: newDiskScript(diskFault{damage: killFault.inject, logMessage: corruptionFault.logMessage})}
 )
