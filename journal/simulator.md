@@ -148,7 +148,7 @@ site is repaired, with the disk image of the time at which it was drawn. A third
 |---|---|---|
 | **Data loss, with no disk fault.** A primary shard deleted its only copy during a move. | The replica had been told of its removal, was added again before it had deleted itself, and kept the flag. It needs a lower replica count. | A removal names a log position, and later entries cancel it. |
 | A restored disk never caught up. | Its node had held the shard under another ID since, and it waited for that voter's report. | A voter on the own node counts as answered. |
-| A restored disk never rejoined. | It was the only voter and the only placed node that it knew, so it asked nobody. | It asks every node. |
+| An old or removed replica never rejoined (2 seeds). | The group had left all voters that it knew, and the placement named only its own node. | After 3 s without a leader it asks every node. |
 | Two control leaders in a site. | Only the control leader sends the state to a node that is behind, and that node was the leader. It then led its old group of one. | Its followers send the state, and a leader queries every placed node that does not follow it. |
 | A standby's control group was never re-formed. | The survey took an old disk's membership for the newest, because its log was longer than the re-formed one. | Terms are compared first. |
 | **Both sites lost their data.** | Two siblings were told to rejoin within one link delay, and each rolled back for the other. The simulated operator used to repair that with a promotion, which fails if both bases are past the fork. | A sibling rolls back only after the other site has confirmed that it knows, and is not rejoining itself. |

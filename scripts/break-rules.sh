@@ -24,7 +24,7 @@ break_rule() {
 	printf '%s\n' "${source/"$3"/"$4"}" >"$work_directory/broken.go"
 	printf '{"Replace": {"%s": "%s"}}' "$file" "$work_directory/broken.go" >"$work_directory/overlay.json"
 	go test -overlay "$work_directory/overlay.json" -vet off -c -o "$work_directory/sim.test" ./internal/sim
-	if output=$("$work_directory/sim.test" -test.run TestSeeds -seeds "$seed_count" -max-failures 3); then
+	if output=$("$work_directory/sim.test" -test.run TestSeeds -seeds "$seed_count" -max-failures 1); then
 		echo "$1: NOT CAUGHT in $seed_count seeds"
 		exit_status=1
 		return

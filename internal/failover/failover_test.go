@@ -188,8 +188,11 @@ func newSiblings(t *testing.T) (east, west *testSite) {
 
 func TestOnlyOneOfTwoSimultaneousRejoinsRollsBack(t *testing.T) {
 	east, west := newSiblings(t)
+	east.setLinkCut(true)
 	east.start(rejoin)
 	west.start(rejoin)
+	east.runBoth(LinkTimeout / 2)
+	east.setLinkCut(false)
 	east.runBoth(time.Second)
 	// east is the first to hear of the other rejoin, and gives up its own.
 	east.requireResult(pb.Procedure_FAILED)

@@ -13,6 +13,9 @@ import (
 
 const (
 	joinRequestInterval = 250 * time.Millisecond
+	// leaderSearchTimeout is the time without a leader after which a replica asks all
+	// nodes, because the group may have left every voter that the replica knows.
+	leaderSearchTimeout = 3 * time.Second
 	// promotionDelay is how long a learner must keep up before it becomes a voter.
 	promotionDelay = 300 * time.Millisecond
 )
@@ -98,8 +101,8 @@ func (r *Replica) maybeRequestJoin() {
 	}
 	r.joining.nextRequest = now + joinRequestInterval
 	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id, AppliedIndex: r.applied.Index, AppliedTerm: r.applied.Term}
-	// A sole voter that does not lead has learned that its membership is obsolete.
-	for _, node := range r.listPeerNodes(r.applied.Voters, !r.isMember(r.id) || r.isSoleVoter(r.applied) && r.MayAnswer()) {
+	mayHaveMoved := !r.isMember(r.id) || now-r.election.lastLeaderContact >= leaderSearchTimeout
+	for _, node := range r.listPeerNodes(r.applied.Voters, mayHaveMoved) {
 		r.host.env.Send(node, request)
 	}
 }

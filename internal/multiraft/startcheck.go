@@ -180,7 +180,7 @@ func (r *Replica) tickCheck() {
 		}
 		return
 	}
-	if now < check.nextQuery {
+	if now < check.nextQuery || check.hasReports && r.hasCaughtUp() {
 		return
 	}
 	// Queries continue until the replica has caught up, because a reported

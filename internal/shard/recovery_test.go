@@ -272,6 +272,25 @@ func TestReplicaThatWasAddedAgainIgnoresItsEarlierRemoval(t *testing.T) {
 	c.requireEqualReplicas(10, 2, 4)
 }
 
+func TestReplicaFindsGroupThatHasLeftAllItsPeers(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 10)
+	setPlacement := func(nodes ...uint32) {
+		c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+		c.waitForVoters(c.primary, nodes...)
+	}
+	setPlacement(1, 2)
+	c.advance(3 * time.Second)
+	restore := c.saveDisk(c.getNode(2))
+	setPlacement(3)
+	c.advance(3 * time.Second)
+	restore(false)
+	c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{2} })
+	c.start(c.getNode(2))
+	c.waitForVoters(c.primary, 2)
+	c.requireEqualReplicas(10, 2, 4)
+}
+
 func TestOldDiskWithReplacedReplicaRejoins(t *testing.T) {
 	c := newCluster(t, 1)
 	target := c.getNode(2)
