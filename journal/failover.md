@@ -134,6 +134,35 @@ delta fills again. Neither was counted.
 
 A pin is charged only for segments that the delta has dropped, so the short snapshots of audits cost nothing.
 
+## Rejoin with ten times the data
+
+`drill forced-failover --rate 30000 --duration 3s --warm-up 3s` took 1.6 times as long at `--scale 1` as at 0.1, and moved 1.22
+times the bytes. The drill killed the primary 5 s after the bulk load. A checkpoint follows 5 to 15 s behind, so the restart
+replayed up to 15 s of loading, which is ten times as much at the larger scale. The extra bytes were the load that ran meanwhile. So the
+drill varied the recent writes along with the data; `--settle` now separates them, and the old command still runs as before.
+
+| Scale | `--settle` | Restart | Rejoin, with restart | Moved | Conditions |
+|---|---|---|---|---|---|
+| 0.05, 0.5 | None | 1.29, 1.99 s | 4.04, 3.85 s | 35.4, 33.5 MB | 10,000 commits/s, load average 190, one run each |
+| 0.05, 0.5 | 20 s | 1.26, 1.06 s | 4.19, 3.89 s | 35.0, 32.6 MB | The same |
+| 0.1, 1 | 20 s | 0.84, 0.85 s | 2.14, 2.04 s | 82.2, 81.7 MB | 30,000 commits/s, idle machine, one run each |
+
+Reading the path found one real dependence: a rollback copied every remaining commit of the delta, on the worker's loop. It now
+copies only the segments that hold a commit above the fork; that gain was not measured alone. The first version appended the
+copies to the last kept segment, whose sorted runs an open snapshot shares, and the model test saw an `Add` twice.
+
+`lagging-replica --rate 10000 --settle 20s` took 2.5 s and 43 MB at scale 0.05, and 1.3 s and 24 MB at 0.5, at a load average of 170 to 270.
+
+## Promotion margin
+
+Promotion took 430 ms, and up to 1,039 ms with a backlog at 105,000 commits/s. Of that, 400 ms was the wait for a dead primary's
+fence, counted from the command. It now ends when the primary has been silent for 250 ms, two and a half beacons. On an idle
+machine the backlog case took 229 and 289 ms; changes to the client's retries contributed an unknown part.
+
+Two ways to shorten the switchover were rejected on paper. Streaming before the first acknowledgment saves 110 ms only if the old
+primary forks within about 20 ms, which is not the slow case. Offering the handover before the last commit is confirmed saves a round
+trip, but a link that breaks during the drain would then leave the primary fenced.
+
 ## First measured times
 
 Both sites on one 32-core AMD EPYC virtual machine that other work kept at a load average of 30 to 100; 64

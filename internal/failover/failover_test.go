@@ -115,6 +115,25 @@ func TestPromotionReportsLossWindow(t *testing.T) {
 	}
 }
 
+func TestPromotionStopsWaitingOnceOldPrimaryIsSilent(t *testing.T) {
+	east, west := newSites(t)
+	east.setLinkCut(true)
+	east.runBoth(silenceTimeout - 2*stepTime)
+	west.start(promote)
+	west.requireRole(standbyRole)
+	east.runBoth(3 * stepTime)
+	west.requireRole(primaryRole)
+}
+
+func TestPromotionWaitsForRefillThatIsBeingInstalled(t *testing.T) {
+	_, west := newSites(t)
+	observation := west.observe()
+	observation.IsInstallingRefills = true
+	if next, _, err := Start(west.state, &pb.ProcedureRequest{Kind: promote, Force: true}, observation); next != nil || err == nil {
+		t.Fatalf("got the state {%v} and error %v, expected a refusal", next, err)
+	}
+}
+
 func TestPromotionNeedsCompleteCut(t *testing.T) {
 	east, west := newSites(t)
 	east.state.LimitState = wire.LimitState_LIMIT_FIRST_COPY

@@ -138,9 +138,9 @@ func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
 	var scratch wire.Scratch
 	var encoded []byte
 	for after := forkTimestamp; len(commits) > 0; {
-		batch := &wire.ChangeBatch{Timeline: s.mode.Timeline, After: uint64(after), WallTime: s.GetWallTime(commits[0].Timestamp)}
+		batch := &wire.ChangeBatch{Timeline: s.mode.Timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}
 		for encoded = encoded[:0]; len(commits) > 0; commits = commits[1:] {
-			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.GetWallTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
+			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.estimateCommitTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
 			if isFull && commits[0].Timestamp > after {
 				break
 			}

@@ -3,6 +3,7 @@ package shardstate_test
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
@@ -114,6 +115,20 @@ func TestCheckpointPastForkIsValidOnlyForPromotedPrimary(t *testing.T) {
 		if state.IsStale() != expectsStale {
 			t.Errorf("after a fork to %v, IsStale is %t", role, state.IsStale())
 		}
+	}
+}
+
+func TestLostCommitBeforeCrashHasTimeBeforeRestart(t *testing.T) {
+	const crashTime, restartTime = time.Minute, time.Hour
+	state, fork := openPrimary(t), kv.Epoch(5).Timestamp()
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddClose(fork, int64(crashTime), int64(crashTime))
+		b.AddCommit(kv.NewTxnID(5, 0, 1), fork+1, nil)
+		b.AddClose(kv.Epoch(9).Timestamp(), int64(restartTime), int64(restartTime))
+		b.AddMode(&wire.Mode{Version: 3, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: uint64(fork)})
+	})
+	if commitTime := time.Duration(state.LostBatches()[0].Batch.WallTime); commitTime < crashTime || commitTime > crashTime+time.Second {
+		t.Fatalf("the lost commit has the time %v, expected about %v", commitTime, crashTime)
 	}
 }
 

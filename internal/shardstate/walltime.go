@@ -3,6 +3,7 @@ package shardstate
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -56,4 +57,14 @@ func (s *State) GetWallTime(timestamp kv.Timestamp) int64 {
 		return s.wallTimes[index].wallTime
 	}
 	return 0
+}
+
+// estimateCommitTime returns the wall time of a commit. The next close record can be
+// from after a crash, but a leader that resumes appends one before it votes again.
+func (s *State) estimateCommitTime(timestamp kv.Timestamp) int64 {
+	const maxCloseGap = 100 * time.Millisecond
+	if index := s.findWallTimeIndex(timestamp); index > 0 && s.wallTimes[index].timestamp >= timestamp {
+		return min(s.wallTimes[index].wallTime, s.wallTimes[index-1].wallTime+int64(maxCloseGap))
+	}
+	return s.GetWallTime(timestamp)
 }
