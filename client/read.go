@@ -144,7 +144,11 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 }
 
 func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
-	if r.binding = point.GetBinding(); r.point.Timestamp != 0 {
+	// The reader of a Snapshot is never bound, and must not be written: goroutines share it.
+	if !r.pinned {
+		r.binding = point.GetBinding()
+	}
+	if r.point.Timestamp != 0 {
 		return
 	}
 	r.point = ReadPoint{
