@@ -23,6 +23,9 @@ func (r *run) emptyDisk(node kv.NodeID) {
 // reinitializeDisk is the mistake of a script that runs `init` whenever the directory is empty.
 func (r *run) reinitializeDisk(node kv.NodeID) {
 	r.emptyDisk(node)
+	if configured, _ := r.cluster.Config().FindNode(node); configured.JoinsLater {
+		return // The command refuses such a node.
+	}
 	r.logStep("initializing node %d again", node)
 	r.requireNoError(r.runCommand(nil, "init", "--node", fmt.Sprint(node)))
 }
