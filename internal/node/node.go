@@ -4,6 +4,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -29,6 +30,8 @@ type Config struct {
 	WorkerCount  int
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
+	// ShardStats, which may be nil, receives the statistics of the workers.
+	ShardStats *shard.Stats
 }
 
 // Host provides what a node needs from the outside world.
@@ -63,7 +66,7 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 
 // New restores a node's actors from its log and bases.
 func New(config Config, host Host) (*Node, error) {
-	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: &shard.Stats{}}
+	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit,

@@ -25,6 +25,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/diskpacer"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/heap"
@@ -32,6 +33,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/machine"
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -56,13 +58,14 @@ type server struct {
 
 	peerListener, clientListener, httpListener net.Listener
 
-	directory *dataDirectory
-	log       *faults.Log
-	engine    *pebblebase.Engine
-	runtime   *eventloop.Runtime
-	transport *transport.Transport
-	node      *node.Node
-	frontend  *frontend
+	directory  *dataDirectory
+	log        *faults.Log
+	engine     *pebblebase.Engine
+	runtime    *eventloop.Runtime
+	transport  *transport.Transport
+	node       *node.Node
+	frontend   *frontend
+	shardStats shard.Stats
 	// faultyWorkers is empty unless debug.fault_controls is set.
 	faultyWorkers []*faults.Worker
 
@@ -189,9 +192,10 @@ func (s *server) addMemberAddresses(state *wire.SiteState) {
 }
 
 func (s *server) openStorage(options Options) error {
+	pacer := diskpacer.New(s.areCheckpointsUrgent)
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
-		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups,
+		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups, OnWrite: pacer.RecordLogWrite,
 	})
 	if err != nil {
 		return err
@@ -207,6 +211,7 @@ func (s *server) openStorage(options Options) error {
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
+		WaitToWrite: pacer.WaitToWrite,
 		// Half of the descriptors are left to connections and the log.
 		MaxOpenTableCount: min(machine.GetOpenFileLimit()/2, maxOpenTableCount),
 	})
@@ -217,12 +222,17 @@ func (s *server) openStorage(options Options) error {
 	return nil
 }
 
+// areCheckpointsUrgent reports whether a delayed checkpoint would soon cause refusals or delay the shutdown.
+func (s *server) areCheckpointsUrgent() bool {
+	return s.shardStats.NearlyFullWorkerCount.Load() > 0 || s.runtime.Context().Err() != nil
+}
+
 func (s *server) startActors() (err error) {
 	s.node, err = node.New(node.Config{
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
 		LagLimit:     s.deployment.LagLimit.Duration,
-		WorkerCount:  s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes,
+		WorkerCount:  s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return s.runtime.GetLoop(id) },
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
@@ -37,6 +38,8 @@ type Options struct {
 	// OnFailure is called once after a failed write or fsync, or an invalid batch.
 	// No done callback runs afterwards. It may call Close.
 	OnFailure func(error)
+	// OnWrite is called on the writer goroutine after each synced write. It must not block.
+	OnWrite func(duration time.Duration, byteCount int)
 	// Logger receives warnings about disk space; by default they are discarded.
 	Logger *slog.Logger
 }
@@ -49,6 +52,9 @@ func (o *Options) applyDefaults(totalBytes uint64) error {
 	o.MinFreeBytes = cmp.Or(o.MinFreeBytes, min(defaultMinFreeBytes, totalBytes/20))
 	o.ReserveBytes = cmp.Or(o.ReserveBytes, max(min(defaultReserveBytes, totalBytes/50), blockSize))
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.OnWrite == nil {
+		o.OnWrite = func(time.Duration, int) {}
+	}
 	if o.OnFailure == nil {
 		o.OnFailure = func(error) {}
 	}

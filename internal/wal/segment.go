@@ -3,6 +3,7 @@ package wal
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -85,9 +86,11 @@ func (l *FileLog) writeFrame(segment *segmentWriter, body []byte) error {
 	}
 	frame := l.frameBuffer[:size]
 	segment.fillFrame(frame, body, segment.offset)
+	start := time.Now()
 	if err := writeDurably(segment.file, segment.path, frame, segment.offset); err != nil {
 		return err
 	}
+	l.options.OnWrite(time.Since(start), len(frame))
 	l.syncCount.Add(1)
 	l.bytesWritten.Add(uint64(size))
 	return nil

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,36 +12,43 @@ const writeBufferBytes = 256 << 10
 
 var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 
-// bufferedFS buffers and counts the writes to tables and key lists. Pebble
+// bufferedFS buffers the writes to tables and key lists. Pebble
 // would make one system call for every 4 KiB.
 type bufferedFS struct {
 	vfs.FS
-	writtenBytes *atomic.Uint64
+	// beforeWrite is called before each write that leaves a buffer.
+	beforeWrite func(byteCount int)
 }
 
-func (fs bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	if err != nil || !hasExtension(name, ".sst") && !hasExtension(name, temporaryExtension) {
 		return file, err
 	}
 	buffer := writeBufferPool.Get().(*bufio.Writer)
-	buffer.Reset(file)
-	return &bufferedFile{File: file, buffer: buffer, writtenBytes: fs.writtenBytes}, nil
+	buffer.Reset(reportingWriter{file, fs.beforeWrite})
+	return &bufferedFile{File: file, buffer: buffer}, nil
 }
 
-func (fs bufferedFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }
+
+type reportingWriter struct {
+	file        vfs.File
+	beforeWrite func(byteCount int)
+}
+
+func (w reportingWriter) Write(data []byte) (int, error) {
+	w.beforeWrite(len(data))
+	return w.file.Write(data)
+}
 
 // bufferedFile supports sequential writes and syncs, not reads of what it wrote.
 type bufferedFile struct {
 	vfs.File
-	buffer       *bufio.Writer
-	writtenBytes *atomic.Uint64
+	buffer *bufio.Writer
 }
 
-func (file *bufferedFile) Write(data []byte) (int, error) {
-	file.writtenBytes.Add(uint64(len(data)))
-	return file.buffer.Write(data)
-}
+func (file *bufferedFile) Write(data []byte) (int, error) { return file.buffer.Write(data) }
 
 func (file *bufferedFile) Sync() error { return errors.Join(file.buffer.Flush(), file.File.Sync()) }
 

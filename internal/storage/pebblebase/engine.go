@@ -60,6 +60,8 @@ type Options struct {
 	// OnFailure is called from any goroutine when background work fails or finds
 	// corruption. It must not block; the node should stop.
 	OnFailure func(error)
+	// WaitToWrite may delay a write of byteCount bytes to a table or key list.
+	WaitToWrite func(byteCount int)
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -89,6 +91,9 @@ func Open(directory string, options Options) (*Engine, error) {
 	options.DiffBudgetBytes = cmp.Or(options.DiffBudgetBytes, defaultDiffBudgetBytes)
 	options.CompactionConcurrency = cmp.Or(options.CompactionConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.WaitToWrite == nil {
+		options.WaitToWrite = func(int) {}
+	}
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
@@ -103,7 +108,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		scheduler: newCompactionScheduler(options.CompactionConcurrency),
 		bases:     map[kv.ShardID]*base{},
 	}
-	engine.options.FS = bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, &engine.writtenBytes}
+	engine.options.FS = &bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, engine.admitWrite}
 	return engine, nil
 }
 
@@ -213,6 +218,12 @@ func (engine *Engine) Close() error {
 	engine.fileCache.Unref()
 	engine.cache.Unref()
 	return err
+}
+
+// admitWrite paces and counts a write to a table or key list.
+func (engine *Engine) admitWrite(byteCount int) {
+	engine.options.WaitToWrite(byteCount)
+	engine.writtenBytes.Add(uint64(byteCount))
 }
 
 func (engine *Engine) reportFailure(err error) {
