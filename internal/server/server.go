@@ -224,7 +224,7 @@ func (s *server) openStorage(options Options) error {
 
 // areCheckpointsUrgent reports whether a delayed checkpoint would soon cause refusals or delay the shutdown.
 func (s *server) areCheckpointsUrgent() bool {
-	return s.shardStats.NearlyFullWorkerCount.Load() > 0 || s.runtime.Context().Err() != nil
+	return s.shardStats.UrgentWorkerCount.Load() > 0 || s.runtime.Context().Err() != nil
 }
 
 func (s *server) startActors() (err error) {

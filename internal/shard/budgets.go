@@ -88,6 +88,11 @@ func (b *budgets) isUnderPressure() bool { return b.usedDeltaBytes > b.deltaByte
 
 func (b *budgets) isNearlyFull() bool { return b.isDiskSpaceLow || b.usedDeltaBytes > b.deltaBytes/4*3 }
 
+// isCheckpointUrgent reports whether checkpoints must run at full speed, whatever that costs in latency.
+func (b *budgets) isCheckpointUrgent() bool {
+	return b.isDiskSpaceLow || b.usedDeltaBytes > b.deltaBytes/10*9
+}
+
 func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
 
 // checkRoom returns why no more data can be accepted, or FAILURE_NONE.

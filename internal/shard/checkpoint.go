@@ -16,6 +16,8 @@ const (
 	// A shard with less than idleDeltaBytes checkpoints only to release its log.
 	idleCheckpointInterval = 60 * time.Second
 	idleDeltaBytes         = 64 << 10
+	// replicasPerRunningCheckpoint lets a checkpoint take about half a second without delaying the next.
+	replicasPerRunningCheckpoint = 16
 	// liftedRetention is how long a primary whose lag limit is lifted keeps
 	// unconfirmed commits for the standby, if memory allows.
 	liftedRetention = 5 * time.Minute
@@ -42,7 +44,11 @@ func (w *Worker) scheduleCheckpoints() {
 		timestamp kv.Timestamp
 	}
 	var due []candidate
+	runningCount := 0
 	for _, r := range w.replicas {
+		if r.checkpoints.isRunning {
+			runningCount++
+		}
 		if timestamp, isDue := r.findDueCheckpoint(); isDue {
 			due = append(due, candidate{r, timestamp})
 		}
@@ -50,14 +56,37 @@ func (w *Worker) scheduleCheckpoints() {
 	slices.SortStableFunc(due, func(a, b candidate) int { return cmp.Compare(a.replica.checkpoints.last, b.replica.checkpoints.last) })
 	now := w.env.Now()
 	for _, c := range due {
-		if w.nextCheckpoint > now {
+		// Otherwise a slow disk would collect a running checkpoint of every replica, and all would resume at once.
+		if w.nextCheckpoint > now || runningCount >= w.getMaxRunningCheckpoints() {
 			return
 		}
 		// The spacing leaves a quarter of the interval as slack.
-		spacing := min(c.replica.getCheckpointInterval(), checkpointInterval) * 3 / 4 / time.Duration(len(w.replicas))
+		spacing := c.replica.getCheckpointSpan() * 3 / 4 / time.Duration(len(w.replicas))
 		c.replica.startCheckpoint(c.timestamp)
+		runningCount++
 		w.nextCheckpoint = max(w.nextCheckpoint, now-maintenanceInterval) + spacing
 	}
+}
+
+func (w *Worker) getMaxRunningCheckpoints() int {
+	count := 1 + len(w.replicas)/replicasPerRunningCheckpoint
+	switch {
+	case w.budgets.isCheckpointUrgent():
+		return len(w.replicas)
+	case w.budgets.isNearlyFull():
+		return 2 * count
+	}
+	return count
+}
+
+// getCheckpointSpan returns the time over which to spread a round of checkpoints like the
+// one that is due. Late checkpoints are larger, so they catch up at a bounded rate of bytes.
+func (r *replica) getCheckpointSpan() time.Duration {
+	interval := min(r.getCheckpointInterval(), checkpointInterval)
+	if interval < checkpointInterval/2 || r.store.DeltaBytes() < idleDeltaBytes {
+		return interval
+	}
+	return min(r.worker.env.Now()-r.checkpoints.last, 2*checkpointInterval)
 }
 
 // findDueCheckpoint takes a mark if one is due, and returns the timestamp of a checkpoint that is.

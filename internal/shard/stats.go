@@ -8,22 +8,22 @@ type Stats struct {
 	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
 	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes atomic.Int64
-	// NearlyFullWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
-	NearlyFullWorkerCount atomic.Int64
+	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
+	UrgentWorkerCount atomic.Int64
 }
 
 // publishedStats is one worker's present contribution to Stats.
 type publishedStats struct {
 	electionCount                                                                    uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
-	nearlyFullCount                                                                  int
+	urgentCount                                                                      int
 }
 
 func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
 	current.retainedBytes = w.budgets.retainedBytes
-	if w.budgets.isNearlyFull() {
-		current.nearlyFullCount = 1
+	if w.budgets.isCheckpointUrgent() {
+		current.urgentCount = 1
 	}
 	for _, r := range w.replicas {
 		current.backlogBytes += r.state.BacklogBytes()
@@ -40,6 +40,6 @@ func (w *Worker) publishStats() {
 	stats.DeltaBytes.Add(int64(current.deltaBytes - previous.deltaBytes))
 	stats.BacklogBytes.Add(int64(current.backlogBytes - previous.backlogBytes))
 	stats.RetainedBytes.Add(int64(current.retainedBytes - previous.retainedBytes))
-	stats.NearlyFullWorkerCount.Add(int64(current.nearlyFullCount - previous.nearlyFullCount))
+	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
 	w.published = current
 }

@@ -31,6 +31,9 @@ type base struct {
 	// tableVersion rises when idle iterators must be reopened.
 	tableVersion   atomic.Uint64
 	readCompaction readCompaction
+	// These determine the rate of compactions, and are as old as tableBytes.
+	compactionDebtBytes atomic.Uint64
+	isCompactionUrgent  atomic.Bool
 
 	// closing tells long reads to give up useMutex.
 	closing atomic.Bool
@@ -128,6 +131,7 @@ func (b *base) adaptToSize(metrics *pebble.Metrics) {
 	b.readCompaction.setRunCount(metrics.ReadAmp())
 	b.scheduler.setBehind(metrics.Levels[0].Sublevels >= behindRunCount)
 	b.chooseFilterUse(metrics)
+	b.recordCompactionDebt(metrics)
 }
 
 func (b *base) getKeyListBudget() int64 {

@@ -12,12 +12,11 @@ const writeBufferBytes = 256 << 10
 
 var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 
-// bufferedFS buffers the writes to tables and key lists. Pebble
+// bufferedFS buffers and paces the writes to tables and key lists. Pebble
 // would make one system call for every 4 KiB.
 type bufferedFS struct {
 	vfs.FS
-	// beforeWrite is called before each write that leaves a buffer.
-	beforeWrite func(byteCount int)
+	engine *Engine
 }
 
 func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -26,19 +25,23 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return file, err
 	}
 	buffer := writeBufferPool.Get().(*bufio.Writer)
-	buffer.Reset(reportingWriter{file, fs.beforeWrite})
+	if hasExtension(name, temporaryExtension) {
+		buffer.Reset(pacedWriter{file, fs.engine.admitWrite})
+	} else {
+		buffer.Reset(pacedWriter{file, fs.engine.admitCompactionWrite})
+	}
 	return &bufferedFile{File: file, buffer: buffer}, nil
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
-type reportingWriter struct {
-	file        vfs.File
-	beforeWrite func(byteCount int)
+type pacedWriter struct {
+	file       vfs.File
+	admitWrite func(byteCount int)
 }
 
-func (w reportingWriter) Write(data []byte) (int, error) {
-	w.beforeWrite(len(data))
+func (w pacedWriter) Write(data []byte) (int, error) {
+	w.admitWrite(len(data))
 	return w.file.Write(data)
 }
 

@@ -29,6 +29,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -73,6 +74,8 @@ type Engine struct {
 	cache     *pebble.Cache
 	fileCache *pebble.FileCache
 	scheduler *compactionScheduler
+	// compactionLimiter has a token for each byte that compactions may write.
+	compactionLimiter *rate.Limiter
 	// writtenBytes counts the bytes of batches and compactions.
 	writtenBytes atomic.Uint64
 	// diskReadCount counts the block reads that missed the page cache.
@@ -107,8 +110,10 @@ func Open(directory string, options Options) (*Engine, error) {
 		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), cmp.Or(options.MaxOpenTableCount, defaultOpenTableCount)),
 		scheduler: newCompactionScheduler(options.CompactionConcurrency),
 		bases:     map[kv.ShardID]*base{},
+
+		compactionLimiter: rate.NewLimiter(minCompactionRate, 4*writeBufferBytes),
 	}
-	engine.options.FS = &bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, engine.admitWrite}
+	engine.options.FS = &bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, engine}
 	return engine, nil
 }
 
