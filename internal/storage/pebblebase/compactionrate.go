@@ -16,14 +16,12 @@ const (
 	debtPaymentTime = 60 * time.Second
 	// minCompactionRate is in bytes per second.
 	minCompactionRate = 16 << 20
-	// urgentRunCount is the depth of L0 at which a shard lifts the limit.
-	urgentRunCount = stallRunCount * 2 / 3
 )
 
 func (b *base) recordCompactionDebt(metrics *pebble.Metrics) {
 	// Pebble estimates no debt while the level below L0 is empty.
 	b.compactionDebtBytes.Store(max(metrics.Compact.EstimatedDebt, uint64(metrics.Levels[0].TablesSize)))
-	b.isCompactionUrgent.Store(metrics.Levels[0].Sublevels >= urgentRunCount)
+	b.isCompactionUrgent.Store(metrics.Levels[0].Sublevels >= behindRunCount)
 }
 
 // computeCompactionRate returns the limit on the writes of all compactions.

@@ -1,0 +1,39 @@
+package pebblebase
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+func TestCompactionRateFollowsDebt(t *testing.T) {
+	const gibibyte = 1 << 30
+	for _, test := range []struct {
+		name                     string
+		debtBytes, topLevelBytes int64
+		runCount                 int32
+		isClosing                bool
+		expected                 rate.Limit
+	}{
+		{name: "no debt", expected: minCompactionRate},
+		{name: "debt", debtBytes: 30 * gibibyte, topLevelBytes: gibibyte, runCount: compactionRunCount, expected: gibibyte},
+		{name: "first compaction", topLevelBytes: 15 * gibibyte, runCount: compactionRunCount, expected: gibibyte / 2},
+		{name: "behind", runCount: behindRunCount, expected: rate.Inf},
+		{name: "closing", isClosing: true, expected: rate.Inf},
+	} {
+		var metrics pebble.Metrics
+		metrics.Compact.EstimatedDebt = uint64(test.debtBytes)
+		metrics.Levels[0].TablesSize, metrics.Levels[0].Sublevels = test.topLevelBytes, test.runCount
+		engine := &Engine{bases: map[kv.ShardID]*base{0: {}, 1: {}}}
+		for _, b := range engine.bases {
+			b.recordCompactionDebt(&metrics)
+		}
+		engine.bases[1].closing.Store(test.isClosing)
+		if actual := engine.computeCompactionRate(); actual != test.expected {
+			t.Errorf("%s: rate is %v, expected %v", test.name, actual, test.expected)
+		}
+	}
+}
