@@ -15,7 +15,7 @@ const (
 	unpacedRequestRate = 4_000
 	// From there the interval between batches grows linearly to its maximum at this rate.
 	saturatedRequestRate = 20_000
-	maxBatchInterval     = time.Millisecond
+	maxBatchInterval     = 500 * time.Microsecond
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 )
