@@ -152,6 +152,9 @@ site is repaired, with the disk image of the time at which it was drawn. A third
 | Two control leaders in a site. | Only the control leader sends the state to a node that is behind, and that node was the leader. It then led its old group of one. | Its followers send the state, and a leader queries every placed node that does not follow it. |
 | A standby's control group was never re-formed. | The survey took an old disk's membership for the newest, because its log was longer than the re-formed one. | Terms are compared first. |
 | **Both sites lost their data.** | Two siblings were told to rejoin within one link delay, and each rolled back for the other. The simulated operator used to repair that with a promotion, which fails if both bases are past the fork. | A sibling rolls back only after the other site has confirmed that it knows, and is not rejoining itself. |
+| A replica ended its leader's term twice a second. | Its disk was from before a re-forming, under an ID that had joined again since. Only applicants were checked for divergence. | A follower is rebuilt if an append contradicts its last applied entry. |
+| A standby shard was never re-formed. | Its only replica was restored, and waited to catch up with a report from a replica that was wiped a moment later. | Such a replica counts as unable to vote. |
+| An old control group replaced the re-formed one. | The term of a re-formed group comes from the wall clock, which had been set back. | It is at least the state version. That covers a clock set back after a standby's restart, not every jump; the guarantees name the rest. |
 | An old disk overrode the state of a promoted site. | A standby without any disk takes its state version from the wall clock, which had been set back. | The version also exceeds the primary's record of it. |
 
 | Other exclusion | Verdict |

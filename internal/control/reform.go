@@ -71,7 +71,7 @@ func (a *Agent) maybeReformGroup() {
 	}
 	replica := a.group.replica
 	a.closeGroup()
-	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
+	a.host.WaitForWrites(func() { a.host.Reform(replica, record.State.Version, wire.Marshal(record), a.reopenGroup) })
 }
 
 // findHighestEpoch returns the highest epoch that this node has evidence of.

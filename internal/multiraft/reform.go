@@ -92,8 +92,9 @@ func (r *Replica) hasSynchronizedMajority() bool {
 // its replica, unless it is in lostNodes or has left the site.
 func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 	membership, end := r.applied, logEnd{r.lastTerm, r.lastIndex}
-	// A restored replica cannot vote without the report of a voter that is gone.
-	mayVote := map[uint64]bool{r.id: !r.isUnchecked()}
+	// A restored replica cannot vote without the report of a voter that is gone, nor for a
+	// survivor that is behind such a report.
+	mayVote := map[uint64]bool{r.id: !r.isUnchecked() && (r.check == nil || r.isCurrent(end))}
 	var silentNodes []kv.NodeID
 	for _, node := range r.host.nodes {
 		report := r.survey.reports[node]
@@ -162,11 +163,12 @@ func (r *Replica) removeRivalLeader(report *wire.LogReport) {
 // Reform makes closed, a replica for which ShouldReform was true, the only voter
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
-func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
+func (h *Host) Reform(closed *Replica, stateVersion uint64, firstEntry []byte, done func()) {
 	state, _ := h.log.GetGroup(closed.group)
 	// Routing prefers the highest term, and the lost replicas' terms are unknown.
-	// No group has had an election per millisecond since 1970.
-	term := max(state.HardState.Term+1, uint64(max(h.env.WallTime().UnixMilli(), 0)))
+	// No group has had an election per millisecond since 1970. A standby that has lost
+	// all disks has a stateVersion of that kind too, which outlasts a clock that is set back.
+	term := max(state.HardState.Term+1, stateVersion, uint64(max(h.env.WallTime().UnixMilli(), 0)))
 	var entries []wal.Entry
 	appendEntry := func(kind raftpb.EntryType, data []byte) {
 		entries = append(entries, wal.Entry{Index: state.LastIndex + 1 + uint64(len(entries)), Term: term, Type: uint8(kind), Data: data})

@@ -291,6 +291,37 @@ func TestReplicaFindsGroupThatHasLeftAllItsPeers(t *testing.T) {
 	c.requireEqualReplicas(10, 2, 4)
 }
 
+// The replica has the ID of a current voter, and has applied entries that the re-formed group lacks.
+func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
+	c := newCluster(t, 1)
+	first, second := c.getNode(4), c.getNode(5)
+	setPlacement := func(nodes ...uint32) {
+		c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+	}
+	// Node 5 survives with a prefix of the log, and node 4 then joins under its old ID.
+	setPlacement(4, 5)
+	c.waitForVoters(c.standby, 4, 5)
+	restoreFirstEarly, restoreSecond := c.saveDisk(first), c.saveDisk(second)
+	c.advance(20 * time.Second)
+	restoreLate := c.saveDisk(first)
+	c.wipe(first)
+	restoreSecond(false)
+	setPlacement(5)
+	c.start(first)
+	c.start(second)
+	c.waitForVoters(c.standby, 5)
+	restoreFirstEarly(true)
+	setPlacement(5, 4)
+	c.start(first)
+	c.waitForVoters(c.standby, 4, 5)
+	c.writeRows(0, 10)
+	restoreLate(true)
+	c.start(first)
+	c.advance(3 * time.Second)
+	c.waitForVoters(c.standby, 4, 5)
+	c.requireEqualReplicas(10, 1, first.id, second.id)
+}
+
 func TestOldDiskWithReplacedReplicaRejoins(t *testing.T) {
 	c := newCluster(t, 1)
 	target := c.getNode(2)
