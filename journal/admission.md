@@ -82,6 +82,10 @@ The failures came from the client: its retry budget was 10,000 tokens, and a ret
 | Wait for a token | Not enough alone: retries at a tenth of the successes would need 7 s for that backlog. |
 | Wait for a token, and refund it unless the retry is refused again | Chosen. The retry rate rises by a tenth of the success rate per tick until refusals use that up. |
 
+`plimsoll drill restart-site --rate 4000 --scale 0.05 --duration 8s --warm-up 2s --shards 8`, data on tmpfs, alternating
+runs at a load average of 90-185: 19,065 and 5,822 failed transactions before, 0 and 0 after, with stalls of 6.0-6.5 s.
+The later binary has other changes too, among them the next section's.
+
 Only duration tells a backlog from an overload, so after 10 s of shortage retries fail at once, as before.
 The cost: in the first 10 s of a real overload, the Go client reports `ErrThrottled` late.
 

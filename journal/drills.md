@@ -136,6 +136,9 @@ electable replica then never campaigned within the 40 s allowed.
 - `orphaned-prepares` could not reach its count on a slow machine: the first held transaction pins the cut,
   and lag control, correctly, throttled the rest.
 - `split-brain` with a lag limit of 4 s left under 3 s for the promotion, and showed nothing if that took longer.
+- The test that rolls back all disks failed in 3 of 13 runs. An attempt that spanned the rollback made the history
+  malformed, which hid the lost commits. Or the lost history had one more control term, and the client refused to
+  read the standby below timestamps that it had seen. I first blamed the verifier's barrier for that.
 - `crash-during-rejoin` counted link bytes only from the last restart, and reported 0.08 bytes per missed
   byte. Counted from the promotion it is 0.72.
 - The checker took the reads of failed attempts as committed state. Provisional reads, added later, may
@@ -147,6 +150,5 @@ electable replica then never campaigned within the 40 s allowed.
 
 - With 256 MiB per node at 8,000 commits/s, a promoted site refused writes to some shards as overloaded for
   about 2 s. A full memory budget is the likely cause.
-- A disk that takes 200 ms per write is below the stall threshold. Its node keeps its shards, and the median
-  latency is 230 ms.
-- After an outage of seconds, the backlog of an open-loop client is partly refused as overload.
+- With commits taking over a second on a starved machine, drills miss P3's 5 s, and the Go client's tests of a hot
+  row and of phantoms run out of their 30 s of retries. No safety check failed in such runs.

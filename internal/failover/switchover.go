@@ -24,7 +24,7 @@ const (
 //	primary: become the standby of that timeline, or resume writes if declined
 
 func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	for _, check := range []func() error{t.requirePrimary, t.requireLink, t.requireShardLeaders, t.requireCurrentStandby} {
+	for _, check := range []func() error{t.requirePrimary, t.requireLink, t.requireShardLeaders, t.requireStandby} {
 		if err := check(); err != nil {
 			return nil, err
 		}
@@ -33,20 +33,22 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 		return nil, fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
 			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)
 	}
+	// This refusal is last, so that a brief lag does not hide one that needs an operator.
+	if t.Lag > maxSwitchoverLag {
+		return nil, fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
+	}
 	procedure := t.beginProcedure(pb.ProcedureKind_SWITCHOVER,
 		fmt.Sprintf("site %q pauses writes, ships its last commits and becomes the standby", t.state.Site))
 	t.fence(wire.Fence_SWITCHOVER)
 	return procedure, nil
 }
 
-func (t *transition) requireCurrentStandby() error {
+func (t *transition) requireStandby() error {
 	switch relation, _ := t.compareWithRemote(); {
 	case relation != same || t.state.Remote.Role != wire.Role_ROLE_STANDBY:
 		return errors.New("the other site is not a standby of this timeline")
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
-	case t.Lag > maxSwitchoverLag:
-		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
 	default:
 		return nil
 	}
