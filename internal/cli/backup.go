@@ -13,11 +13,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
 )
 
-func init() {
-	registerCommand(groupData, newBackupCommand)
-	registerCommand(groupData, newRestoreCommand)
-}
-
 func newBackupCommand(a *app) *cobra.Command {
 	var options client.SnapshotOptions
 	command := &cobra.Command{

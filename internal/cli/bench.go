@@ -19,8 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
-func init() { registerCommand(groupTest, newBenchCommand) }
-
 // benchFlags holds the flags of the bench command.
 type benchFlags struct {
 	options     bench.Options

@@ -6,24 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"strconv"
-	"strings"
 	"time"
-	"unicode"
-	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/jsonl"
 )
-
-func init() {
-	registerCommand(groupData, newGetCommand)
-	registerCommand(groupData, newPutCommand)
-	registerCommand(groupData, newDeleteCommand)
-}
 
 // dataFlags are shared by the commands that run one transaction.
 type dataFlags struct {
@@ -84,38 +73,6 @@ func (a *app) runTransaction(ctx context.Context, timeout time.Duration, action 
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	return a.withClient(ctx, action)
-}
-
-// openInput opens a file, or standard input for "-".
-func (a *app) openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(a.stdin), nil
-	}
-	return os.Open(path)
-}
-
-// readInput reads a file, or standard input for "-", of at most maxBytes bytes.
-func (a *app) readInput(path string, maxBytes int) ([]byte, error) {
-	input, err := a.openInput(path)
-	if err != nil {
-		return nil, err
-	}
-	defer input.Close()
-	data, err := io.ReadAll(io.LimitReader(input, int64(maxBytes)+1))
-	if len(data) > maxBytes {
-		return nil, fmt.Errorf("the input has more than the limit of %d bytes", maxBytes)
-	}
-	return data, err
-}
-
-// formatField returns printable text as it is, and anything else as a quoted
-// string, so that stored data cannot send control sequences to the terminal.
-func formatField(data []byte) string {
-	text := string(data)
-	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
-		return strconv.Quote(text)
-	}
-	return text
 }
 
 // standbyAge is part of the output of a read.

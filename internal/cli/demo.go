@@ -11,8 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/demo"
 )
 
-func init() { registerCommand(groupSetup, newDemoCommand) }
-
 func newDemoCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "demo",

@@ -15,8 +15,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
-func init() { registerCommand(groupTest, newDrillCommand) }
-
 // minDrillDuration is the shortest --duration and --warm-up in which a rate can be measured.
 const minDrillDuration = time.Second
 

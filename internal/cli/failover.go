@@ -11,13 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 )
 
-func init() {
-	registerCommand(groupOperate, newStandbyCommand)
-	registerCommand(groupOperate, newSwitchoverCommand)
-	registerCommand(groupOperate, newPromoteCommand)
-	registerCommand(groupOperate, newRejoinCommand)
-}
-
 func newStandbyCommand(a *app) *cobra.Command {
 	suspend := &cobra.Command{
 		Use:   "suspend",

@@ -19,11 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/jsonl"
 )
 
-func init() {
-	registerCommand(groupData, newImportCommand)
-	registerCommand(groupData, newExportCommand)
-}
-
 func formatCounts(counts bulk.Counts) string {
 	return fmt.Sprintf("%d rows (%.1f MB)", counts.RowCount, float64(counts.ByteCount)/1e6)
 }

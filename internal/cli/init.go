@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,11 +20,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/server"
 )
-
-func init() {
-	registerCommand(groupSetup, newInitCommand)
-	registerCommand(groupSetup, newConfigCommand)
-}
 
 const (
 	// portStride separates the ports of nodes that share a host.
@@ -243,32 +237,4 @@ func writeNodeTable(w io.Writer, cfg *config.Config) {
 		rows = append(rows, []string{fmt.Sprint(node.ID), node.Site, node.ClientAddress, cfg.FormatHTTPURL(node), node.PeerAddress, node.DataDirectory})
 	}
 	writeTable(w, []string{"NODE", "SITE", "CLIENT", "HTTP", "PEER", "DATA"}, rows)
-}
-
-func newConfigCommand(a *app) *cobra.Command {
-	return newParentCommand("config", "Work with the configuration file", &cobra.Command{
-		Use:   "check",
-		Short: "Validate the configuration file and summarize it",
-		Args:  cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error {
-			cfg, err := a.loadConfig()
-			if err != nil {
-				return err
-			}
-			result := struct {
-				DeploymentID string      `json:"deployment_id"`
-				ShardCount   int         `json:"shard_count"`
-				UsesTLS      bool        `json:"tls"`
-				Nodes        []kv.NodeID `json:"nodes"`
-			}{cfg.DeploymentID, cfg.ShardCount, cfg.UsesTLS(), config.NodeIDs(cfg.Nodes)}
-			return a.print(result, func(w io.Writer) {
-				fmt.Fprintf(w, "Deployment %s: %d shards, lag limit %v, TLS directory %s\n",
-					cfg.DeploymentID, cfg.ShardCount, cfg.LagLimit, cmp.Or(cfg.Security.TLSDirectory, "none"))
-				for _, site := range cfg.Sites {
-					fmt.Fprintf(w, "Site %s: initially %s, replica count %d\n", site.Name, site.Role, site.ReplicaCount)
-				}
-				writeNodeTable(w, cfg)
-			})
-		},
-	})
 }

@@ -19,8 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
-func init() { registerCommand(groupSetup, newLocalCommand) }
-
 const writableTimeout = 5 * time.Second
 
 // nodeAction changes the processes of a local cluster.
@@ -291,12 +289,4 @@ func (a *app) printLocalNodes(cluster *localcluster.Cluster, ids []kv.NodeID) er
 		rows = append(rows, []string{fmt.Sprint(id), node.Site, string(state), formatOptional(pid), node.ClientAddress, url})
 	}
 	return a.print(result, func(w io.Writer) { writeTable(w, []string{"NODE", "SITE", "STATE", "PID", "CLIENT", "HTTP"}, rows) })
-}
-
-// formatOptional returns "-" for zero, which stands for none.
-func formatOptional[T int | uint32](value T) string {
-	if value == 0 {
-		return "-"
-	}
-	return fmt.Sprint(value)
 }

@@ -14,11 +14,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-func init() {
-	registerCommand(groupOperate, newNodeCommand)
-	registerCommand(groupOperate, newSiteCommand)
-}
-
 func newNodeCommand(a *app) *cobra.Command {
 	add := &cobra.Command{
 		Use:   "add ID...",

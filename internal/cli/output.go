@@ -5,8 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
+	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -88,4 +91,22 @@ func writeTable(w io.Writer, header []string, rows [][]string) {
 		fmt.Fprintln(table, strings.Join(row, "\t"))
 	}
 	table.Flush()
+}
+
+// formatField returns printable text as it is, and anything else as a quoted
+// string, so that stored data cannot send control sequences to the terminal.
+func formatField(data []byte) string {
+	text := string(data)
+	if text == "" || text[0] == '"' || !utf8.ValidString(text) || strings.ContainsFunc(text, func(r rune) bool { return !unicode.IsGraphic(r) }) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// formatOptional returns "-" for zero, which stands for none.
+func formatOptional[T int | uint32](value T) string {
+	if value == 0 {
+		return "-"
+	}
+	return fmt.Sprint(value)
 }

@@ -19,8 +19,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 )
 
-func init() { registerCommand(groupOperate, newReconcileCommand) }
-
 // maxReportedFailures bounds the entries that a bulk apply or dismiss names.
 const maxReportedFailures = 20
 

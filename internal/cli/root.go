@@ -1,6 +1,6 @@
 // Package cli implements the plimsoll command line.
 //
-// Each file adds its top-level commands with registerCommand. A command writes
+// newRootCommand lists the top-level commands. A command writes
 // its result to stdout through app.print, writes progress to stderr, and returns
 // errors instead of printing them, so stdout is valid JSON under --output json.
 package cli
@@ -13,28 +13,6 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
-
-// commandGroup is a heading in the help text.
-type commandGroup string
-
-const (
-	groupSetup   commandGroup = "Setup"
-	groupData    commandGroup = "Data"
-	groupOperate commandGroup = "Operations"
-	groupTest    commandGroup = "Testing"
-)
-
-type registration struct {
-	group commandGroup
-	build func(*app) *cobra.Command
-}
-
-var registrations []registration
-
-// registerCommand adds a top-level command. It is called from init functions.
-func registerCommand(group commandGroup, build func(*app) *cobra.Command) {
-	registrations = append(registrations, registration{group, build})
-}
 
 // app holds the streams and global flags of one invocation.
 type app struct {
@@ -78,16 +56,27 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 	root.PersistentFlags().VarP(&a.output, "output", "o", "output format: text or json")
 	a.target.register(root.PersistentFlags())
 
-	for _, group := range []commandGroup{groupSetup, groupData, groupOperate, groupTest} {
-		root.AddGroup(&cobra.Group{ID: string(group), Title: string(group) + ":"})
-	}
-	for _, entry := range registrations {
-		command := entry.build(a)
-		command.GroupID = string(entry.group)
+	addCommandGroup(root, "Setup",
+		newCertCommand(a), newConfigCommand(a), newDemoCommand(a), newInitCommand(a),
+		newLocalCommand(a), newStartCommand(a), newTokenCommand(a), newVersionCommand(a))
+	addCommandGroup(root, "Data",
+		newBackupCommand(a), newDeleteCommand(a), newExportCommand(a), newGetCommand(a), newImportCommand(a),
+		newPutCommand(a), newRestoreCommand(a), newScanCommand(a), newTxnCommand(a))
+	addCommandGroup(root, "Operations",
+		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a),
+		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newVerifyCommand(a))
+	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a))
+	return root
+}
+
+// addCommandGroup adds commands to root, under the heading title in the help text.
+func addCommandGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+	for _, command := range commands {
+		command.GroupID = title
 		addUsageToArgumentErrors(command)
 		root.AddCommand(command)
 	}
-	return root
 }
 
 // addUsageToArgumentErrors changes command and its descendants. Cobra's own

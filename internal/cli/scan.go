@@ -13,8 +13,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/jsonl"
 )
 
-func init() { registerCommand(groupData, newScanCommand) }
-
 // The output of scan is buffered, so that a retried read prints nothing twice.
 const (
 	maxScanRowCount = 100_000

@@ -9,8 +9,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server"
 )
 
-func init() { registerCommand(groupSetup, newStartCommand) }
-
 func newStartCommand(a *app) *cobra.Command {
 	var nodeID uint16
 	var options server.Options

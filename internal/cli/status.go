@@ -7,9 +7,7 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -17,8 +15,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-func init() { registerCommand(groupOperate, newStatusCommand) }
 
 // maxListedShards bounds the shard IDs in one line of text.
 const maxListedShards = 8
@@ -174,133 +170,4 @@ func listSiteProblems(site *plimsollv1.SiteStatus) []string {
 		addProblem(standby.GetWritesRefused(), "refuses writes because of standby lag")
 	}
 	return problems
-}
-
-func (s *deploymentStatus) writeText(w io.Writer, showShards bool) {
-	for _, site := range s.sites {
-		writeSiteSummary(w, site)
-		fmt.Fprintln(w)
-		s.writeNodes(w, site)
-		if showShards {
-			fmt.Fprintln(w)
-			writeShards(w, site)
-		}
-		fmt.Fprintln(w)
-	}
-	if s.IsHealthy {
-		fmt.Fprintln(w, "No problems.")
-		return
-	}
-	fmt.Fprintln(w, "Problems:")
-	for _, problem := range s.Problems {
-		fmt.Fprintln(w, "  -", problem)
-	}
-}
-
-func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
-	availability := "unavailable"
-	if site.GetAvailable() {
-		availability = "available"
-	}
-	var inDoubtCount uint32
-	for _, shard := range site.GetShards() {
-		inDoubtCount += shard.GetInDoubtCount()
-	}
-	writeField := func(name, format string, arguments ...any) {
-		fmt.Fprintf(w, "  %-15s %s\n", name, fmt.Sprintf(format, arguments...))
-	}
-	fmt.Fprintf(w, "Site %s: %s, %s (as seen by node %d)\n", site.GetSite(), adminclient.FormatRole(site.GetRole()), availability, site.GetNodeId())
-	writeField("Timeline", "%016x", site.GetTimeline())
-	writeField("Shards", "%d, replica count %d", len(site.GetShards()), site.GetReplicaCount())
-	standby := site.GetStandby()
-	if site.GetRole() == plimsollv1.SiteRole_PRIMARY {
-		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
-		writeField("Standby lag", "%s", describeLag(standby))
-	}
-	if standby.GetCut() != 0 {
-		writeField("Cut", "%v, visible up to %v", kv.Timestamp(standby.GetCut()), kv.Timestamp(standby.GetVisibleCut()))
-	}
-	if standby.GetPinningCause() != "" {
-		cause := standby.GetPinningCause()
-		if standby.GetPinningNode() != 0 {
-			cause += fmt.Sprintf(" (node %d)", standby.GetPinningNode())
-		}
-		writeField("Cut pinned", "%s", cause)
-	}
-	if site.GetFenceReason() != "" {
-		writeField("Not serving", "%s", site.GetFenceReason())
-	}
-	for _, procedure := range []*plimsollv1.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
-		if procedure != nil {
-			name := strings.ToLower(fmt.Sprintf("%v %v", procedure.GetKind(), procedure.GetState()))
-			writeField("Procedure", "%s: %s", name, procedure.GetMessage())
-		}
-	}
-}
-
-func describeLag(standby *plimsollv1.StandbyStatus) string {
-	if reason := standby.GetLimitLiftedReason(); reason != "" {
-		return "not limited: " + reason
-	}
-	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
-	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)
-	if standby.GetWritesRefused() {
-		text += ", writes are refused"
-	}
-	return text
-}
-
-func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) {
-	leaderCounts, replicaCounts := map[uint32]int{}, map[uint32]int{}
-	for _, shard := range site.GetShards() {
-		leaderCounts[shard.GetLeader()]++
-		for _, id := range slices.Concat(shard.GetVoters(), shard.GetLearners()) {
-			replicaCounts[id]++
-		}
-	}
-	addresses := map[uint32]string{}
-	for _, endpoint := range s.Endpoints {
-		addresses[uint32(endpoint.Node)] = endpoint.Address
-	}
-	var rows [][]string
-	for _, node := range site.GetNodes() {
-		id, state := node.GetId(), "down"
-		if node.GetAlive() {
-			state = "up"
-		}
-		if node.GetSlowDisk() {
-			state += ", slow disk"
-		}
-		if id == site.GetControlLeader() {
-			state += ", control leader"
-		}
-		rows = append(rows, []string{fmt.Sprintf("  %d", id), cmp.Or(addresses[id], "-"), state, fmt.Sprint(leaderCounts[id]), fmt.Sprint(replicaCounts[id]),
-			fmt.Sprint(node.GetCommitCount()), fmt.Sprint(node.GetElectionCount()), humanize.Bytes(node.GetCatchUpBytes())})
-	}
-	writeTable(w, []string{"  NODE", "ADDRESS", "STATE", "LEADS", "REPLICAS", "COMMITS", "ELECTIONS", "CATCH-UP"}, rows)
-}
-
-func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {
-	var rows [][]string
-	for _, shard := range site.GetShards() {
-		rows = append(rows, []string{fmt.Sprintf("  %d", shard.GetShard()), formatOptional(shard.GetLeader()), fmt.Sprint(shard.GetTerm()),
-			formatIDs(shard.GetVoters()), formatIDs(shard.GetSynchronized()), formatIDs(shard.GetLearners()),
-			kv.Timestamp(shard.GetCompleteTimestamp()).String(), fmt.Sprint(shard.GetInDoubtCount())})
-	}
-	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT"}, rows)
-}
-
-func formatIDs(ids []uint32) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = fmt.Sprint(id)
-	}
-	return cmp.Or(strings.Join(texts, ","), "-")
-}
-
-func formatShardList(shards []uint32) string {
-	if len(shards) > maxListedShards {
-		return fmt.Sprintf("%d shards (%s,...)", len(shards), formatIDs(shards[:maxListedShards]))
-	}
-	return "shard " + formatIDs(shards)
 }

@@ -14,8 +14,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/txnscript"
 )
 
-func init() { registerCommand(groupData, newTxnCommand) }
-
 // maxScriptBytes leaves room for escape sequences in the largest transaction.
 const maxScriptBytes = 4 * client.MaxTransactionBytes
 

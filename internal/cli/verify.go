@@ -13,8 +13,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-func init() { registerCommand(groupOperate, newVerifyCommand) }
-
 // maxPrintedProblems bounds the text output. The JSON output has all of them.
 const maxPrintedProblems = 20
 

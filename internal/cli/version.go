@@ -8,8 +8,6 @@ import (
 	"github.com/spf13/cobra"
 )
 
-func init() { registerCommand(groupSetup, newVersionCommand) }
-
 type buildInfo struct {
 	Version   string `json:"version"`
 	GoVersion string `json:"go_version"`

@@ -34,15 +34,6 @@ func (c *Cluster) FetchStatus(ctx context.Context, id kv.NodeID) (*plimsollv1.Si
 	return reply.Status, reply.Err
 }
 
-// ConnectToSite connects to the Admin service of a site. The caller closes the connection.
-func (c *Cluster) ConnectToSite(ctx context.Context, site string) (*adminclient.Connection, error) {
-	clientConfig, err := c.LoadClientConfig()
-	if err != nil {
-		return nil, err
-	}
-	return adminclient.ConnectToSite(ctx, clientConfig, adminclient.SiteSelector{Name: site})
-}
-
 // WaitUntilAvailable waits until the nodes serve requests or are fenced. In this
 // and the other waits, no IDs means all running nodes that are members of their site.
 func (c *Cluster) WaitUntilAvailable(ctx context.Context, ids ...kv.NodeID) error {

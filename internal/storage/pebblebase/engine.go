@@ -252,14 +252,13 @@ type Stats struct {
 	PendingCompactionCount int
 	// MaxReadAmplification is the highest number of sorted runs in one shard.
 	MaxReadAmplification   int
-	CacheBytes             int64
 	CacheHits, CacheMisses int64
 }
 
 // GetStats returns current statistics. It may block briefly.
 func (engine *Engine) GetStats() Stats {
 	cache := engine.cache.Metrics()
-	stats := Stats{WrittenBytes: engine.writtenBytes.Load(), CacheBytes: cache.Size, CacheHits: cache.Hits, CacheMisses: cache.Misses}
+	stats := Stats{WrittenBytes: engine.writtenBytes.Load(), CacheHits: cache.Hits, CacheMisses: cache.Misses}
 	stats.DiskReadCount, stats.PendingCompactionCount = engine.diskReadCount.Load(), engine.scheduler.countPending()
 	for _, b := range engine.listOpenBases() {
 		b.addStats(&stats)

@@ -14,11 +14,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
-func init() {
-	registerCommand(groupSetup, newCertCommand)
-	registerCommand(groupSetup, newTokenCommand)
-}
-
 const (
 	day             = 24 * time.Hour
 	maxValidityDays = 3650
@@ -187,61 +182,4 @@ func (a *app) printCertificates(files tlsFiles, paths []string) error {
 	return a.print(map[string][]entry{"certificates": entries}, func(w io.Writer) {
 		writeTable(w, []string{"NAME", "ROLE", "EXPIRES", "FILE"}, rows)
 	})
-}
-
-func newTokenCommand(a *app) *cobra.Command {
-	revoke := &cobra.Command{
-		Use:   "revoke NAME",
-		Short: "Revoke a bearer token",
-		Args:  cobra.ExactArgs(1),
-		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
-			if err := files.RevokeToken(arguments[0]); err != nil {
-				return err
-			}
-			return a.printLine(map[string]string{"revoked": arguments[0]}, "Revoked %s. Copy %s to every node.", arguments[0], files.TokensPath())
-		}),
-	}
-	list := &cobra.Command{
-		Use:   "list",
-		Short: "List the bearer tokens",
-		Args:  cobra.NoArgs,
-		RunE: a.runWithTLSFiles(func(files tlsFiles, _ []string) error {
-			tokens, err := files.ListTokens()
-			if err != nil {
-				return err
-			}
-			var rows [][]string
-			for _, token := range tokens {
-				rows = append(rows, []string{token.Name, token.Role.String()})
-			}
-			return a.print(map[string][]security.Token{"tokens": append([]security.Token{}, tokens...)}, func(w io.Writer) {
-				writeTable(w, []string{"NAME", "ROLE"}, rows)
-			})
-		}),
-	}
-	return newParentCommand("token", "Create and revoke bearer tokens", newTokenCreateCommand(a), revoke, list)
-}
-
-func newTokenCreateCommand(a *app) *cobra.Command {
-	var roleName string
-	command := &cobra.Command{
-		Use:     "create NAME --role ROLE",
-		Short:   "Create a bearer token and print it; only its hash is stored",
-		Example: "  plimsoll token create dashboard --role read > dashboard.token",
-		Args:    cobra.ExactArgs(1),
-		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
-			role, err := security.ParseRole(roleName)
-			if err != nil {
-				return err
-			}
-			secret, err := files.CreateToken(arguments[0], role)
-			if err != nil {
-				return err
-			}
-			a.reportProgress("Copy %s to every node.", files.TokensPath())
-			return a.printLine(map[string]string{"name": arguments[0], "role": role.String(), "token": secret}, "%s", secret)
-		}),
-	}
-	registerRoleFlag(command, &roleName)
-	return command
 }
