@@ -1,0 +1,98 @@
+package multiraft
+
+import (
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+func TestCommitNeedsDurableMajority(t *testing.T) {
+	g := startGroup(t)
+	g.nodes[2].isLogStalled, g.nodes[3].isLogStalled = true, true
+	g.propose(1, "a")
+	g.requireApplied(nodeIDs)
+
+	g.nodes[2].isLogStalled = false
+	g.advance(settleTime)
+	g.requireApplied([]kv.NodeID{1, 2}, "a")
+}
+
+func TestOnlyLocallyDurableEntriesAreApplied(t *testing.T) {
+	g := startGroup(t)
+	g.nodes[1].isLogStalled = true
+	g.propose(1, "a")
+	g.requireApplied([]kv.NodeID{2, 3}, "a")
+	g.requireApplied([]kv.NodeID{1})
+
+	g.heal()
+	g.advance(settleTime)
+	g.requireApplied(nodeIDs, "a")
+}
+
+func TestElectionNeedsDurableVote(t *testing.T) {
+	g := startGroup(t)
+	g.nodes[3].isLogStalled = true
+	g.isolate(1)
+	g.advance(settleTime)
+	if g.nodes[2].replica.isRaftLeader() || g.nodes[3].replica.isRaftLeader() {
+		t.Fatal("a leader was elected while the vote of node 3 was not durable")
+	}
+}
+
+func TestSuccessorFollowsPlacement(t *testing.T) {
+	for _, placement := range [][]uint32{{1, 2, 3}, {1, 3, 2}} {
+		g := startGroup(t)
+		for _, n := range g.nodes {
+			n.replica.SetPlacement(placement)
+		}
+		g.isolate(1)
+		g.advance(settleTime)
+		g.requireLeaders(1, kv.NodeID(placement[1]))
+
+		g.heal()
+		g.advance(rebalanceDelay + settleTime)
+		g.requireLeaders(1)
+	}
+}
+
+func TestDeposedLeaderNeitherConfirmsNorCommits(t *testing.T) {
+	g := startGroup(t)
+	leader := g.nodes[1].replica
+	round := leader.ConfirmLeadership()
+	g.advance(settleTime)
+	if leader.ConfirmedRound() != round {
+		t.Fatalf("ConfirmedRound() = %d with all nodes connected, expected %d", leader.ConfirmedRound(), round)
+	}
+
+	g.isolate(1)
+	g.propose(1, "overwritten")
+	g.propose(2, "a")
+	leader.ConfirmLeadership()
+	g.heal()
+	g.advance(settleTime)
+	if leader.ConfirmedRound() != round {
+		t.Fatalf("ConfirmedRound() = %d after another election, expected it to stay at %d", leader.ConfirmedRound(), round)
+	}
+	g.requireApplied(nodeIDs, "a")
+}
+
+// Plain Raft would let the nodes 2 and 3 elect a leader that lacks the committed entry.
+func TestRestoredDiskDoesNotVoteUntilAllVotersAnswer(t *testing.T) {
+	g := startGroup(t)
+	oldDisk := g.nodes[2].log.Clone()
+	g.isolate(3)
+	g.propose(1, "a")
+	g.requireApplied([]kv.NodeID{1, 2}, "a")
+
+	oldDisk.Append(MarkRestored(oldDisk), nil)
+	oldDisk.Sync()
+	g.startNode(2, oldDisk)
+	g.heal()
+	g.isolate(1)
+	g.advance(10 * settleTime)
+	g.requireLeaders(1)
+
+	g.heal()
+	g.advance(5 * settleTime)
+	g.requireApplied(nodeIDs, "a")
+}
