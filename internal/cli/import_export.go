@@ -89,7 +89,7 @@ func (a *app) importRows(ctx context.Context, input io.Reader, progress *bulk.Pr
 		readErr := jsonl.Read(input, loader.Put)
 		commitErr := loader.Finish()
 		if _, isLineError := errors.AsType[*jsonl.LineError](readErr); isLineError && commitErr == nil {
-			return fmt.Errorf("%w; the %d rows before it were imported", readErr, progress.GetCounts().RowCount)
+			return fmt.Errorf("%w; rows imported before that line: %d", readErr, progress.GetCounts().RowCount)
 		}
 		if err := cmp.Or(commitErr, readErr); err != nil {
 			return fmt.Errorf("the import is incomplete, run it again: %w", err)
