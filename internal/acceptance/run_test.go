@@ -173,7 +173,7 @@ func (r *run) applyAllEntries() error {
 	return r.runCommand(nil, "reconcile", "apply", "--all", "--overwrite")
 }
 
-// applyEntriesConcurrently lets two operators apply the same entries at once, while a node fails.
+// applyEntriesConcurrently lets two operators apply the same entries at once, while a node fails. It stops the load.
 func (r *run) applyEntriesConcurrently() {
 	r.logStep("applying the lost transactions")
 	r.history.ApplyTimestamp = r.probe("the last fault").Timestamp
@@ -184,11 +184,12 @@ func (r *run) applyEntriesConcurrently() {
 	}
 	time.Sleep(time.Duration(r.random.Int64N(int64(100 * time.Millisecond))))
 	node := r.shuffleNodes(r.primary)[0]
-	err := r.cluster.Kill(node)
-	commands.Wait()
-	r.requireNoError(err)
+	r.requireNoError(r.cluster.Kill(node))
 	r.startNodes(node)
 	r.waitForRecovery()
+	// Entries on hot rows take turns with the workload, which makes thousands of them slow.
+	r.stopWorkload()
+	commands.Wait()
 }
 
 // applyRemainingEntries leaves only the entries that are incomplete, or whose Add may be out of bounds.
@@ -205,10 +206,9 @@ func (r *run) applyRemainingEntries() {
 	})
 }
 
-// finish stops the load, records the final state and checks the history.
+// finish records the final state and checks the history.
 func (r *run) finish() history.Counts {
 	r.applyEntriesConcurrently()
-	r.stopWorkload()
 	r.applyRemainingEntries()
 	r.logStep("reading the final state")
 	r.history.FinalTimeline = r.waitForStandby().Timeline
