@@ -41,6 +41,8 @@ pictured a rollback only as a shorter log. It was found and fixed by others.
 
 ## Left as they are
 
+Later work removed several of these; see `acceptance-test.md` and `failover.md`.
+
 - A pinned snapshot retains the delta of its creation, and lost commits stay in memory until both sites hold
   them. Both are stated in `docs/guarantees.md`.
 - `reconcile apply` cannot see that a key was deleted since the fork. That would need tombstones in the base.

@@ -1,0 +1,81 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulator, the drills and their checkers were written together with the system, so they share its blind
+spots. One had already shown: they did not look at the reads of an attempt that was retried, and those could be
+uncommitted. A reviewer, a model that had written none of the code, listed the promises of the requirements and of
+`docs/`, and wrote a workload and a checker without reading the existing ones.
+
+## How to check an order
+
+| Option | Assessment |
+|---|---|
+| Search for a linearization, as Porcupine does | Exponential in the concurrency. A stall leaves 57 calls open at once, on keys that transactions tie together. Not built. |
+| Infer dependencies from appended lists, as Elle does | Needs no timestamps, but covers neither `Add` nor conditions, scans or the standby's prefix. Not built. |
+| Take the reported timestamps as a proposed order, and verify it | Chosen. If the order explains every answer and agrees with real time, the history is strictly serializable wherever the timestamps came from. |
+
+An unknown outcome has no timestamp, so every attempt writes a marker on each shard that it changes. The marker's
+version in the final state, or its entry in the reconciliation log, supplies the timestamp.
+
+Reads are not ordered by their read point but by the range of timestamps at which their result is the same. That is
+the weakest correct condition, and it needed no change when bound reads replaced provisional ones during the work.
+
+No check has a timing margin. "No acknowledgment without a majority" and "none past the lag limit" consider only
+commits that were both sent and acknowledged inside the fault, so a slow machine can only make them check less. P3 is
+the exception, and the short run allows it 60 s.
+
+## Bugs found
+
+| Bug | Found by | Fix |
+|---|---|---|
+| A retried `Update` attempt read a value that never committed. | The first run, within 6 s. It was already known. | Bound reads, by others |
+| **`WaitForStandby` confirmed a commit that a forced failover had lost.** It took a bare timestamp, and the new timeline's are all higher. | Reading the documentation; then shown twice in one short run | It takes the `Result`, and the node checks the timeline history. |
+| A read point without a timeline passed validation after a forced failover, although its snapshot was lost. The docs only warned. | Reading the caveats; not reproduced | It is refused. |
+| **`init` on a replaced disk lost acknowledged commits.** The node got its old Raft IDs, and formed a majority with a lagging node. The site then fenced itself for good. The docs only warned. | `disk-of-witness` | An initialized replica counts as restored, and waits for all voters. The price is that a new deployment needs all replicas of a group for its first start. |
+| **No snapshot could be opened any more**, and so no backup taken. One shard's refusal left the pin on all others for its TTL, and the client's retries kept every replica at its limit of 32. The cause is from reading the code. | A long run with 64 MiB of memory | The gateway releases a pin that failed. |
+| A `Snapshot`'s reads and its renewal wrote the same field. | A long run under the race detector | Its reader is no longer written. |
+| While checkpoints stood still, wall time samples took 26 MB per shard and day. | The list of limits in `review.md` | An idle shard keeps 1,024. |
+
+## Left as it is
+
+- While the standby is unreachable and nobody suspends it, close records grow the log by 265 KB/s on a node with 64
+  shards. Closing less often would only divide that, and would delay snapshots and the fence of a promotion, which
+  an operator needs exactly then. `docs/guarantees.md` states it.
+- While a shard has no majority and the lag limit is lifted, the other shards cannot forget their refusals, and each
+  retry adds one. Dropping requests instead would turn definite answers into unknown outcomes. Not measured.
+- A damaged table stops the node instead of being repaired. With 64 damaged tables, an export still returned all
+  6,000 rows correctly from the other replicas.
+- An entry names the abandoned timeline, which after sibling promotions may have inherited the commit from the one that
+  the client saw.
+- A row diff starts over after 10 s without a response. One run did so for two minutes and timed out, with the race
+  detector and a load average of 280 on 32 cores. No run without the race detector did.
+
+## Can the test fail?
+
+`TestDoctoredHistoriesFail` changes a correct history in one way for each check. For the whole test, binaries were
+built with ten of the broken rules of `scripts/break-rules.sh`:
+
+| Broken rule | Short run | One run of 60 s with node faults |
+|---|---|---|
+| Reads do not raise the maximum timestamp | P4 | |
+| A late prepare has an old epoch | P4 | |
+| The resolved timestamp passes undecided prepares | P1, P2, P4, P5, P8, P10 | |
+| Replay repeats checkpointed mutations | P1, P2, P4, P10 | |
+| A restored disk is trusted | The site never recovers | |
+| A timeout aborts | Missed | P1, P2, P4, P5 |
+| Every bound read returns pending writes | Missed | P4 |
+| Decisions do not raise the maximum timestamp | Missed | P4 |
+| Reads do not confirm the leadership | Missed | Missed |
+| A checkpoint passes the confirmed cut | Missed | Not tried |
+
+A node that is cut off loses the sequencer first, and refuses reads for that reason. A stale leader needs a fault of one
+Raft group alone, which only the simulator can inject.
+
+## Wrong guesses
+
+| Observation | Guess | Cause |
+|---|---|---|
+| Commits were acknowledged with one intact node down and one log damaged. | A P1 violation | The test had damaged only the oldest segment, which the node no longer needed. It now damages all. |
+| An entry was still pending after two minutes. | An incomplete entry after a double failover | Probably contention: entries on hot rows apply one at a time, behind the workload's locks. Eight runs of double failovers had no incomplete entry. The last entries are now applied without load. |
+| `init` on every node of the primary | An empty primary that diverges from its standby | It fences itself when it hears the standby's cut. |
