@@ -8,33 +8,42 @@ At 200 commits/s on one machine the median was 2.5 ms for one shard and 3.1 ms a
 ## Where a commit's time goes
 
 A temporary build wrote a monotonic timestamp to a shared ring at every hand-off in every process. One client ran one
-operation at a time. The table has the medians of the `Put`s that met no close round. The machine had a load average of
-310, so every wake-up was slow and a log write took four times as long as on an idle disk: read the proportions.
+operation at a time on an idle 32-core virtual machine, with the changes below in place. The table has the medians of
+the `Put`s that met no close round.
 
 | Step | µs |
 |---|---|
-| The caller, to the client's sending goroutine | 89 |
-| gRPC, to the node's stream goroutine | 220 |
-| To the gateway | 37 |
-| Epoch fetch: 38 to the socket, 92 across, 41 in the agent, 86 back | 257 |
-| To the shard worker | 53 |
-| Vote, encode, and reach the socket | 103 |
-| To the follower's worker | 109 |
-| To its log writer | 67 |
-| Write and sync, in parallel with the leader's | 592 |
-| Back to the leader's worker | 154 |
-| Apply, and reach the stream's sender | 98 |
-| gRPC, back to the caller | 279 |
-| Sum of the medians | 2,058 |
-| Median of the total | 2,570 |
+| The caller, to the client's sending goroutine | 20 |
+| gRPC, to the node's stream goroutine | 134 |
+| To the gateway | 14 |
+| Epoch fetch: 17 to the socket, 81 across, 31 in the agent, 76 back | 205 |
+| To the shard worker | 28 |
+| Vote, encode, and reach the socket | 40 |
+| To the follower's worker, and its log writer | 121 |
+| Write and sync, in parallel with the leader's | 417 |
+| Back to the leader's worker | 129 |
+| Apply, and reach the stream's sender | 41 |
+| gRPC, back to the caller | 131 |
+| Sum of the medians | 1,280 |
+| Median of the total | 1,418 |
 
-A `Get` took 1,320 µs, of which 480 were gRPC and 500 the fetch beside the confirmation. An interactive transaction is a
+A `Get` took 682 µs, of which 274 were gRPC and 296 the fetch beside the confirmation. An interactive transaction is a
 `Get` and then a `Put` without the fetch.
 
 These guesses were wrong: no timer, client batching or pacing is on the path at light load, and the leader's log write
-already overlaps the followers'. A hand-off between goroutines mostly takes 2 to 40 µs. What costs is crossing between
-processes, six times for a one-shot commit and eight for an interactive one, and gRPC's crossing costs 2.5 times the peer
-transport's. Writing into zeroed instead of allocated space gained 18 µs of 513, and `O_DSYNC` nothing.
+already overlaps the followers'. Hand-offs between goroutines are cheap, and `GOMAXPROCS=2` was 5% slower. What costs is
+crossing between processes, six times for a one-shot commit and eight for an interactive one, at 76 µs each or 130
+through gRPC. The other cost is the sync, which is far slower than the 160 µs of a writer in a loop:
+
+| One 4 KiB write and sync every 4 ms | One writer | Three at once, on one disk |
+|---|---|---|
+| Allocated space, as in a new segment | 303 µs | 378 µs |
+| Zeroed space, as in a recycled segment | 261 µs | 323 µs |
+| Zeroed, with `O_DSYNC` | 232 µs | 390 µs |
+
+Zeroing ahead would save 4% of a commit and double the log's writes, so it was not built. Crossings and the sync alone
+take 0.98 ms of a one-shot commit, and about 1.25 ms of an interactive one. The targets would need polling threads that
+keep cores busy, or a client protocol other than gRPC. Neither was tried.
 
 ## Close records
 
@@ -76,3 +85,15 @@ an overflow. That error describes the latest committed value, but is not ordered
 **A one-shard commit cannot overlap its fetch.** Its record must hold the timestamp. If the timestamp followed in a second
 record, a new leader could not tell which one had been acknowledged. If the leader guessed it, the commit would be durable
 before the guess proved too low.
+
+## Result
+
+`plimsoll bench --rate 200 --duration 8s --warm-up 2s --scale 0.01` on the idle machine, p50 in ms, three runs, before
+the overlapping fetches. The targets are missed. The starting figures had provisional reads, which saved a round trip.
+
+| | All | One-shot | Interactive |
+|---|---|---|---|
+| One shard, from 2.5 | 1.93, 1.95, 1.78 | 1.70, 1.70, 1.50 | 2.00, 1.98, 1.83 |
+| Across shards, from 3.1 | 2.40, 2.42, 2.21 | 2.26, 2.30, 2.06 | about 2.6 |
+
+At 150,000 commits/s the same build had an unchanged CPU cost, and a p50 of 23 ms against 20 with provisional reads.
