@@ -77,7 +77,10 @@ func (b *retryBudget) recordRefusedRetry() {
 func (b *retryBudget) tick(successCount int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.tokenCount = min(b.tokenCount+b.refundCount+retryTokensPerTick+successCount/successesPerRetryToken, maxRetryTokens)
+	// A retry that waits out an outage is refunded long before it is refused. Charging
+	// more refusals than there are tokens would block all retries once the site is back.
+	refundCount := max(b.refundCount, -max(b.tokenCount, 0))
+	b.tokenCount = min(b.tokenCount+refundCount+retryTokensPerTick+successCount/successesPerRetryToken, maxRetryTokens)
 	if b.shortageTicks++; !b.isShort {
 		b.shortageTicks = 0
 	}

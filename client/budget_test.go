@@ -60,6 +60,15 @@ func TestRefusedRetriesAreBoundedBySuccesses(t *testing.T) {
 	})
 }
 
+func TestLateRefusalsLeaveNoDebt(t *testing.T) {
+	budget := retryBudget{tokenCount: maxRetryTokens}
+	for range 6 * maxRetryTokens {
+		budget.recordRefusedRetry()
+	}
+	budget.tick(0)
+	requireEqual(t, "tokenCount", budget.tokenCount, retryTokensPerTick)
+}
+
 func TestLastingShortageFailsRetriesAtOnceUntilItEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := retryBudget{tokenCount: -retryTokensPerTick * int64(maxShortageTicks+1)}
