@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
@@ -15,7 +16,6 @@ import (
 const (
 	// maxCopiesPerNode bounds the replicas that are being copied to one node.
 	maxCopiesPerNode = 8
-	maxReplicaCount  = 7
 )
 
 // startMembershipChange plans the placement that request leads to. It replaces
@@ -36,8 +36,8 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest) 
 		return nil, nil, err
 	}
 	nodes := slices.DeleteFunc(next.ListLocalNodes(), func(node kv.NodeID) bool { return slices.Contains(target.Leaving, uint32(node)) })
-	if next.ReplicaCount < 1 || next.ReplicaCount > maxReplicaCount {
-		return nil, nil, fmt.Errorf("the replica count is %d, and must be from 1 to %d", next.ReplicaCount, maxReplicaCount)
+	if next.ReplicaCount < 1 || next.ReplicaCount > config.MaxReplicaCount {
+		return nil, nil, fmt.Errorf("the replica count is %d, and must be from 1 to %d", next.ReplicaCount, config.MaxReplicaCount)
 	}
 	if len(nodes) < int(next.ReplicaCount) {
 		return nil, nil, fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first",

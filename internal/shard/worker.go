@@ -4,6 +4,15 @@
 // A Worker is the actor that hosts a fixed subset of a node's shards. A replica
 // holds what every member of a group has. A leader exists only while its replica
 // leads; dropping it cancels all waiting requests, which gateways repeat.
+//
+// Invariants, with the rule names of docs/architecture.md:
+//   - A leader votes above every timestamp that it has read at, voted or closed,
+//     and only after it has fetched a fresh epoch (T2, T3).
+//   - A vote or refusal is reported only once its record has been applied (C3).
+//   - A read above the resolved timestamp is answered only after a majority has
+//     confirmed the leader's term.
+//   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
+//   - Reads of the base and checkpoints run as jobs, outside the worker's loop.
 package shard
 
 import (

@@ -264,15 +264,15 @@ func (s *simulation) observePendingRead(m *machine) {
 // isolateFromShardGroups deposes a node's shard leaders without their knowledge. The
 // node keeps its epochs, routes and clients, and its pending writes are lost (T5, C6).
 func (s *simulation) isolateFromShardGroups() bool {
-	victim := s.drawTarget()
+	isolated := s.drawTarget()
 	return s.addNetworkFault(&networkRule{lossChance: 1, matches: func(from, to *machine, message wire.Message) bool {
 		switch message.(type) {
 		case *wire.Heartbeat:
-			return from == victim
+			return from == isolated
 		case *wire.Leaders:
-			return to == victim && from != victim
+			return to == isolated && from != isolated
 		case *wire.Raft, *wire.TermQuery, *wire.TermConfirmation:
-			return (from == victim || to == victim) && wire.GetShard(message) != kv.ControlGroup
+			return (from == isolated || to == isolated) && wire.GetShard(message) != kv.ControlGroup
 		default:
 			return false
 		}

@@ -88,14 +88,14 @@ func (cursor *changeCursor) precedes(leftIndex, rightIndex int) bool {
 	return order < 0 || order == 0 && leftIndex < rightIndex
 }
 
-// foldWinner passes the winning run's mutations of its next key to folder, and
+// foldWinner passes the winning run's mutations of its next key to reducer, and
 // finds the next winner.
-func (cursor *changeCursor) foldWinner(folder *changeFolder) {
+func (cursor *changeCursor) foldWinner(reducer *changeReducer) {
 	winner := cursor.losers[0]
 	head := &cursor.runs[winner]
 	for _, entry := range head.run.getEntries(head.keyIndex) {
 		if entry.timestamp > cursor.after && entry.timestamp <= cursor.upTo {
-			folder.add(head, entry)
+			reducer.add(head, entry)
 		}
 	}
 	if head.keyIndex++; !head.isExhausted() {
@@ -111,13 +111,13 @@ func (cursor *changeCursor) foldWinner(folder *changeFolder) {
 
 // next returns the net change of the next key, and false at the end.
 func (cursor *changeCursor) next() (Change, bool) {
-	var folder changeFolder
+	var reducer changeReducer
 	for {
 		run := &cursor.runs[cursor.losers[0]]
-		if run.isExhausted() || !folder.isEmpty() && !bytes.Equal(run.key, folder.change.Key) {
-			return folder.finish(), !folder.isEmpty()
+		if run.isExhausted() || !reducer.isEmpty() && !bytes.Equal(run.key, reducer.change.Key) {
+			return reducer.finish(), !reducer.isEmpty()
 		}
-		cursor.foldWinner(&folder)
+		cursor.foldWinner(&reducer)
 	}
 }
 
@@ -148,33 +148,33 @@ func prefetchValues(changes []Change) {
 	runtime.KeepAlive(sum)
 }
 
-// changeFolder reduces the mutations of one key, in arrival order, to a Change.
-type changeFolder struct {
+// changeReducer reduces the mutations of one key, in arrival order, to a Change.
+type changeReducer struct {
 	// change has the kind and value of the last Put or Delete, if there was one,
 	// and the amount of the Adds after it.
 	change  Change
 	hasAdds bool
 }
 
-func (folder *changeFolder) isEmpty() bool { return folder.change.Kind == 0 }
+func (reducer *changeReducer) isEmpty() bool { return reducer.change.Kind == 0 }
 
 // add folds entry, a mutation of the first key of head.
-func (folder *changeFolder) add(head *runCursor, entry runEntry) {
-	if entry.kind != kv.Add || folder.isEmpty() {
-		*folder = changeFolder{change: Change{Kind: entry.kind, Key: head.key}}
+func (reducer *changeReducer) add(head *runCursor, entry runEntry) {
+	if entry.kind != kv.Add || reducer.isEmpty() {
+		*reducer = changeReducer{change: Change{Kind: entry.kind, Key: head.key}}
 	}
 	if entry.kind == kv.Add {
-		folder.change.Amount += entry.operand
-		folder.hasAdds = true
+		reducer.change.Amount += entry.operand
+		reducer.hasAdds = true
 	} else {
-		folder.change.Value = head.run.getValue(entry)
+		reducer.change.Value = head.run.getValue(entry)
 	}
-	folder.change.Version = max(folder.change.Version, entry.timestamp)
+	reducer.change.Version = max(reducer.change.Version, entry.timestamp)
 }
 
-func (folder *changeFolder) finish() Change {
-	change := folder.change
-	if folder.hasAdds && change.Kind != kv.Add {
+func (reducer *changeReducer) finish() Change {
+	change := reducer.change
+	if reducer.hasAdds && change.Kind != kv.Add {
 		change.Value = kv.FormatInteger(IntegerOrZero(change.Value) + change.Amount)
 		change.Kind, change.Amount = kv.Put, 0
 	}
