@@ -7,12 +7,37 @@ linters:
   default: standard
   enable:
     - copyloopvar
+    - depguard
     - errorlint
     - misspell
     - nolintlint
     - revive
     - unconvert
   settings:
+    depguard:
+      rules:
+        actors:
+          list-mode: lax
+          files:
+            - "**/internal/{node,gateway,control,shard,failover,placement,reconcile,shardstate,locks,changestream,rowdiff,multiraft}/*.go"
+            - "!$test"
+          deny:
+            - { pkg: os, desc: an actor does I/O only through actor.Env }
+            - { pkg: net, desc: an actor does I/O only through actor.Env }
+            - { pkg: crypto/rand, desc: a seed must reproduce a simulation }
+            - { pkg: github.com/jinhai-freight/plimsoll/client, desc: the client is above the actors }
+            - { pkg: github.com/jinhai-freight/plimsoll/internal/eventloop, desc: the simulator replaces it }
+            - { pkg: github.com/jinhai-freight/plimsoll/internal/transport, desc: the simulator replaces it }
+            - { pkg: github.com/jinhai-freight/plimsoll/internal/storage/pebblebase, desc: the simulator replaces it }
+        client:
+          list-mode: lax
+          files: ["**/client/*.go", "!$test"]
+          allow:
+            - github.com/jinhai-freight/plimsoll/internal/grpccodec
+            - github.com/jinhai-freight/plimsoll/internal/kv
+            - github.com/jinhai-freight/plimsoll/internal/wakeup
+          deny:
+            - { pkg: github.com/jinhai-freight/plimsoll/internal, desc: applications must not link the server }
     revive:
       rules:
         - name: context-as-argument

@@ -29,7 +29,7 @@ the exception, and the short run allows it 60 s.
 
 | Bug | Found by | Fix |
 |---|---|---|
-| A retried `Update` attempt read a value that never committed. | The first run, within 6 s. It was already known. | Bound reads, by others |
+| A retried `Update` attempt read a value that never committed. | The first run, within 6 s. It was already known. | [Bound reads](bound-reads.md) |
 | **`WaitForStandby` confirmed a commit that a forced failover had lost.** It took a bare timestamp, and the new timeline's are all higher. | Reading the documentation; then shown twice in one short run | It takes the `Result`, and the node checks the timeline history. |
 | A read point without a timeline passed validation after a forced failover, although its snapshot was lost. The docs only warned. | Reading the caveats; not reproduced | It is refused. |
 | **`init` on a replaced disk lost acknowledged commits.** The node got its old Raft IDs, and formed a majority with a lagging node. The site then fenced itself for good. The docs only warned. | `disk-of-witness` | An initialized replica counts as restored, and waits for all voters. The price is that a new deployment needs all replicas of a group for its first start. |

@@ -14,7 +14,7 @@ A history checker that sorts by the server's commit timestamps trusts the thing 
 | **Every object is a set of writer IDs** | Each read then orders itself against every write of the object: observed means before, otherwise after. One rule covers all operations. |
 
 The work is in the encodings. A transfer adds 4^slot, so a balance lists its transfers and a double
-application shows as the digit 2. A delete leaves a row that names its victim, so a lost delete shows as a
+application shows as the digit 2. A delete leaves a row that names the deleted row, so a lost delete shows as a
 repeated writer. An object takes at most 30 writes, which keeps the edge count linear; a quarter of the
 writes go to old objects, or nothing would touch rows on disk. Real-time order is a chain of one vertex per
 completion. The graph grows in three steps (primary, standby reads, one vertex per fork), and the step that
@@ -23,7 +23,7 @@ closes a cycle names the promise.
 Porcupine checks each group of objects again. A property test compares the two on random histories. It found
 that the first Porcupine model accepted a read of half a transaction: one bit stood for both keys.
 
-The Go client avoids sick nodes so well that it never asks a deposed one. So one session per node uses the
+The Go client avoids unhealthy nodes so well that it never asks a deposed one. So one session per node uses the
 plain gRPC API. This also gives `split-brain` its stale clients.
 
 ## Can the drills fail?

@@ -37,7 +37,7 @@ entries that are committed and that the replica's own checkpoint can free.
 
 A restored replica with an uncommitted tail as long as the one that its leader remembers committed that tail on
 a heartbeat. The startup check compared only lengths. The review read those lines and accepted them, having
-pictured a rollback only as a shorter log. It was found and fixed by others.
+pictured a rollback only as a shorter log. It was found and fixed later.
 
 ## Left as they are
 
