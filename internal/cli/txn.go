@@ -39,7 +39,7 @@ read from standard input, one per line. If a condition fails, nothing is written
 
 Put an operand with spaces or binary data in double quotes: "two words", "\x00\n".`,
 		Example: `  plimsoll txn 'if-absent invoice/{9}' 'put invoice/{9} "due in May"' \
-    'add account/{1} -500 min 0' 'add account/{2} 500'`,
+    'add account/{1} -500 min -1000' 'add account/{2} 500'`,
 		RunE: func(command *cobra.Command, lines []string) error {
 			if len(lines) == 0 {
 				input, err := a.readInput("-", maxScriptBytes)
