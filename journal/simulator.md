@@ -155,6 +155,8 @@ site is repaired, with the disk image of the time at which it was drawn. A third
 | A replica ended its leader's term twice a second. | Its disk was from before a re-forming, under an ID that had joined again since. Only applicants were checked for divergence. | A follower is rebuilt if an append contradicts its last applied entry. |
 | A standby shard was never re-formed. | Its only replica was restored, and waited to catch up with a report from a replica that was wiped a moment later. | Such a replica counts as unable to vote. |
 | An old control group replaced the re-formed one. | The term of a re-formed group comes from the wall clock, which had been set back. | It is at least the state version. That covers a clock set back after a standby's restart, not every jump; the guarantees name the rest. |
+| **Outage.** A primary issued no epochs for 34 s. | The control group was moving to a node with a slow disk, and its leader handed over to no draining node. Without epochs that disk was not written, so it kept its verdict. | A leader outside the placement hands over to any live node in it. A verdict expires without writes. |
+| A rejoin never finished. | The surviving sibling had its lag limit in force, and refused the writes of the lost rows that the refill waits for. | Meeting a sibling lifts the limit. |
 | An old disk overrode the state of a promoted site. | A standby without any disk takes its state version from the wall clock, which had been set back. | The version also exceeds the primary's record of it. |
 
 | Other exclusion | Verdict |

@@ -14,7 +14,7 @@ perhaps the sequencer.
 | The age of the write in progress, once per heartbeat | Already there, but a 100 ms write sampled every 100 ms always shows the same age, which may be zero. |
 | A probe write per heartbeat | Wakes an idle writer, and its completion is timed on the agent's loop, so CPU starvation would look like a slow disk. Not built. |
 | The mean time per sync, from counters | One 300 ms checkpoint burst dominates a second's mean. Not built. |
-| **The longest write seen at any tick of a heartbeat interval, and the median of ten intervals** | Chosen. No I/O, and a burst below half a second does not move it. Intervals without a write are left out, so an idle disk keeps its verdict. |
+| **The longest write seen at any tick of a heartbeat interval, and the median of ten intervals** | Chosen. No I/O, and a burst below half a second does not move it. Intervals without a write are left out, up to ten in a row, so a nearly idle disk keeps its verdict. |
 
 ## The verdict
 

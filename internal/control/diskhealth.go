@@ -41,6 +41,8 @@ type diskHealth struct {
 	nextIndex int
 	// position is the log's position at the end of the previous interval.
 	position uint64
+	// unwrittenCount is the number of consecutive intervals without a write.
+	unwrittenCount int
 	// latency is the median of peaks, which a burst of slow writes does not move.
 	latency time.Duration
 
@@ -52,9 +54,13 @@ type diskHealth struct {
 // recordSample must be called at every tick, because a write that has finished leaves no trace in stats.
 func (h *diskHealth) recordSample(stats wal.Stats) { h.peak = max(h.peak, stats.SyncStall) }
 
-// endInterval updates latency. An interval without writes says nothing about the disk.
+// endInterval updates latency. An interval without writes says nothing about the
+// disk, but a log that is not written at all must not keep its verdict forever.
 func (h *diskHealth) endInterval(stats wal.Stats) {
-	if h.peak > 0 || stats.Position != h.position {
+	if h.unwrittenCount++; h.peak > 0 || stats.Position != h.position {
+		h.unwrittenCount = 0
+	}
+	if h.unwrittenCount == 0 || h.unwrittenCount > latencySampleCount {
 		h.peaks[h.nextIndex], h.nextIndex = h.peak, (h.nextIndex+1)%len(h.peaks)
 		sorted := h.peaks
 		slices.Sort(sorted[:])

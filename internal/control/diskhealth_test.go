@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -83,6 +84,23 @@ func TestStallDrainsAtOnceAndBurstDoesNot(t *testing.T) {
 	s.advanceWithWriteTimes(stallThreshold+2*heartbeatInterval, time.Hour, fastWrite, fastWrite)
 	if peers := getLast[*wire.Liveness](s.nodes[1]).DrainingPeers; !slices.Equal(peers, []uint32{1}) || s.getLeader().id == 1 {
 		t.Fatalf("draining peers are %v and node %d leads, expected node 1 to hand over", peers, s.getLeader().id)
+	}
+}
+
+func TestVerdictExpiresWithoutWrites(t *testing.T) {
+	var health diskHealth
+	runFor := func(start, duration, stall time.Duration) {
+		for now := start; now < start+duration; now += heartbeatInterval {
+			health.recordSample(wal.Stats{SyncStall: stall})
+			health.endInterval(wal.Stats{})
+			health.updateVerdict(fastWrite, now)
+		}
+	}
+	if runFor(0, 3*time.Second, 200*time.Millisecond); !health.isSlow(3 * time.Second) {
+		t.Fatal("the disk is not slow after 3 s of slow writes")
+	}
+	if runFor(3*time.Second, 6*time.Second, 0); health.isSlow(9 * time.Second) {
+		t.Fatal("the disk is still slow after 6 s without a write")
 	}
 }
 

@@ -219,6 +219,17 @@ func TestOnlyOneOfTwoSimultaneousRejoinsRollsBack(t *testing.T) {
 	west.requireRole(standbyRole)
 }
 
+func TestSiblingLiftsEnforcedLimit(t *testing.T) {
+	east, west := newSiblings(t)
+	// A timeline that began with a switchover has its limit in force.
+	west.state.LimitState, west.state.LimitLiftedReason = wire.LimitState_LIMIT_ENFORCED, ""
+	east.runBoth(time.Second)
+	west.requireLimit(wire.LimitState_LIMIT_CATCHING_UP)
+	east.start(rejoin)
+	east.runBoth(lagLimit)
+	west.requireLimit(wire.LimitState_LIMIT_ENFORCED)
+}
+
 func TestSiblingsStopUntilOneRejoins(t *testing.T) {
 	east, west := newSiblings(t)
 	commonFork := west.state.Mode.ForkTimestamp

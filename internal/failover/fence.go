@@ -80,6 +80,10 @@ func (t *transition) fenceForTimeline(relation relation) {
 		// An operator has promoted this site although it knew of the sibling, which is silent.
 	case remote.Role.IsPrimary() && remote.Timelines[len(remote.Timelines)-1].Id != t.state.RejectedTimeline:
 		t.supersede(wire.Fence_SIBLING)
+		if t.state.LimitState == wire.LimitState_LIMIT_ENFORCED {
+			// A sibling that rejoins may have no cut until this site has written its lost rows.
+			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since it started a timeline of its own")
+		}
 	}
 }
 

@@ -138,7 +138,7 @@ func (r *Replica) maybeTransferLeadership() {
 	}
 	target := raft.None
 	for _, follower := range r.leader.synchronized {
-		isEligible := slices.Contains(r.applied.Voters, follower.id) && r.host.canLead(NodeOfReplica(follower.id)) &&
+		isEligible := slices.Contains(r.applied.Voters, follower.id) && r.mayHandOverTo(follower.id) &&
 			(isDraining || r.hasKeptUp(follower.id, rebalanceDelay) && r.getPlacementRank(follower.id) < r.getPlacementRank(r.id))
 		if isEligible && (target == raft.None || r.isPreferred(follower.id, target)) {
 			target = follower.id
@@ -152,6 +152,18 @@ func (r *Replica) maybeTransferLeadership() {
 	r.leader.synchronized = slices.DeleteFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == target })
 	r.raft.TransferLeader(target)
 	r.refreshStatus()
+}
+
+// mayHandOverTo keeps the leadership inside the placement even if every node there is
+// draining, because a move cannot finish otherwise, and gateways ask only those nodes for epochs.
+func (r *Replica) mayHandOverTo(replicaID uint64) bool {
+	node := NodeOfReplica(replicaID)
+	switch isPlaced := r.isPlaced(replicaID); {
+	case r.lacksState || isPlaced == r.isPlaced(r.id):
+		return r.host.canLead(node)
+	default:
+		return isPlaced && !r.host.IsDead(node)
+	}
 }
 
 // pauseDeadFollowers stops streaming entries to nodes that are down.

@@ -249,6 +249,14 @@ func TestMembershipFollowsPlacement(t *testing.T) {
 	})
 }
 
+func TestShardMovesToDrainingNode(t *testing.T) {
+	c := newCluster(t, 1)
+	c.getNode(4).worker.Receive(4, &wire.Liveness{DrainingPeers: []uint32{5}})
+	c.getNode(5).worker.Receive(5, &wire.Liveness{Draining: true})
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{5} })
+	c.waitForVoters(c.standby, 5)
+}
+
 func TestReplicaThatWasAddedAgainIgnoresItsEarlierRemoval(t *testing.T) {
 	c := newCluster(t, 1)
 	c.writeRows(0, 10)
