@@ -37,14 +37,14 @@ func TestSwitchoverUnderFaults(t *testing.T) {
 		}
 		for range rapid.IntRange(0, 12).Draw(t, "phaseCount") {
 			site := rapid.SampledFrom([]*testSite{east, west}).Draw(t, "site")
-			site.dropsInbound, site.isShardStuck = rapid.Bool().Draw(t, "dropsInbound"), rapid.Bool().Draw(t, "isShardStuck")
+			site.dropsInbound, site.isShardStalled = rapid.Bool().Draw(t, "dropsInbound"), rapid.Bool().Draw(t, "isShardStalled")
 			for range rapid.SampledFrom([]int{1, 2, 3, 50}).Draw(t, "stepCount") {
 				site.runBoth(stepTime)
 				check()
 			}
 		}
 		east.setLinkCut(false)
-		east.isShardStuck, west.isShardStuck = false, false
+		east.isShardStalled, west.isShardStalled = false, false
 		east.runBoth(time.Second)
 		primary, expectedResult := west, pb.Procedure_SUCCEEDED
 		if east.hasRole(primaryRole) {

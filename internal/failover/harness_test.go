@@ -28,7 +28,7 @@ type testSite struct {
 
 	// shardMode is the Mode that the shard has applied. A stuck shard applies none.
 	shardMode                      *wire.Mode
-	isShardStuck                   bool
+	isShardStalled                 bool
 	complete, lastCommit, cut      kv.Timestamp
 	inDoubtCount                   int
 	dropsInbound                   bool
@@ -85,7 +85,7 @@ func (s *testSite) commitState(next *wire.SiteState) {
 
 // step advances the shard, receives from the other site, and takes one transition.
 func (s *testSite) step() {
-	if mode := s.state.Mode; !s.isShardStuck {
+	if mode := s.state.Mode; !s.isShardStalled {
 		if fork := kv.Timestamp(mode.ForkTimestamp); mode.Timeline != s.shardMode.Timeline {
 			s.complete, s.lastCommit = min(s.complete, fork), min(s.lastCommit, fork)
 		}

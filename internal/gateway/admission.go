@@ -101,7 +101,7 @@ func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
 			g.lag.getAge(0, g.env.Now()).Round(time.Millisecond), refusalPercent, g.config.LagLimit)
 	}
 	for index := range prepares {
-		if shard := prepares[index].Shard; !g.backlog.hasRoom(kv.ShardID(shard)) {
+		if shard := prepares[index].Shard; !g.backlog.hasCapacity(kv.ShardID(shard)) {
 			g.stats.BacklogRefusalCount.Add(1)
 			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind", shard)
 		}

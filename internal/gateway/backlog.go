@@ -53,7 +53,9 @@ func newBacklogLimiter(shardCount int, lagLimit time.Duration) backlogLimiter {
 	}
 }
 
-func (l *backlogLimiter) hasRoom(shard kv.ShardID) bool { return l.admitted[shard] < l.ceilings[shard] }
+func (l *backlogLimiter) hasCapacity(shard kv.ShardID) bool {
+	return l.admitted[shard] < l.ceilings[shard]
+}
 
 func (l *backlogLimiter) addCommit(shard kv.ShardID, mutationBytes int) {
 	l.admitted[shard] += int64(mutationBytes + commitOverheadBytes)

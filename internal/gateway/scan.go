@@ -154,14 +154,14 @@ func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, resul
 	}
 }
 
-func (scan *scanOperation) hasRoom(rowCount, byteCount int) bool {
+func (scan *scanOperation) hasCapacity(rowCount, byteCount int) bool {
 	return rowCount < scan.rowLimit && byteCount < maxPageBytes
 }
 
 // mergeRows fills the page and replies, unless it reaches a row that has not been read.
 func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 	cursors := newCursorHeap(scan.cursors)
-	for len(cursors) > 0 && scan.hasRoom(len(scan.rows), scan.byteCount) {
+	for len(cursors) > 0 && scan.hasCapacity(len(scan.rows), scan.byteCount) {
 		row := cursors.takeRow()
 		if row == nil {
 			scan.refillCursors(g)
@@ -182,7 +182,7 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 func (scan *scanOperation) refillCursors(g *Gateway) {
 	copies := newCursorHeap(slices.Clone(scan.cursors))
 	rowCount, byteCount, requestedCount := len(scan.rows), scan.byteCount, 0
-	for ; len(copies) > 0 && scan.hasRoom(rowCount, byteCount) && requestedCount < maxRefillRowCount; rowCount++ {
+	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount) && requestedCount < maxRefillRowCount; rowCount++ {
 		if row := copies.takeRow(); row != nil {
 			byteCount += len(row.Key) + len(row.Value)
 			continue

@@ -95,8 +95,8 @@ func (b *budgets) isCheckpointUrgent() bool {
 
 func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
 
-// checkRoom returns why no more data can be accepted, or FAILURE_NONE.
-func (b *budgets) checkRoom() wire.Failure {
+// checkCapacity returns why no more data can be accepted, or FAILURE_NONE.
+func (b *budgets) checkCapacity() wire.Failure {
 	switch {
 	case b.isDiskSpaceLow:
 		return wire.Failure_FAILURE_LOW_DISK_SPACE

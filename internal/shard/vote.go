@@ -120,7 +120,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 	case l.entry.Len() >= maxUnproposedBytes || l.waiterCount+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
 	case len(t.claim.Mutations) > 0:
-		return l.replica.worker.budgets.checkRoom()
+		return l.replica.worker.budgets.checkCapacity()
 	}
 	return wire.Failure_FAILURE_NONE
 }

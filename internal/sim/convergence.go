@@ -27,14 +27,14 @@ type finalState struct {
 	rows, reconciliationRows []*pb.Row
 }
 
-// waitUntil polls findObstacle until it returns nil.
-func (s *simulation) waitUntil(p *process, check string, findObstacle func() error) {
-	for err := findObstacle(); err != nil; err = findObstacle() {
+// waitUntil polls checkCondition until it returns nil.
+func (s *simulation) waitUntil(p *process, check string, checkCondition func() error) {
+	for err := checkCondition(); err != nil; err = checkCondition() {
 		if s.now-s.faults.healTime > recoveryTimeout {
 			s.logStatuses()
 			s.fail(check, "%v after all faults were healed: %v", recoveryTimeout, err)
 		}
-		s.logger.Debug("waiting", "check", check, "obstacle", err)
+		s.logger.Debug("waiting", "check", check, "error", err)
 		p.sleep(pollInterval)
 	}
 }
