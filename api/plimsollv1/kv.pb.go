@@ -272,7 +272,7 @@ type ReadPoint struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero lets the server choose.
 	Timestamp uint64 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	// The timeline that timestamp belongs to, and required with it. Otherwise zero accepts the current one.
+	// Required with timestamp or min_timestamp, which belong to it. Otherwise zero accepts the current timeline.
 	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Read on the standby site, at its visible cut.
 	Standby bool `protobuf:"varint,3,opt,name=standby,proto3" json:"standby,omitempty"`

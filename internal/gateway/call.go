@@ -103,9 +103,9 @@ func (p planner) checkReadPoint(point *pb.ReadPoint) *pb.Error {
 	switch shard := point.GetBinding().GetShard(); {
 	case point.GetPinned() && point.Timestamp == 0:
 		return newError(pb.Error_INVALID_ARGUMENT, "read_point.pinned is set without read_point.timestamp")
-	case point.GetTimestamp() != 0 && point.Timeline == 0:
+	case (point.GetTimestamp() != 0 || point.GetMinTimestamp() != 0) && point.Timeline == 0:
 		// After a forced promotion, the same timestamp names another snapshot.
-		return newError(pb.Error_INVALID_ARGUMENT, "read_point.timestamp is set without read_point.timeline; pass the whole read point")
+		return newError(pb.Error_INVALID_ARGUMENT, "read_point has a timestamp or min_timestamp without read_point.timeline")
 	case int64(shard) >= int64(p.shardCount):
 		return newError(pb.Error_INVALID_ARGUMENT, "read_point.binding.shard is %d, and there are %d shards", shard, p.shardCount)
 	}

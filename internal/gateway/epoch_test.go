@@ -68,6 +68,7 @@ func TestClientTimestampIsCheckedAgainstSequencer(t *testing.T) {
 
 	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1 << 60, Timeline: testTimeline})), pb.Error_INVALID_ARGUMENT, "above the newest")
 	h.requireError(h.submit(newBegin(&pb.ReadPoint{Timestamp: 1})), pb.Error_INVALID_ARGUMENT, "without read_point.timeline")
+	h.requireError(h.submit(newBegin(&pb.ReadPoint{Standby: true, MinTimestamp: 1})), pb.Error_INVALID_ARGUMENT, "without read_point.timeline")
 
 	h.epoch += 1000
 	_, commit := h.newCommit(0)

@@ -119,7 +119,7 @@ func TestScanReadsFewSurplusRows(t *testing.T) {
 func TestStandbyReadWaitsForMinTimestampInItsTimeline(t *testing.T) {
 	h := newHarness(t, withStandbyRole)
 	h.requireError(h.submit(newBegin(nil)), pb.Error_WRONG_SITE, "STANDBY")
-	result := h.submit(newBegin(&pb.ReadPoint{Standby: true, MinTimestamp: 500}))
+	result := h.submit(newBegin(&pb.ReadPoint{Standby: true, MinTimestamp: 500, Timeline: testTimeline}))
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline + 1, Cut: 900, VisibleCut: 900})
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: 900, VisibleCut: 499})
 	h.requirePending(result)
