@@ -42,6 +42,21 @@ time; it now waits only until the debt is within the burst. The first fetch inte
 With 32 closed-loop callers all waiting for that fetch, only the next tick would have started it. It now counts the
 calls that are past their fetch. Both were found by reading, not by measuring.
 
+### Measured
+
+| Run | Pure acknowledgments per data packet | Writes to peers per commit |
+|---|---|---|
+| Before: 16 local nodes, overloaded | 0.65 | |
+| After: the same | 0.24 | |
+| After: three of 36 primary machines, at about 700,000 commits/s in all | 0.23 to 0.28 | 0.43 to 0.48, and 0.71 on a control node |
+
+The calculation had 1.4 writes per commit before. But the median of that run on 48 machines was still 93 ms, and 73 ms
+with half the write rate and fetches 6 ms apart. The tunnels' own connections, which split our packets into 1,400
+bytes, had median round trips of 5 to 10 ms, and ours 8 to 18 ms. So I was wrong to expect that fewer packets alone
+would bring the round trip back to that of eight machines.
+
+### Growing a site
+
 Adding nodes moves as few replicas as possible, which destroys the ring. Breaking ties toward existing peers keeps
 most of it, at the same number of copies:
 
@@ -65,7 +80,21 @@ chains of swaps reaches 8 everywhere.
 | Topology probes, once a second per connection | Nodes times shards, per client. With the row above, 16% of a generator's CPU at 1,000 commits/s. | None on a connection with traffic |
 | A standby shard that hears nothing for 200 ms searches all primary nodes every 100 ms | Shards times nodes, just when the primary is slow: 768,000 messages a second (calculated) | Both times grow by 10 ms per node |
 
-Left as they are: sockets (233 on a primary node), the status broadcast, whose interval already grows with nodes
+After these changes, one run per size on 32 cores that other work kept at a load average of 190 to 280. Each size is a
+`local up` with 512 MiB per node (the default for 6 nodes), then `bench --rate 1000 --duration 8s --warm-up 2s
+--scale 0.01 --kill-node-at 4s`, which kills the control leader. All four verified, with no miss.
+
+| Primary + standby nodes | Shards | Start | Idle cores | Memory | Sockets | Cores at 1,000 commits/s | Client CPU per commit | p50 | Longest stall |
+|---|---|---|---|---|---|---|---|---|---|
+| 3 + 3 | 64 | 1.1 s | 0.3 | 0.6 GB | 545 | 3.6 | 412 µs | 4 ms | 58 ms |
+| 18 + 6 | 256 | 2.5 s | 1.8 | 1.9 GB | 2,914 | 12.5 | 463 µs | 7 ms | 80 ms |
+| 36 + 12 | 512 | 5.9 s | 4.9 | 4.5 GB | 8,307 | 18.1 | 421 µs | 12 ms | 109 ms |
+| 75 + 25 | 1,024 | 9.8 s | 10.6 | 10.7 GB | 37,850 | 24.5 | 395 µs | 50 ms | 301 ms |
+
+With 24 primary nodes and TLS, the drills `pause-node` and `partition-node-one-way` kept every promise. Their stalls
+of 1.2 and 1.7 s say little, since the median was about 200 ms at a load average of 370.
+
+Left as they are: sockets (quadratic in all, 233 on a primary node), the status broadcast, whose interval already grows with nodes
 times shards, and the control leader's pass over all shards (4% of a core). Close records are linear in the shard
 count but dominate at low load: about 0.25 cores per node at 1,000 commits/s.
 
