@@ -28,7 +28,7 @@ Two clusters side by side for 8 s, at a load average of 290, including the link 
 | Before | 1.25 | 28,000 |
 | Ticks every 50 ms, closes every 300 ms, Raft heartbeats and stream acknowledgments every 600 ms | 0.45 | 10,900 |
 
-A later run of 5 s, at a load average of about 190, gave 0.30 cores. The four intervals were not measured separately. In the simulator, the first commit after idleness is visible on the
+One later run of 5 s on an idle machine gave 0.32 cores. The four intervals were not measured separately. In the simulator, the first commit after idleness is visible on the
 standby within 200 ms plus the link's delay (`TestFirstCommitWakesIdleSites`).
 
 ## What went wrong

@@ -48,7 +48,7 @@ calls that are past their fetch. Both were found by reading, not by measuring.
 |---|---|---|
 | Before: 16 local nodes, overloaded | 0.65 | |
 | After: the same | 0.24 | |
-| After: three of 36 primary machines, at about 700,000 commits/s in all | 0.23 to 0.28 | 0.43 to 0.48, and 0.71 on a control node |
+| After: three of 36 primary machines, at an estimated 700,000 commits/s in all | 0.23 to 0.28 | 0.43 to 0.48, and 0.71 on a control node |
 
 The calculation had 1.4 writes per commit before. But the median of that run on 48 machines was still 93 ms, and 73 ms
 with half the write rate and fetches 6 ms apart. The tunnels' own connections, which split our packets into 1,400
@@ -80,16 +80,19 @@ chains of swaps reaches 8 everywhere.
 | Topology probes, once a second per connection | Nodes times shards, per client. With the row above, 16% of a generator's CPU at 1,000 commits/s. | None on a connection with traffic |
 | A standby shard that hears nothing for 200 ms searches all primary nodes every 100 ms | Shards times nodes, just when the primary is slow: 768,000 messages a second (calculated) | Both times grow by 10 ms per node |
 
-After these changes, one run per size on 32 cores that other work kept at a load average of 190 to 280. Each size is a
+After these changes, one run per size on an otherwise idle machine with 32 cores. Each size is a
 `local up` with 512 MiB per node (the default for 6 nodes), then `bench --rate 1000 --duration 8s --warm-up 2s
 --scale 0.01 --kill-node-at 4s`, which kills the control leader. All four verified, with no miss.
 
-| Primary + standby nodes | Shards | Start | Idle cores | Memory | Sockets | Cores at 1,000 commits/s | Client CPU per commit | p50 | Longest stall |
+| Primary + standby nodes | Shards | Start | Idle cores | Memory | Sockets | Cores at 1,000 commits/s | p50 | p99 | Longest stall |
 |---|---|---|---|---|---|---|---|---|---|
-| 3 + 3 | 64 | 1.1 s | 0.3 | 0.6 GB | 545 | 3.6 | 412 µs | 4 ms | 58 ms |
-| 18 + 6 | 256 | 2.5 s | 1.8 | 1.9 GB | 2,914 | 12.5 | 463 µs | 7 ms | 80 ms |
-| 36 + 12 | 512 | 5.9 s | 4.9 | 4.5 GB | 8,307 | 18.1 | 421 µs | 12 ms | 109 ms |
-| 75 + 25 | 1,024 | 9.8 s | 10.6 | 10.7 GB | 37,850 | 24.5 | 395 µs | 50 ms | 301 ms |
+| 3 + 3 | 64 | 1.0 s | 0.32 | 0.6 GB | 401 | 3.5 | 2 ms | 4.5 ms | 31 ms |
+| 18 + 6 | 256 | 1.4 s | 1.5 | 1.9 GB | 2,840 | 12.8 | 5 ms | 17 ms | 32 ms |
+| 36 + 12 | 512 | 2.4 s | 3.7 | 4.4 GB | 8,043 | 19.4 | 12 ms | 34 ms | 69 ms |
+| 75 + 25 | 1,024 | 7.3 s | 9.8 | 10.4 GB | 37,442 | 27.6 | 40 ms | 223 ms | 392 ms |
+
+The largest size nearly saturates the machine. The same runs at a load average of 190 to 280 also verified, with
+stalls of 58, 80, 109 and 301 ms, and the client's CPU stayed between 395 and 463 µs per commit at every size.
 
 With 24 primary nodes and TLS, the drills `pause-node` and `partition-node-one-way` kept every promise. Their stalls
 of 1.2 and 1.7 s say little, since the median was about 200 ms at a load average of 370.
