@@ -29,8 +29,8 @@ type Config struct {
 	// retry if its context has no deadline. Zero means 30 seconds.
 	RetryTimeout time.Duration
 	// ReadPendingWrites lets the first read of an Update or Submit return a write
-	// whose commit is still being replicated, instead of waiting for it. That about
-	// doubles the updates per second of one hot row (journal/hot-rows.md). It is
+	// whose commit is still being replicated, instead of waiting for it. That raises
+	// one hot row from 900 to 2,200 updates per second (journal/hot-rows.md). It is
 	// off because the function may then observe a value that is never committed,
 	// in an attempt that is retried. Turn it on for a few very hot rows, if the
 	// functions have no effect outside their transaction.

@@ -148,3 +148,26 @@ flight, and each turn began just after another entry had started, so it paid two
 The record of an owner for whose lock others are queued now starts an entry at once. With 4 ms added to every peer
 message and 20 blind writers on the same shard (load average 260, both versions at the same time), one row took 46, 46
 and 43 turns/s before, and 89, 86 and 80 after. Other transactions still share entries.
+
+## Result
+
+On an idle 32-core machine, with `go test ./client -run '^$' -bench 'HotRow|HotCounter' -benchtime 3s -count 3`:
+
+| One row | Per second |
+|---|---|
+| Interactive updates | 849, 909, 900 |
+| The same with `ReadPendingWrites` | 2,118, 2,224, 2,200 |
+| `Add`s | 285,000, 281,000, 291,000 |
+
+The default misses the goal of 2,000, because every turn must wait for a replicated sync.
+
+`plimsoll bench --workload freight-hot --scale 0.1 --duration 10s --warm-up 6s --timeout 4s`, single runs, all verified:
+
+| Offered/s | Commits/s | Misses | p50 |
+|---|---|---|---|
+| 2,000 | 1,962 | 78 | 3.3 ms |
+| 4,000 | 3,737 | 2,633 | 4.1 ms |
+| 16,000 | 12,582 | 32,594 | 9.1 ms |
+| 64,000 | 29,473 | 363,636 | the timeout |
+
+At 64,000 the goodput is below the one-shard share of the load, so those transactions miss too. The cause was not examined.
