@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -98,5 +99,7 @@ func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 		start, runs = runs[len(runs)-1].start, runs[:len(runs)-1]
 	}
 	order.runs = append(slices.Clip(runs), sortCommits(data, start))
+	// A job sorts many segments in a row, and must not keep an event loop waiting for a processor.
+	runtime.Gosched()
 	return order.runs
 }

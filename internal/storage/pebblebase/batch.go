@@ -30,6 +30,7 @@ type batch struct {
 	keyList     *keyListWriter
 
 	key, value []byte
+	yielder    yielder
 }
 
 func (b *batch) createTemporaryFile() (vfs.File, string, error) {
@@ -49,6 +50,7 @@ func (b *batch) Append(change storage.Change) error {
 	if err := b.prepareFiles(); err != nil {
 		return err
 	}
+	b.yielder.countRow()
 	if b.recordKeys {
 		if err := b.keyList.add(change.Key); err != nil {
 			return err

@@ -173,7 +173,9 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 		// The upper bound stops the iterator from skipping tombstones beyond r.
 		iterator.SetBounds(nil, end)
 		defer iterator.SetBounds(nil, nil)
+		var yielder yielder
 		for valid := iterator.SeekGE(start); valid; valid = iterator.Next() {
+			yielder.countRow()
 			if v.base.closing.Load() {
 				return storage.ErrClosed
 			}
