@@ -72,8 +72,8 @@ The 25 s runs had been lucky. Six runs of 60 s at 150,000 had a p99 of 112 ms or
 120,000 were over 50 ms. With slow writes logged, each failure is one episode of 4 to 10 s with 10 to 30 slow log writes a second;
 around it the p99 is 30 ms. My guess was discards, since outcome files are first deleted after about a minute. But
 the episodes began 26, 49, 49, 54 and 61 s after the nodes started, they ended while the deletions went on, and one
-run had none. They came 71 to 113 s apart across separate runs, which suggests the host, but that is not shown. The
-next step is a lone synced writer on an idle machine for several minutes, and then fewer bytes per commit.
+run had none. They came 71 to 113 s apart across separate runs, which suggests the host, but that is not shown. What
+came of that is in [disk-priority.md](disk-priority.md).
 
 ## 48 machines
 

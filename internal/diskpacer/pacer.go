@@ -4,7 +4,7 @@
 // compaction until memory runs short. So while log writes are slow, a Pacer
 // lowers the rate of the other writes, and afterwards raises it again. It never
 // starves them: it stops pacing when the caller reports urgency, and when the log
-// stays slow regardless. The measurements are in journal/performance.md.
+// stays slow regardless. The measurements are in journal/disk-priority.md.
 package diskpacer
 
 import (
