@@ -23,8 +23,8 @@ const (
 	// maxQueuedBytes plus the largest request stays below kv.MaxMessageBytes.
 	maxQueuedBytes = 32 << 20
 
-	// batchesPerSecond is shared by a client's connections. With 36 busy ones, each sends every 2.4 ms.
-	batchesPerSecond = 15_000
+	// batchesPerSecond is shared by a client's connections. With 36 busy ones, each sends every 5 ms.
+	batchesPerSecond = 7_000
 
 	batchRequestsField = 1
 )

@@ -15,8 +15,8 @@ const (
 	// the interval of idle close records, so that both use one fetch in the same tick.
 	idleFetchInterval = 80 * time.Millisecond
 	// A busy gateway waits this long between fetches for each node of the site, which
-	// bounds the packets of a control replica at 10,000 a second in each direction.
-	fetchIntervalPerNode = 100 * time.Microsecond
+	// bounds the packets of a control replica at 5,000 a second in each direction.
+	fetchIntervalPerNode = 200 * time.Microsecond
 	// busyCallCount is the number of calls past their fetch from which a gateway is
 	// busy. Their results then start a postponed fetch long before the next tick.
 	busyCallCount = 32

@@ -81,7 +81,7 @@ func (p pendingAdds) isAlwaysInBounds(value int64, operand kv.Operand) bool {
 // returns a holder to wait for. key must have no holder in another mode.
 func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdict AddVerdict, holder H) {
 	var adds pendingAdds
-	var holds []hold[H]
+	var holds holdList[H]
 	if lock := t.keys[string(key)]; lock != nil {
 		adds, holds = lock.adds, lock.holds
 	}
@@ -93,16 +93,13 @@ func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdic
 		return AddOverflows, holder
 	case highest.isBelow(operand.Minimum) || lowest.isAbove(operand.Maximum):
 		return AddOutOfBounds, holder
-	case len(holds) == 0:
+	case holds.count == 0:
 		return AddSafe, holder
 	}
 	canOverflow := widen(value).add(adds.negativeSum).isBelow(math.MinInt64) || widen(value).add(adds.positiveSum).isAbove(math.MaxInt64)
-	if canOverflow || !adds.isAlwaysInBounds(value, operand) {
-		return AddUndecided, holds[0].holder
-	}
-	if hasBoundedHolder {
-		for _, h := range holds {
-			if !adds.isAlwaysInBounds(value, h.operand) {
+	if mustWait := canOverflow || !adds.isAlwaysInBounds(value, operand); mustWait || hasBoundedHolder {
+		for h := range holds.iterateForward {
+			if mustWait || !adds.isAlwaysInBounds(value, h.operand) {
 				return AddUndecided, h.holder
 			}
 		}

@@ -166,3 +166,14 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 		delete(a.keys, key)
 	}
 }
+
+// removeFirst deletes values[index] in time proportional to index, because
+// locks mostly expire in the order of acquisition.
+func removeFirst[T any](values []T, index int) []T {
+	if index >= len(values)/2 {
+		return slices.Delete(values, index, index+1)
+	}
+	copy(values[1:index+1], values[:index])
+	clear(values[:1])
+	return values[1:]
+}

@@ -44,15 +44,9 @@ func getMode(mutation kv.Mutation) mode {
 	return exclusive
 }
 
-type hold[H Holder] struct {
-	holder  H
-	mode    mode
-	operand kv.Operand // if additive
-}
-
 // keyLock is the state of one locked key.
 type keyLock[H Holder] struct {
-	holds      []hold[H] // in the order of acquisition
+	holds      holdList[H]
 	modeCounts [3]int
 	adds       pendingAdds
 }
@@ -60,8 +54,8 @@ type keyLock[H Holder] struct {
 // Table maps keys and ranges to the transactions that hold them.
 type Table[H Holder] struct {
 	keys map[string]*keyLock[H]
-	// holders is in the order of acquisition, which is ascending vote order.
-	holders      []H
+	// holders has one hold, without a mode, for each holder.
+	holders      holdList[H]
 	rangeHolders []H
 	free         []*keyLock[H]
 }
@@ -85,7 +79,7 @@ func (t *Table[H]) Acquire(holder H) {
 	if len(claim.ReadRanges) > 0 {
 		t.rangeHolders = append(t.rangeHolders, holder)
 	}
-	t.holders = append(t.holders, holder)
+	t.holders.add(hold[H]{holder: holder})
 }
 
 func (t *Table[H]) addHold(key []byte, h hold[H]) {
@@ -99,7 +93,7 @@ func (t *Table[H]) addHold(key []byte, h hold[H]) {
 		// Claims are immutable, so the map can share the key's bytes.
 		t.keys[unsafe.String(unsafe.SliceData(key), len(key))] = lock
 	}
-	lock.holds = append(lock.holds, h)
+	lock.holds.add(h)
 	lock.modeCounts[h.mode]++
 	if h.mode == additive {
 		lock.adds.update(h.operand, +1)
@@ -116,33 +110,20 @@ func (t *Table[H]) Release(holder H) {
 		t.removeHold(mutation.Key, holder)
 	}
 	if len(claim.ReadRanges) > 0 {
-		t.rangeHolders = removeFirst(t.rangeHolders, slices.Index(t.rangeHolders, holder))
+		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == holder })
 	}
-	t.holders = removeFirst(t.holders, slices.Index(t.holders, holder))
-}
-
-// removeFirst deletes values[index] in time proportional to index, because
-// locks are mostly released in the order of acquisition.
-func removeFirst[T any](values []T, index int) []T {
-	if index >= len(values)/2 {
-		return slices.Delete(values, index, index+1)
-	}
-	copy(values[1:index+1], values[:index])
-	clear(values[:1])
-	return values[1:]
+	t.holders.remove(holder)
 }
 
 func (t *Table[H]) removeHold(key []byte, holder H) {
 	const maxFreeCount = 1024
 	lock := t.keys[string(key)]
-	index := slices.IndexFunc(lock.holds, func(h hold[H]) bool { return h.holder == holder })
-	h := lock.holds[index]
-	lock.holds = removeFirst(lock.holds, index)
+	h := lock.holds.remove(holder)
 	lock.modeCounts[h.mode]--
 	if h.mode == additive {
 		lock.adds.update(h.operand, -1)
 	}
-	if len(lock.holds) == 0 {
+	if lock.holds.count == 0 {
 		delete(t.keys, string(key))
 		if len(t.free) < maxFreeCount {
 			t.free = append(t.free, lock)
@@ -176,11 +157,11 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 
 func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found bool) {
 	lock := t.keys[string(key)]
-	if lock == nil || requested != exclusive && lock.modeCounts[requested] == len(lock.holds) {
+	if lock == nil || requested != exclusive && lock.modeCounts[requested] == lock.holds.count {
 		return holder, false
 	}
 	// The newest holder is likely to finish last.
-	for _, h := range slices.Backward(lock.holds) {
+	for h := range lock.holds.iterateBackward {
 		if requested == exclusive || h.mode != requested {
 			return h.holder, true
 		}
@@ -200,7 +181,7 @@ func (t *Table[H]) findRangeReader(key []byte) (holder H, found bool) {
 // FindWriter returns a holder that writes key and may commit at or below at.
 func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool) {
 	if lock := t.keys[string(key)]; lock != nil {
-		for _, h := range slices.Backward(lock.holds) {
+		for h := range lock.holds.iterateBackward {
 			if h.mode != shared && h.holder.GetVote() <= at {
 				return h.holder, true
 			}
@@ -211,7 +192,8 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 
 // FindRangeWriter returns a holder that writes into ranges and may commit at or below at.
 func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
-	for _, writer := range slices.Backward(t.holders) {
+	for h := range t.holders.iterateBackward {
+		writer := h.holder
 		if writer.GetVote() > at {
 			continue
 		}

@@ -22,8 +22,8 @@ const (
 	maxQueuedRequestBytes = 32 << 20
 	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
 	messageOverheadBytes = 512
-	// responseMessagesPerSecond is shared by all streams. With 10 busy ones, each gets a message every 2 ms.
-	responseMessagesPerSecond = 5_000
+	// responseMessagesPerSecond is shared by all streams. With 10 busy ones, each gets a message every 4 ms.
+	responseMessagesPerSecond = 2_500
 )
 
 // frontend connects client requests to the gateway's loop.

@@ -104,8 +104,8 @@ type Transport struct {
 
 const (
 	laneCount = wire.BulkLane + 1
-	// limitedWritesPerSecond is shared by all peers. With 35 of them, each gets a write every 3.5 ms.
-	limitedWritesPerSecond = 10_000
+	// limitedWritesPerSecond is shared by all peers. With 35 of them, each gets a write every 5 ms.
+	limitedWritesPerSecond = 7_000
 )
 
 // New returns a Transport without peers. It receives nothing until Serve is called.
