@@ -86,6 +86,9 @@ The failures came from the client: its retry budget was 10,000 tokens, and a ret
 runs at a load average of 90-185: 19,065 and 5,822 failed transactions before, 0 and 0 after, with stalls of 6.0-6.5 s.
 The later binary has other changes too, among them the next section's.
 
+My first version let late refusals drive the token count far below zero. After a power loss of a whole site on
+separate machines, clients then committed almost nothing for 7 s. Refusals now take only the tokens that exist.
+
 Only duration tells a backlog from an overload, so after 10 s of shortage retries fail at once, as before.
 The cost: in the first 10 s of a real overload, the Go client reports `ErrThrottled` late.
 

@@ -139,6 +139,7 @@ electable replica then never campaigned within the 40 s allowed.
 - The test that rolls back all disks failed in 3 of 13 runs. An attempt that spanned the rollback made the history
   malformed, which hid the lost commits. Or the lost history had one more control term, and the client refused to
   read the standby below timestamps that it had seen. I first blamed the verifier's barrier for that.
+- `full-disk` counted its own wait for a refused write as time in doubt.
 - `crash-during-rejoin` counted link bytes only from the last restart, and reported 0.08 bytes per missed
   byte. Counted from the promotion it is 0.72.
 - The checker took the reads of failed attempts as committed state. Provisional reads, added later, may
@@ -146,9 +147,18 @@ electable replica then never campaigned within the 40 s allowed.
   same assumption, and reported "phantom values" when a leader failed under overload. Before narrowing it, a
   traced run showed that all 28 such readers had been rejected and had written nothing.
 
+## Repeated runs
+
+`random` at the size of the test, after fix 11, mostly on tmpfs, at load averages of 100-450 on 32 cores: 199 seeds
+in a row passed on one commit. Of about 970 runs in all, none hung or broke a safety check, and 18 missed P3's 5 s.
+Ten of those came while the disk was saturated, before fix 12. The others came in four bursts, in which unrelated
+clusters stalled too, or commits took over a second before the fault. Starvation is inferred from that; no idle machine was used.
+
 ## Open
 
 - With 256 MiB per node at 8,000 commits/s, a promoted site refused writes to some shards as overloaded for
   about 2 s. A full memory budget is the likely cause.
 - With commits taking over a second on a starved machine, drills miss P3's 5 s, and the Go client's tests of a hot
   row and of phantoms run out of their 30 s of retries. No safety check failed in such runs.
+- On separate machines at 150,000 commits/s, a node that returned after 8 s stalled shards for 0.7-0.8 s when it
+  took its leaderships back, and 149 transactions failed as throttled. Not diagnosed.

@@ -183,9 +183,10 @@ func runFullDisk(t *trial) {
 	t.waitForCommit()
 	start := t.getTime()
 	t.setFaults(faults.Set{LowDiskSpace: true}, nodes...)
-	t.waitForRefusal("disk")
 	// Reads go on, and the reserved space lets the prepared transactions finish.
 	t.measureResolution(start, nodes[0])
+	t.waitForRefusal("disk")
+	t.measureResolution(t.getTime(), nodes[0])
 	t.report.Details["commits_per_second_while_full"] = t.measureCommitRate(t.options.FaultDuration)
 	t.setFaults(faults.Set{}, nodes...)
 }
