@@ -157,6 +157,7 @@ site is repaired, with the disk image of the time at which it was drawn. A third
 | An old control group replaced the re-formed one. | The term of a re-formed group comes from the wall clock, which had been set back. | It is at least the state version. That covers a clock set back after a standby's restart, not every jump; the guarantees name the rest. |
 | **Outage.** A primary issued no epochs for 34 s. | The control group was moving to a node with a slow disk, and its leader handed over to no draining node. Without epochs that disk was not written, so it kept its verdict. | A leader outside the placement hands over to any live node in it. A verdict expires without writes. |
 | A rejoin never finished. | The surviving sibling had its lag limit in force, and refused the writes of the lost rows that the refill waits for. | Meeting a sibling lifts the limit. |
+| The same, with the limit back in force (2 seeds). | The standby had caught up through its one valid replica of a shard, and then lost that disk. | The collector's writes ignore the lag limit. Lifting it is still needed for a large export, which must be checkpointed. |
 | An old disk overrode the state of a promoted site. | A standby without any disk takes its state version from the wall clock, which had been set back. | The version also exceeds the primary's record of it. |
 
 | Other exclusion | Verdict |

@@ -16,6 +16,18 @@ func (h *harness) confirmNewestEpoch() {
 	h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut})
 }
 
+func TestCommitThatIgnoresLagIsAdmittedAndAcknowledged(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	h.advance(2 * firstMeasurementTimeout)
+	id, request := h.newCommit(0)
+	var response *pb.Response
+	h.gateway.Submit(h.gateway.NewCall(request, SinkFunc(func(reply *pb.Response) { response = reply }), CallOptions{IgnoresLag: true}))
+	h.env.Flush(h.gateway)
+	h.answerEpochFetch()
+	h.deliverVote(id, 0, committed, uint64(h.epoch.Timestamp())+1)
+	requireEqual(t, "acknowledged", response.GetCommit() != nil, true)
+}
+
 func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 	h := newHarness(t, withStandbySite)
 	_, request := h.newCommit(0)

@@ -26,6 +26,9 @@ func (function SinkFunc) Reply(response *pb.Response) { function(response) }
 type CallOptions struct {
 	// Internal permits writes to system keys, and scans that reach them.
 	Internal bool
+	// IgnoresLag exempts a commit from the lag limit. It is for writes that the
+	// standby's refill waits for, and of which no client learns.
+	IgnoresLag bool
 	// ArrivalTime is when the request reached this node, on the clock of
 	// actor.Env.Now. Zero means at Submit.
 	ArrivalTime time.Duration
@@ -62,6 +65,7 @@ type Call struct {
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
 	mayHaveCommitted bool
 	isFinished       bool
+	ignoresLag       bool
 
 	timeoutLink link[Call]
 	// waitLink is in the list of calls that wait for the same event.
@@ -72,7 +76,7 @@ type Call struct {
 // error through sink. The call aliases request, which must not be modified
 // afterwards. Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
-	call := &Call{sink: sink, byteCount: request.SizeVT(), arrivalTime: options.ArrivalTime}
+	call := &Call{sink: sink, byteCount: request.SizeVT(), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.response.Id = request.GetId()
 	planner := planner{shardCount: g.config.ShardCount, isInternal: options.Internal}
 	switch count := countOperations(request); {

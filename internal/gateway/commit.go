@@ -84,9 +84,11 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		g.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
-	if err := g.admitCommit(commit.prepares); err != nil {
-		g.finishCall(call, err)
-		return
+	if !call.ignoresLag {
+		if err := g.admitCommit(commit.prepares); err != nil {
+			g.finishCall(call, err)
+			return
+		}
 	}
 	var participants kv.ShardList
 	if len(t.participants) > 1 {
@@ -131,7 +133,7 @@ func (commit *commitOperation) handleOutcome(g *Gateway, call *Call, result outc
 }
 
 func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
-	if !g.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
+	if !call.ignoresLag && !g.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
 		g.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}

@@ -277,5 +277,5 @@ func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Resp
 	})
 	// Planning thousands of rows would delay the clients' requests on this loop.
 	var call *gateway.Call
-	c.env.Go(func() { call = c.NewCall(request, sink, gateway.CallOptions{Internal: true}) }, func() { c.Submit(call) })
+	c.env.Go(func() { call = c.NewCall(request, sink, gateway.CallOptions{Internal: true, IgnoresLag: true}) }, func() { c.Submit(call) })
 }
