@@ -35,6 +35,7 @@ the exception, and the short run allows it 60 s.
 | **`init` on a replaced disk lost acknowledged commits.** The node got its old Raft IDs, and formed a majority with a lagging node. The site then fenced itself for good. The docs only warned. | `disk-of-witness` | An initialized replica counts as restored, and waits for all voters. The price is that a new deployment needs all replicas of a group for its first start. |
 | **No snapshot could be opened any more**, and so no backup taken. One shard's refusal left the pin on all others for its TTL, and the client's retries kept every replica at its limit of 32. The cause is from reading the code. | A long run with 64 MiB of memory | The gateway releases a pin that failed. |
 | A `Snapshot`'s reads and its renewal wrote the same field. | A long run under the race detector | Its reader is no longer written. |
+| The error of an `Add` to a non-integer is a read, but an early prepare reported it without a fresh epoch. | The caveat that its author left; no wrong order was observed | The shard fetches an epoch first. |
 | While checkpoints stood still, wall time samples took 26 MB per shard and day. | The list of limits in `review.md` | An idle shard keeps 1,024. |
 
 ## Left as it is
@@ -49,7 +50,7 @@ the exception, and the short run allows it 60 s.
 - An entry names the abandoned timeline, which after sibling promotions may have inherited the commit from the one that
   the client saw.
 - A row diff starts over after 10 s without a response. One run did so for two minutes and timed out, with the race
-  detector and a load average of 280 on 32 cores. No run without the race detector did.
+  detector and a load average of 280 on 32 cores. No run without the race detector did, two with that seed among them.
 
 ## Can the test fail?
 

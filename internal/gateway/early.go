@@ -10,7 +10,8 @@ import (
 // satisfies T1. A cross-shard commit without reads therefore sends most prepares
 // at once, and only the late ones after the fetch. If those go to this node, the
 // fetch overlaps the others' round trip. A participant with a condition or a bound
-// is always late, because its refusal is a read.
+// is always late, because its refusal is a read. One that finds that an Add overflows
+// or has no integer fetches an epoch by itself.
 
 // maxHealthyTickCount is how many ticks a fetch may take before commits stop
 // taking locks that only the fetch can release.

@@ -43,10 +43,10 @@ type leader struct {
 	// closed, by this leader or, once hasFreshEpoch, by any earlier one (T2).
 	maxTimestamp  kv.Timestamp
 	hasFreshEpoch bool
-	// firstEpochSequence numbers the first epoch request made as the leader.
-	firstEpochSequence uint64
-	awaitingEpoch      []*transaction
-	closing            closingState
+	// firstEpochSequence numbers the first epoch request made as the leader, and epochSequence the newest that was answered.
+	firstEpochSequence, epochSequence uint64
+	awaitingEpoch                     []*transaction
+	closing                           closingState
 
 	// transactions has every transaction that is waiting, proposed or undecided.
 	transactions map[kv.TxnID]*transaction

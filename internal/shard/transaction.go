@@ -46,6 +46,8 @@ type transaction struct {
 
 	// These record a wait for rows, for any lock, and for an advisory lock.
 	hasLoaded, hasWaited, hasQueued bool
+	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.
+	epochSequence uint64
 	// resolveAt is when a prepared transaction is next reported as in doubt.
 	resolveAt  time.Duration
 	isReported bool

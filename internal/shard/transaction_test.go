@@ -156,6 +156,19 @@ func TestAddsShareKeyWithinWorstCaseBounds(t *testing.T) {
 	c.requireVote(c.requestVote(c.newPrepare(newAdd("balance", kv.UnboundedOperand(1)))), aborted, wire.Failure_FAILURE_OVERFLOW)
 }
 
+func TestFailedAddOfEarlyPrepareWaitsForFreshEpoch(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("text", "ten"))
+	prepare := c.newCrossShardPrepare(newAdd("text", kv.UnboundedOperand(1)))
+	c.isSequencerDown = true
+	if vote := c.requestVote(prepare); vote != nil {
+		t.Fatalf("got the vote {%v} without a fresh epoch", vote)
+	}
+	c.isSequencerDown = false
+	c.advance(100 * time.Millisecond)
+	c.requireVote(take[*wire.Vote](c), aborted, wire.Failure_FAILURE_NOT_INTEGER)
+}
+
 func TestAdvisoryLockPassesOnAtCommitOrExpiry(t *testing.T) {
 	c := newCluster(t, 1)
 	leader := c.waitForLeader(c.primary)

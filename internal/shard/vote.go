@@ -105,12 +105,26 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 		l.loadRows(t, result.missingKeys)
 	case result.blocker != nil:
 		l.waitOrDie(t, result.blocker, result.key)
+	case l.needsEpochToReport(t, result.failure):
+		l.waitForEpoch(t)
 	case result.failure != wire.Failure_FAILURE_NONE:
 		l.maxTimestamp = vote
 		l.refuse(t, result.failure, result.key)
 	default:
 		l.voteYes(t, vote)
 	}
+}
+
+// needsEpochToReport reports whether failure must wait for an epoch that was issued after t arrived.
+// Any Add can fail on its row's value, which is a read (T1), but its prepare may have been sent before the fetch.
+func (l *leader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
+	if failure != wire.Failure_FAILURE_NOT_INTEGER && failure != wire.Failure_FAILURE_OVERFLOW || !t.isCrossShard() {
+		return false
+	}
+	if t.epochSequence == 0 {
+		t.epochSequence = l.replica.worker.requestFreshEpoch()
+	}
+	return l.epochSequence < t.epochSequence
 }
 
 func (l *leader) checkAdmission(t *transaction) wire.Failure {
