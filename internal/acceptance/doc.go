@@ -4,4 +4,7 @@
 // and sites fail, and gives the record to package history. It reaches the
 // deployment only through the public client and the plimsoll binary, and shares
 // no workload or checking code with the drills or the simulator.
+//
+// The Frozen tests open the data directories and backups in testdata, which
+// earlier commits wrote. See docs/formats.md.
 package acceptance
