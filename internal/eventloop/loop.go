@@ -121,6 +121,7 @@ func (l *Loop) Send(to kv.NodeID, message wire.Message) {
 	config := &l.runtime.config
 	if to == config.Node {
 		if state, ok := message.(*wire.SiteState); ok {
+			l.runtime.siteNodeCount.Store(int64(len(state.ListLocalNodes())))
 			config.ObserveSiteState(state)
 		}
 		l.local.add(to, message, 0)

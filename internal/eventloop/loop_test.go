@@ -216,3 +216,11 @@ func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
 		}
 	})
 }
+
+func TestBatchIntervalGrowsWithSiteUpToLimit(t *testing.T) {
+	for nodeCount, factor := range map[int64]time.Duration{0: 1, 11: 1, 12: 2, 36: 3, 100: 3} {
+		if interval := scaleInterval(maxBatchInterval, nodeCount); interval != factor*maxBatchInterval {
+			t.Errorf("the interval for %d nodes is %v, expected %v", nodeCount, interval, factor*maxBatchInterval)
+		}
+	}
+}

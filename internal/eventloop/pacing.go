@@ -16,6 +16,10 @@ const (
 	// From there the interval between batches grows linearly to its maximum at this rate.
 	saturatedRequestRate = 20_000
 	maxBatchInterval     = 500 * time.Microsecond
+	// A batch writes to more peers in a larger site, so the interval grows by its own
+	// length for every nodesPerIntervalStep nodes. See journal/separate-machines.md.
+	nodesPerIntervalStep = 12
+	maxIntervalFactor    = 3
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 )
@@ -36,6 +40,11 @@ func (p *pacer) update(now time.Duration, requestCount uint64) time.Duration {
 	p.lastTime, p.lastCount = now, requestCount
 	load := (p.rate - unpacedRequestRate) / (saturatedRequestRate - unpacedRequestRate)
 	return time.Duration(float64(maxBatchInterval) * min(max(load, 0), 1)).Round(maxBatchInterval / 4)
+}
+
+// scaleInterval adapts interval to a site of nodeCount nodes.
+func scaleInterval(interval time.Duration, nodeCount int64) time.Duration {
+	return interval * time.Duration(min(1+nodeCount/nodesPerIntervalStep, maxIntervalFactor))
 }
 
 // CountRequests adds to the client requests that determine the pacing. Any goroutine may call it.

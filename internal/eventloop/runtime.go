@@ -64,6 +64,7 @@ type Runtime struct {
 
 	requestCount  atomic.Uint64
 	batchInterval atomic.Int64
+	siteNodeCount atomic.Int64
 
 	tickInterval        atomic.Int64
 	tickIntervalChanged chan struct{}
@@ -118,7 +119,7 @@ func (r *Runtime) sendTicks() {
 		select {
 		case <-r.tickIntervalChanged:
 		case <-timer.C:
-			r.batchInterval.Store(int64(pacing.update(r.Now(), r.requestCount.Load())))
+			r.batchInterval.Store(int64(scaleInterval(pacing.update(r.Now(), r.requestCount.Load()), r.siteNodeCount.Load())))
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()
 			}
