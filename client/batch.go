@@ -25,6 +25,8 @@ const (
 
 	// batchesPerSecond is shared by a client's connections. With 36 busy ones, each sends every 5 ms.
 	batchesPerSecond = 7_000
+	// With fewer pending calls, a connection is exempt: the limit would cap the rate of sequential callers.
+	minLimitedCallCount = 8
 
 	batchRequestsField = 1
 )

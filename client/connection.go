@@ -223,7 +223,7 @@ func (conn *connection) sendBatches(limiter *wakeup.Limiter) {
 	permit := make(chan struct{}, 1)
 	for conn.waitForBatch(linger) {
 		conn.mutex.Lock()
-		if !conn.batch.isUrgent && conn.batch.requestCount > 0 && limiter.TryDefer(permit) {
+		if !conn.batch.isUrgent && conn.batch.requestCount > 0 && len(conn.pending) >= minLimitedCallCount && limiter.TryDefer(permit) {
 			conn.mutex.Unlock()
 			<-permit
 			conn.mutex.Lock()

@@ -55,6 +55,14 @@ with half the write rate and fetches 6 ms apart. The tunnels' own connections, w
 bytes, had median round trips of 5 to 10 ms, and ours 8 to 18 ms. So I was wrong to expect that fewer packets alone
 would bring the round trip back to that of eight machines.
 
+The table's rates were then lowered to 7,000 writes to peers, 2,500 messages to clients and 7,000 from a client, with
+0.2 ms per node between fetches. With those, 700,000 commits/s on 36 + 12 machines were stable at a median of 62 ms and
+a p99 of 160 to 200 ms. At 1,000,000 the worker with the hottest account saturates.
+
+The limit on client streams also capped sequential callers, who send nothing until they are answered: eight clients
+that read one key got 2,256 and 2,383 reads/s. With streams below 8 requests in flight exempt, they got 4,611 and 5,007,
+at a load average of 60. The runs on separate machines were made before that exemption.
+
 ### Growing a site
 
 Adding nodes moves as few replicas as possible, which destroys the ring. Breaking ties toward existing peers keeps

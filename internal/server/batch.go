@@ -28,6 +28,10 @@ const (
 	// A stream whose client accepts no message for sendTimeout is closed.
 	sendTimeout = 30 * time.Second
 
+	// With fewer unanswered requests, a stream is exempt from responseMessagesPerSecond.
+	// Its client may be waiting for each response, so the limit would cap its request rate.
+	minLimitedRequestCount = 8
+
 	maxCallsPerPost = 1024
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
@@ -217,7 +221,7 @@ func (b *batchStream) Reply(response *pb.Response) {
 
 // publish copies responses to the sender's queue.
 func (b *batchStream) publish(responses []sizedResponse) {
-	defer b.frontend.sendLimiter.Signal(b.senderWakeup)
+	defer b.scheduleSend()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
@@ -236,6 +240,13 @@ func (b *batchStream) publish(responses []sizedResponse) {
 		b.unsentBytes += next.byteCount
 	}
 	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
+}
+
+// scheduleSend wakes the sender, within the node's message rate if the stream is busy.
+func (b *batchStream) scheduleSend() {
+	if b.unansweredCount.Load() < minLimitedRequestCount || !b.frontend.sendLimiter.TryDefer(b.senderWakeup) {
+		b.wakeSender()
+	}
 }
 
 func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }

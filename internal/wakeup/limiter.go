@@ -36,14 +36,8 @@ func NewLimiter(signalsPerSecond int) *Limiter {
 	return l
 }
 
-// Signal makes channel, which has capacity one, non-empty: now or in the next round.
-func (l *Limiter) Signal(channel chan<- struct{}) {
-	if !l.TryDefer(channel) {
-		Notify(channel)
-	}
-}
-
-// TryDefer adds channel to the next round, or returns false if the caller may signal it now.
+// TryDefer makes channel, which has capacity one, non-empty in the next round, or
+// returns false if the caller may signal it now.
 func (l *Limiter) TryDefer(channel chan<- struct{}) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

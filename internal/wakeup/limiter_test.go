@@ -25,7 +25,9 @@ func TestLimiterBoundsRateAndDelay(t *testing.T) {
 			wakeupCount := 0
 			for range duration / signalInterval {
 				for index, channel := range channels {
-					limiter.Signal(channel)
+					if !limiter.TryDefer(channel) {
+						Notify(channel)
+					}
 					if len(channel) > 0 {
 						<-channel
 						wakeupCount, waitingSince[index] = wakeupCount+1, time.Now().Add(signalInterval)
