@@ -64,7 +64,8 @@ func (w *Workload) loadShard(ctx context.Context, shard int, ids []uint32, rowCo
 	}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(max(minLoadBatchCount/w.shardCount, 1))
-	for rowTable := range tableCount {
+	// In key order, the rows need no compaction.
+	for _, rowTable := range []table{accountTable, invoiceTable, shipmentTable} {
 		idCount, _ := slices.BinarySearch(ids, uint32(w.countInitialRows(rowTable)))
 		for batch := range slices.Chunk(ids[:idCount], loadBatchRows) {
 			if groupContext.Err() != nil {

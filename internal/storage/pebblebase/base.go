@@ -26,8 +26,8 @@ type base struct {
 	writerOptions sstable.WriterOptions
 
 	usesLastLevelFilters atomic.Bool
-	// tableBytes is the size of the tables after the last batch.
-	tableBytes atomic.Int64
+	// tableBytes and tableCount describe the tables after the last batch.
+	tableBytes, tableCount atomic.Int64
 	// tableVersion rises when idle iterators must be reopened.
 	tableVersion   atomic.Uint64
 	readCompaction readCompaction
@@ -43,6 +43,8 @@ type base struct {
 	// commitMutex keeps state and the rows in db consistent with each other.
 	commitMutex sync.Mutex
 	state       atomic.Pointer[state]
+	// lastKey is the highest row key of the last batch with rows since the base was opened.
+	lastKey []byte
 	// failure is set when a commit may or may not be durable.
 	failure error
 	// obsoleteMetaFiles are deleted once no view refers to them.
@@ -127,7 +129,9 @@ func (b *base) refreshAfterWrite() {
 
 // adaptToSize updates the settings that depend on the size of the tables.
 func (b *base) adaptToSize(metrics *pebble.Metrics) {
-	b.tableBytes.Store(metrics.Total().TablesSize)
+	total := metrics.Total()
+	b.tableBytes.Store(total.TablesSize)
+	b.tableCount.Store(total.TablesCount)
 	b.readCompaction.setRunCount(metrics.ReadAmp())
 	b.scheduler.setBehind(metrics.Levels[0].Sublevels >= behindRunCount)
 	b.chooseFilterUse(metrics)

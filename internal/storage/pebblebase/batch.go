@@ -1,6 +1,7 @@
 package pebblebase
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -12,6 +13,12 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// No compaction merges the tables of a sorted load, so their size and number are bounded.
+const (
+	minSortedLoadBytes      = 256 << 10
+	maxSortedLoadTableCount = 512
 )
 
 // batch implements storage.Batch. It streams rows to tables beside the database,
@@ -29,8 +36,9 @@ type batch struct {
 	keyListPath string
 	keyList     *keyListWriter
 
-	key, value []byte
-	yielder    yielder
+	// firstKey is the lowest row key of the batch, and key the highest so far.
+	firstKey, key, value []byte
+	yielder              yielder
 }
 
 func (b *batch) createTemporaryFile() (vfs.File, string, error) {
@@ -57,6 +65,9 @@ func (b *batch) Append(change storage.Change) error {
 		}
 	}
 	b.key = appendRowKey(b.key[:0], change.Key)
+	if b.firstKey == nil {
+		b.firstKey = bytes.Clone(b.key)
+	}
 	b.tableRowBytes += len(b.key) + len(change.Value)
 	switch change.Kind {
 	case kv.Put:
@@ -105,9 +116,26 @@ func (b *batch) finishTable() error {
 	return table.Close()
 }
 
+// continuesSortedLoad reports whether the marker should get a table of its own. Rows
+// above all earlier ones then overlap nothing, so Pebble ingests them into the last
+// level, and a sorted load leaves no compactions to do.
+func (b *batch) continuesSortedLoad(next *state) bool {
+	isLarge := b.tableRowBytes >= minSortedLoadBytes && b.base.tableCount.Load() < maxSortedLoadTableCount
+	return next.RowsSequence == 0 || isLarge && bytes.Compare(b.firstKey, b.base.lastKey) > 0
+}
+
 // finishFiles completes the tables and the key list of a batch with rows, and
 // records them in next.
 func (b *batch) finishFiles(next *state) error {
+	if b.continuesSortedLoad(next) {
+		if err := b.finishTable(); err != nil {
+			return err
+		}
+		if err := b.prepareFiles(); err != nil {
+			return err
+		}
+	}
+	b.base.lastKey = b.key
 	next.RowsSequence++
 	if err := b.table.Set(markerKey, binary.AppendUvarint(nil, next.RowsSequence)); err != nil {
 		return err

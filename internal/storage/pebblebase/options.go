@@ -1,6 +1,7 @@
 package pebblebase
 
 import (
+	"bytes"
 	"fmt"
 	"log/slog"
 
@@ -67,6 +68,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 	// Pebble's default hands a scan to the kernel's read-ahead, which may be many MiB.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
+	options.Experimental.SpanPolicyFunc = splitBeforeMarker
 	// Reads must not trigger rewrites: the row cache absorbs repeated reads.
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
@@ -81,6 +83,14 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 	options.Levels[0].IndexBlockSize = checkpointIndexBlockBytes
 	options.EnsureDefaults()
 	return options
+}
+
+// splitBeforeMarker keeps a compaction's last table of rows from spanning all higher keys.
+func splitBeforeMarker(startKey []byte) (policy pebble.SpanPolicy, endKey []byte, err error) {
+	if bytes.Compare(startKey, markerKey) < 0 {
+		endKey = markerKey
+	}
+	return policy, endKey, nil
 }
 
 // pebbleLogger adapts slog to pebble.Logger.
