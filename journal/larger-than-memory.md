@@ -77,8 +77,23 @@ I had estimated a write amplification of 20, and it is 10 to 12. Nothing gains e
 read or a second file per value, so the settings stay. The 24,000 s were too short: a run of 82,000 s wrote 1,780 B
 in its second quarter, and the sizing guide uses that.
 
+One run at full size checked the model: from second 1,500 to 6,000, a real shard of 10-14 GB wrote 1,400 B per commit,
+and its model 1,289 B.
+
 That is 2 to 2.7 cores of compaction per node, where 8 cores allowed two compactions. The limit now doubles while a
 shard has 28 tables in L0, and that shard goes first.
+
+## On machines with little memory
+
+With the changes above, 2-core machines with 4 GB kept 49% of the `freight` rate and 80% of the `freight-heavy` rate
+([sizing](../docs/sizing.md#data-larger-than-memory)). I had expected disk reads to bind. They were 1,600 per second and node, at
+1% I/O wait. Of 81 CPU seconds, compactions took 27 and loads 21, 6 of them in the Bloom filters of up to 36 runs.
+
+The initial load had left that backlog. It arrives in key order, but every table ended with the marker row, so each overlapped
+all earlier ones and went through every level. I had seen this earlier and dismissed it, for fear of many small files in the last
+level. Now a batch that continues a sorted load puts the marker in a table of its own, up to 512 tables per shard. Loading
+2.6 GB writes 2.7 GB instead of 4.2 GB. With two batches in flight per shard the order breaks, and it gained only 15%.
+The comparison on the small machines was not repeated, so whether this reaches 70% is unknown.
 
 ## Other things that depended on the size
 
@@ -94,6 +109,8 @@ by the control group; local clusters simply retain 2 GiB.
 
 ## What is left
 
+- Each lookup probes the filter of every table in L0. One filter over all of them would save up to 30% of a load.
+- A sorted load of more than 512 checkpoints per shard is compacted as before.
 - A Bloom filter is one block per table, 500 KB. If the upper levels' filters do not fit in the block cache, reads
   become very slow. The sizing guide gives the memory that avoids it.
 - A staged copy does not survive a restart, which hurts when a copy across the link takes 9 hours.
