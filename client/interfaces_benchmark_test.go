@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,9 +13,12 @@ import (
 	"path/filepath"
 	"strconv"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
@@ -49,14 +53,32 @@ func BenchmarkInterfaces(b *testing.B) {
 	} {
 		b.Run(entry.name, func(b *testing.B) {
 			for _, size := range []int{benchmarkValueBytes, client.MaxValueBytes / 10} {
-				measureSizes(b, "put/bytes", size, func(size int) error { return entry.put(ctx, fmt.Sprint("value/", size), random[:size]) })
+				measureSizes(b, "put/bytes", size, func(size int) error {
+					return retryIfThrottled(ctx, func() error { return entry.put(ctx, fmt.Sprint("value/", size), random[:size]) })
+				})
 				measureSizes(b, "get/bytes", size, func(size int) error { return entry.get(ctx, fmt.Sprint("value/", size), false) })
 			}
 			measureSizes(b, "standby_get/bytes", benchmarkValueBytes, func(size int) error { return entry.get(ctx, fmt.Sprint("value/", size), true) })
 			measureSizes(b, "one_shard_scan/rows", 100, func(size int) error { return entry.scan(ctx, "row/{07}/", size) })
 			measureSizes(b, "all_shards_scan/rows", 100, func(size int) error { return entry.scan(ctx, "row/", size) })
-			measureSizes(b, "commit/keys", client.MaxTransactionKeys/10, func(size int) error { return entry.commit(ctx, size, text) })
+			measureSizes(b, "commit/keys", client.MaxTransactionKeys/10, func(size int) error {
+				return retryIfThrottled(ctx, func() error { return entry.commit(ctx, size, text) })
+			})
 		})
+	}
+}
+
+var errTooManyRequests = errors.New("throttled")
+
+// retryIfThrottled repeats write as the Go client would. Large writes in a loop fill a shard's delta.
+func retryIfThrottled(ctx context.Context, write func() error) error {
+	const retryDelay, retryTimeout = 50 * time.Millisecond, 30 * time.Second
+	for start := time.Now(); ; time.Sleep(retryDelay) {
+		err := write()
+		isThrottled := errors.Is(err, errTooManyRequests) || status.Code(err) == codes.ResourceExhausted
+		if !isThrottled || ctx.Err() != nil || time.Since(start) > retryTimeout {
+			return err
+		}
 	}
 }
 
@@ -159,7 +181,10 @@ func sendHTTPRequest(ctx context.Context, method, target string, body []byte) er
 		return err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(response.Body); err == nil && response.StatusCode >= http.StatusMultipleChoices {
+	switch body, err = io.ReadAll(response.Body); {
+	case response.StatusCode == http.StatusTooManyRequests:
+		return fmt.Errorf("%w: %s", errTooManyRequests, body)
+	case response.StatusCode >= http.StatusMultipleChoices:
 		return fmt.Errorf("%s %s returned %s: %s", method, target, response.Status, body)
 	}
 	return err

@@ -19,7 +19,8 @@ the page needed.
 | Range partitioning | A different product: the shard of a key is its hash tag's |
 
 Server CPU per operation fell from 4.6 and 4.1 ms (two runs) to 2.7 ms (one run), on an overloaded machine.
-I measured the three changes only together. What remains is mostly cache misses in 64 seeks.
+I measured the three changes only together. What remains is mostly cache misses in 64 seeks. On an idle machine
+YCSB E then ran at 7,770 operations per second; the 2,450 above are from a loaded one, so the two do not compare.
 
 ## Wrong turns
 
