@@ -4,7 +4,7 @@
 
 The simulator, the drills and their checkers were written together with the system, so they share its blind
 spots. One had already shown: they did not look at the reads of an attempt that was retried, and those could be
-uncommitted. A reviewer, a model that had written none of the code, listed the promises of the requirements and of
+uncommitted. A reviewer, a model that had written none of the code, listed the product's goals and the promises of
 `docs/`, and wrote a workload and a checker without reading the existing ones.
 
 ## How to check an order
