@@ -151,14 +151,17 @@ func (r *run) switchOver() {
 	r.changePrimary(r.random.IntN(2) == 0, "switchover", "--site", r.primary)
 }
 
-// cutLinkBeforeCommit cuts the link and returns a later acknowledged commit, which a failover must lose.
-func (r *run) cutLinkBeforeCommit() (operation *history.Operation) {
+// cutLinkBeforeCommit calls prepare, cuts the link, and returns a later acknowledged commit, which
+// a failover must lose. If the lag limit comes first, it undoes the faults of both and starts over.
+func (r *run) cutLinkBeforeCommit(prepare func()) (operation *history.Operation) {
 	r.waitUntil("a commit is acknowledged within the lag limit", func() error {
+		prepare()
 		r.changeLink("--cut")
 		ctx, cancel := context.WithTimeout(r.t.Context(), r.history.LagLimit)
 		defer cancel()
 		if operation = r.commitColdRows(ctx); operation.Outcome != history.Succeeded {
 			r.changeLink("--reset")
+			r.setFaults(faults.Set{}, r.listNodes(r.standby)...)
 			r.waitForRecovery()
 			return fmt.Errorf("%v: %s", operation, operation.Error)
 		}
@@ -184,14 +187,18 @@ func (r *run) failOver(options failoverOptions) {
 	catchUp := history.CatchUp{Interval: history.Interval{Start: r.getTime()}, Cause: "the rejoin of " + r.primary}
 	r.waitForStandby()
 	oldNodes, newNodes := r.listNodes(r.primary), r.listNodes(r.standby)
-	if options.stopsOneStream {
-		r.stopOneStream()
-		time.Sleep(500 * time.Millisecond)
+	maybeStopStream := func() {
+		if options.stopsOneStream {
+			r.stopOneStream()
+			time.Sleep(500 * time.Millisecond)
+		}
 	}
 	var lost *history.Operation
 	if options.cutsLink {
-		lost = r.cutLinkBeforeCommit()
+		lost = r.cutLinkBeforeCommit(maybeStopStream)
 		r.hold()
+	} else {
+		maybeStopStream()
 	}
 	if options.killsPrimary {
 		r.setFaults(faults.Set{HeldCommitCount: 5}, oldNodes...)
