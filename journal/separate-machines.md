@@ -43,8 +43,11 @@ explain the flat result:
 - **The slowest machine decides.** Mean commit times on the six nodes of one run were 18 to 33 ms. Most transactions
   involve several nodes.
 
-Even 20,000 commits/s have a median of 23 ms there. So the tail needs fewer round trips, less CPU or a real
+Even 10,000 commits/s have a median of 17 ms and a p99 of 43 ms there. So the tail needs fewer round trips, less CPU or a real
 network, and no constant fixes it. The profile is flat: system calls are 12%, and no function of ours is above 2%.
+
+With one primary down, the last round's 90 s run had a p99 of 80 ms, and this round's two runs of 5 minutes had 172
+and 179. They include compactions, and reads now cost a round trip more, but the machines also differ. I did not separate these.
 
 The hottest shipment is rewritten 69 times a second. At these latencies a locked row takes about 40, so its queue
 causes the few hundred misses a minute of an otherwise healthy run.
@@ -54,7 +57,8 @@ causes the few hundred misses a minute of an otherwise healthy run.
 No history had a violation. One fault exposed a bug. After a power loss of both sites, the nodes were back in
 5 s, but for 7 s more almost nothing committed. The client's [retry budget](admission.md) refunds a token at the
 next tick, and takes it back if the retry is refused. During an outage the refusals come much later and all at once,
-so the budget fell far below zero and recovered at 500 a second. Refusals can no longer take it below zero.
+so the budget fell far below zero and recovered at 500 a second. Refusals can no longer take it below zero, and in
+the next such run the full rate returned in the second after the first commit.
 
 A returning node stalls its shards for 0.7 to 0.8 s about 6 s after its start, which is longer than its death did.
 I suspect that it takes its leaderships back with a cold heap and cache. That is neither shown nor fixed.
@@ -74,6 +78,7 @@ I suspect that it takes its leaderships back with a cold heap and cache. That is
 | The same with 4 workers, batches 0.5 ms apart | 600,000 | Collapse after 13 s |
 | The same, batches 1.5 ms apart, write limits halved | 600,000 | Stable for 25 s: p50 63, p99 200 ms |
 | Today's settings | 650,000 | Collapse after 12 s in two runs. Replacing a slow machine in between did not help. |
+| Today's settings | 600,000 | Verified over 60 s, with two episodes of 2 to 4 s in which the p99 exceeded a second |
 
 The first limit was packets. `status` named shards of the control leader as pinning the cut, and that machine sent
 100,000 TCP segments a second with a round trip of 13 ms. Hence today's write limits and fetch interval, and a
