@@ -169,3 +169,17 @@ site is repaired, with the disk image of the time at which it was drawn. A third
 | A sibling timeline has no loss window. | Sound, but the guarantees did not say so. They do now. |
 | Undeclared rollbacks only after healing; P6 not checked while the limit is lifted; pending writes checked only if their reader commits. | Each is a documented limit. |
 | P3 counts its 5 s from healing, not from when a majority is reachable. | Weaker than the promise. The `orphaned-prepares` drill checks it with the coordinator still dead. |
+
+## Sweeps with deferred disk losses
+
+Most of the later rows above came from sweeps, four of them from private builds that drew membership changes,
+disk losses and failovers more often. Seeds 1 to 20,000 on commit `a7c1423`: 19,999 pass, and no safety check
+fails. All 25 breaks of `scripts/break-rules.sh` are caught there; the slowest need 1,964 seeds (any leader
+accepts a bound read point) and 1,710 (a validation below the checkpoint).
+
+**Open: seed 10125.** A site rejoins with two of three bases past the fork, and becomes the primary again by a
+switchover 0.9 s later, before they are repaired. Its one valid disk is then rolled back. Every replica is stale,
+and nothing refills a primary. A switchover should wait until a majority of each standby shard is current, and
+that is not built.
+
+    go test ./internal/sim -run TestSeeds -first-seed 10125 -seeds 1
