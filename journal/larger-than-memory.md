@@ -93,7 +93,8 @@ The initial load had left that backlog. It arrives in key order, but every table
 all earlier ones and went through every level. I had seen this earlier and dismissed it, for fear of many small files in the last
 level. Now a batch that continues a sorted load puts the marker in a table of its own, up to 512 tables per shard. Loading
 2.6 GB writes 2.7 GB instead of 4.2 GB. With two batches in flight per shard the order breaks, and it gained only 15%.
-The comparison on the small machines was not repeated, so whether this reaches 70% is unknown.
+A repeat of the large run on other small machines wrote 16 GB during the load instead of 21 GB, but still had 16 GB of
+compaction debt and committed only about 6,300 a second. Its verification was stopped at 94 of 112 million rows.
 
 ## Other things that depended on the size
 
