@@ -177,9 +177,7 @@ disk losses and failovers more often. Seeds 1 to 20,000 on commit `a7c1423`: 19,
 fails. All 25 breaks of `scripts/break-rules.sh` are caught there; the slowest need 1,964 seeds (any leader
 accepts a bound read point) and 1,710 (a validation below the checkpoint).
 
-**Open: seed 10125.** A site rejoins with two of three bases past the fork, and becomes the primary again by a
+Seed 10125 failed. A site rejoins with two of three bases past the fork, and becomes the primary again by a
 switchover 0.9 s later, before they are repaired. Its one valid disk is then rolled back. Every replica is stale,
-and nothing refills a primary. A switchover should wait until a majority of each standby shard is current, and
-that is not built.
-
-    go test ./internal/sim -run TestSeeds -first-seed 10125 -seeds 1
+and nothing refills a primary. A standby now takes over only with a current majority of every shard, and declines
+otherwise. A forced promotion does not wait, because the alternative to a site with one valid copy is none.

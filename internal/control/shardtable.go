@@ -73,6 +73,9 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			}
 			continue
 		}
+		if 2*len(entry.Synchronized) <= len(entry.Voters) {
+			shards.LaggingMajorityCount++
+		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
 		shards.LostBatchCount += int(entry.LostBatchCount)

@@ -39,9 +39,11 @@ type Shards struct {
 	PendingCount int
 	FirstPending kv.ShardID
 	// Leaderless lists the shards without a live leader. No other field covers a destroyed shard.
-	Leaderless     []kv.ShardID
-	InDoubtCount   int
-	LostBatchCount int
+	Leaderless []kv.ShardID
+	// LaggingMajorityCount shards have no majority of current replicas, so one lost disk could destroy them.
+	LaggingMajorityCount int
+	InDoubtCount         int
+	LostBatchCount       int
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
 	// CompleteUnlessStaged is Complete among the shards without a staged diff.

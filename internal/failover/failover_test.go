@@ -80,6 +80,21 @@ func TestSwitchoverWaitsForTransactionsInDoubt(t *testing.T) {
 	east.requireResult(pb.Procedure_SUCCEEDED)
 }
 
+func TestStandbyWithoutCurrentMajorityDeclinesSwitchover(t *testing.T) {
+	east, west := newSites(t)
+	west.laggingMajorityCount = 1
+	east.start(switchover)
+	east.runBoth(switchoverTimeout + time.Second)
+	east.requireResult(pb.Procedure_FAILED)
+	east.requireRole(primaryRole)
+	west.requireRole(standbyRole)
+
+	west.laggingMajorityCount = 0
+	east.start(switchover)
+	east.runBoth(time.Second)
+	west.requireRole(primaryRole)
+}
+
 func TestPromotionReportsLossWindow(t *testing.T) {
 	for expected, prepare := range map[pb.LossWindow_Bound]func(east *testSite){
 		pb.LossWindow_EMPTY:     func(*testSite) {},

@@ -38,6 +38,8 @@ func (t *transition) describeStep() string {
 		return "waiting for the other site to take over"
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_STANDBY:
 		return "asking the old primary to fence itself"
+	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Shards.LaggingMajorityCount > 0:
+		return fmt.Sprintf("waiting for a majority of current replicas of %d shards", t.Shards.LaggingMajorityCount)
 	case t.Shards.FetchingCount > 0:
 		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:

@@ -120,7 +120,7 @@ func (t *transition) advanceTakeover() {
 	case !t.hasHandoverOffer():
 		t.finishProcedure(pb.Procedure_FAILED, "the primary no longer offers a handover")
 		t.setRole(wire.Role_ROLE_STANDBY)
-	case t.isDrained() && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
+	case t.isDrained() && t.Shards.LaggingMajorityCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
 		t.startTimeline(true)
 	case t.ProcedureTime >= switchoverTimeout:
 		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", switchoverTimeout, t.describeStep())
