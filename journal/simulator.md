@@ -181,3 +181,4 @@ Seed 10125 failed. A site rejoins with two of three bases past the fork, and bec
 switchover 0.9 s later, before they are repaired. Its one valid disk is then rolled back. Every replica is stale,
 and nothing refills a primary. A standby now takes over only with a current majority of every shard, and declines
 otherwise. A forced promotion does not wait, because the alternative to a site with one valid copy is none.
+With that change, seeds 1 to 20,000 all pass.
