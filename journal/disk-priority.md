@@ -67,6 +67,15 @@ checkpoints of the bulk load:
 The machine was still settling during the first two rows, so their p99 says little. The median is traded against CPU
 almost linearly, and 0.5 ms is the point nearest to both targets.
 
+## The result
+
+Checkpoints and scans also yield their processor every 256 rows now, since Go preempts only after 10 ms. That was not
+timed by itself. With it and batches 0.5 ms apart, three runs on `a7c1423` had a p99 of 76, 89 and 218 ms at 134-139 µs, on
+a machine whose CPUs waited 11 to 49 s for their host. That is no better than C, whose two quiet runs waited 2 and 4 s, and it
+costs 12 µs more, which includes other changes of the same hour. So the pacer removed the episodes of seconds and their
+refusals, but not the miss. The next step would be to write each value once, with the log as the value store. That
+would save up to a third of the bytes, and was not tried.
+
 ## What the CPU profile leaves
 
 Of the primary nodes' time, the event loops take 51%, checkpoints 13%, the audit's scans 5%, and reads of the base 4%.
