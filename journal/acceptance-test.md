@@ -34,6 +34,7 @@ the exception, and the short run allows it 60 s.
 | A read point without a timeline passed validation after a forced failover, although its snapshot was lost. The docs only warned. | Reading the caveats; not reproduced | It is refused. |
 | **`init` on a replaced disk lost acknowledged commits.** The node got its old Raft IDs, and formed a majority with a lagging node. The site then fenced itself for good. The docs only warned. | `disk-of-witness` | An initialized replica counts as restored, and waits for all voters. The price is that a new deployment needs all replicas of a group for its first start. |
 | **No snapshot could be opened any more**, and so no backup taken. One shard's refusal left the pin on all others for its TTL, and the client's retries kept every replica at its limit of 32. The cause is from reading the code. | A long run with 64 MiB of memory | The gateway releases a pin that failed. |
+| **A standby never caught up after a suspension.** A shard with a full backlog changed its leader during a round of refills. The new one got no batch, so it knew no node to fetch from, and the other shards waited for it. | 1 of the 60 final runs; then 6 of 42 suspensions with that run's settings | A stream with a closed window opens with an empty batch. |
 | A `Snapshot`'s reads and its renewal wrote the same field. | A long run under the race detector | Its reader is no longer written. |
 | The error of an `Add` to a non-integer is a read, but an early prepare reported it without a fresh epoch. | The caveat that its author left; no wrong order was observed | The shard fetches an epoch first. |
 | While checkpoints stood still, wall time samples took 26 MB per shard and day. | The list of limits in `review.md` | An idle shard keeps 1,024. |
@@ -79,4 +80,5 @@ Raft group alone, which only the simulator can inject.
 |---|---|---|
 | Commits were acknowledged with one intact node down and one log damaged. | A P1 violation | The test had damaged only the oldest segment, which the node no longer needed. It now damages all. |
 | An entry was still pending after two minutes. | An incomplete entry after a double failover | Probably contention: entries on hot rows apply one at a time, behind the workload's locks. Eight runs of double failovers had no incomplete entry. The last entries are now applied without load. |
+| Writes were refused for two minutes before a failover. | A stuck standby | The test's own retry had left a stream stopped. |
 | `init` on every node of the primary | An empty primary that diverges from its standby | It fences itself when it hears the standby's cut. |

@@ -76,6 +76,10 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	received := kv.Timestamp(ack.Received)
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
+		if ack.WindowBytes == 0 {
+			// A new leader with a full backlog gets no batch, and must still learn where to fetch a refill.
+			s.env.Send(from, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: ack.Received, UpTo: ack.Received})
+		}
 	}
 	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
 	s.isTruncationReported = false

@@ -161,6 +161,8 @@ func TestSenderWaitsForWindow(t *testing.T) {
 		s.source.resolveNext(1, maxBatchBytes)
 	}
 	s.sender.ReceiveAck(standbyNode, newAck(0, 0))
+	s.requireBatchEnds(t, 0) // The empty batch that opens the stream.
+	s.sender.ReceiveAck(standbyNode, newAck(0, 0))
 	s.requireBatchEnds(t)
 	s.sender.ReceiveAck(standbyNode, newAck(0, 1))
 	s.requireBatchEnds(t, 1)
@@ -173,7 +175,7 @@ func TestTruncationIsReportedDespiteClosedWindow(t *testing.T) {
 	s := newStream(1)
 	s.source.resolved, s.source.checkpoint = 9, 5
 	s.sender.ReceiveAck(standbyNode, newAck(0, 0))
-	report := s.requireBatchEnds(t, 0)[0]
+	report := s.requireBatchEnds(t, 0, 0)[1]
 	s.requireBatchEnds(t)
 	if s.receiver.Accept(primaryNode, report) || !s.receiver.IsTruncated() {
 		t.Errorf("expected the receiver to take %v as a truncation and not as a batch", report)
@@ -203,4 +205,14 @@ func TestNewLeaderResumesFromRecentCopy(t *testing.T) {
 	s.requireBatchEnds(t)
 	follower.Resume(s.sender, subscriptionTimeout-1)
 	s.requireBatchEnds(t, 1)
+}
+
+func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
+	s := newStream(1)
+	s.source.resolveNext(1, 10)
+	s.receiver.Tick(0, 0, []kv.NodeID{primaryNode}, false)
+	s.sender.ReceiveAck(standbyNode, actortest.Take[*wire.StreamAck](s.env)[0].Message)
+	if batch := s.requireBatchEnds(t, 0)[0]; s.receiver.Accept(primaryNode, batch) || s.receiver.GetSource() != primaryNode {
+		t.Errorf("after the batch {%v} the source is node %d, expected node %d and nothing to log", batch, s.receiver.GetSource(), primaryNode)
+	}
 }
