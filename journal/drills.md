@@ -162,3 +162,11 @@ clusters stalled too, or commits took over a second before the fault. Starvation
   row and of phantoms run out of their 30 s of retries. No safety check failed in such runs.
 - On separate machines at 150,000 commits/s, a node that returned after 8 s stalled shards for 0.7-0.8 s when it
   took its leaderships back, and 149 transactions failed as throttled. Not diagnosed.
+
+## Two relaxations that were undone
+
+After failures on an overloaded machine, `split-brain` got a lag limit of 10 s instead of the tests' 4 s, and two runbooks
+repeated a refused `switchover`, one of them also `verify`. Both made a test easier to pass, and both are reverted. In the strict
+form each passed 6 of 6 runs on an otherwise idle machine. A machine that stalls for seconds can still fail them: the
+promotion then ends after the old primary has stopped writing, or the lag is above the 1 s that a switchover allows.
+A switchover that waits out a brief lag is not built.

@@ -8,10 +8,8 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/checker"
-	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/workload"
 )
 
@@ -25,11 +23,7 @@ const (
 var failoverScenarios = []Scenario{
 	{Name: "forced-failover", Description: "kill the primary with a different unshipped tail on each shard, promote, rejoin", script: func(t *trial) { t.runForcedFailover(t.getLagLimit() / 5) }},
 	{Name: "forced-failover-backlog", Description: "the same with a backlog of 90% of the lag limit", script: func(t *trial) { t.runForcedFailover(t.getLagLimit() * 9 / 10) }},
-	{
-		Name: "split-brain", Description: "cut the link and promote while the old primary keeps its clients", script: runSplitBrain,
-		// Both sites acknowledge writes only from the promotion until the lag limit stops the old primary.
-		configure: func(options *localcluster.Options) { options.LagLimit = max(options.LagLimit, config.DefaultLagLimit) },
-	},
+	{Name: "split-brain", Description: "cut the link and promote while the old primary keeps its clients", script: runSplitBrain},
 	{Name: "double-failover", Description: "force a failover, rejoin, and force one back", script: runDoubleFailover},
 	{Name: "crash-during-rejoin", Description: "kill nodes of both sites while the old primary rejoins", script: runCrashDuringRejoin},
 	{Name: "switchover", Description: "exchange the roles of the sites twice", script: runSwitchover},
