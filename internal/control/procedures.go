@@ -16,6 +16,8 @@ const (
 	callRetryInterval = 20 * time.Millisecond
 	callTimeout       = 5 * time.Second
 	maxPendingCalls   = 64
+	// readinessTimeout is how long a call waits for the end of a failover.TransientError.
+	readinessTimeout = 5 * time.Second
 	// warmUpTime is how long a new leader collects reports and beacons before it refuses a procedure.
 	warmUpTime = 1500 * time.Millisecond
 )
@@ -29,6 +31,8 @@ type pendingCall struct {
 	request            *pb.ProcedureRequest
 	done               func(*pb.Procedure, error)
 	deadline, nextSend time.Duration
+	// waitUntil is on the detector's clock, which excludes the time for which the process was stalled.
+	waitUntil time.Duration
 }
 
 type deferredReply struct {
@@ -50,7 +54,7 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 		request = request.CloneVT()
 		request.RequestId = max(a.env.Random(), 1)
 	}
-	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + callTimeout})
+	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + callTimeout, waitUntil: a.detector.clock + readinessTimeout})
 	a.retryCalls()
 }
 
@@ -82,26 +86,32 @@ func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
 
 func (a *Agent) retryCalls() {
 	now := a.env.Now()
-	for len(a.calls) > 0 && now >= a.calls[0].deadline {
-		call := a.calls[0]
-		a.calls = a.calls[1:]
-		call.done(nil, ErrNoControlLeader)
-	}
+	a.calls = slices.DeleteFunc(a.calls, func(call *pendingCall) bool {
+		if now >= call.deadline {
+			call.done(nil, ErrNoControlLeader)
+		}
+		return now >= call.deadline
+	})
 	for _, call := range a.calls {
 		if leader := a.getControlLeader(); leader != 0 && now >= call.nextSend {
 			call.nextSend = now + callRetryInterval
-			a.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: a.state.Mode.Version})
+			a.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: a.state.Mode.Version, MayWait: a.detector.clock < call.waitUntil})
 		}
 	}
 }
 
 func (a *Agent) completeCall(reply *wire.ProcedureReply) {
 	index := slices.IndexFunc(a.calls, func(call *pendingCall) bool { return call.request.RequestId == reply.RequestId })
-	if index >= 0 && reply.Procedure != nil {
-		call := a.calls[index]
-		a.calls = slices.Delete(a.calls, index, index+1)
-		call.done(reply.Procedure, nil)
+	if index < 0 {
+		return
 	}
+	call := a.calls[index]
+	if reply.Procedure == nil {
+		call.deadline = a.env.Now() + callTimeout
+		return
+	}
+	a.calls = slices.Delete(a.calls, index, index+1)
+	call.done(reply.Procedure, nil)
 }
 
 // receiveCall drops a call that it cannot decide yet. The caller repeats it.
@@ -110,8 +120,10 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version {
 		return
 	}
-	next, procedure, err := l.startProcedure(request)
-	switch {
+	next, procedure, err := l.startProcedure(request, call.MayWait)
+	switch _, isTransient := errors.AsType[failover.TransientError](err); {
+	case isTransient && call.MayWait:
+		// The reply has no procedure.
 	case err != nil && l.env.Now()-l.startedAt < warmUpTime:
 		return
 	case err != nil:
@@ -133,7 +145,7 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	}
 }
 
-func (l *leader) startProcedure(request *pb.ProcedureRequest) (*wire.SiteState, *pb.Procedure, error) {
+func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
 	for _, procedure := range []*pb.Procedure{l.state.SiteProcedure, l.state.MembershipProcedure} {
 		if procedure != nil && procedure.RequestId == request.RequestId {
 			return nil, procedure, nil
@@ -145,7 +157,9 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest) (*wire.SiteState, 
 	default:
 		l.aggregateShards()
 		l.updateProgress()
-		return failover.Start(l.state, request, l.observe())
+		observation := l.observe()
+		observation.MayWait = mayWait
+		return failover.Start(l.state, request, observation)
 	}
 }
 

@@ -32,6 +32,9 @@ import (
 // LinkTimeout is the silence after which the other site counts as unreachable.
 const LinkTimeout = time.Second
 
+// TransientError is a refusal whose cause can end without an operator.
+type TransientError struct{ error }
+
 // Shards aggregates the reports of a site's shard leaders.
 type Shards struct {
 	// PendingCount shards have not reported the current Mode; FirstPending is one
@@ -77,6 +80,10 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
+	// RemoteUnreadyCount is the number of the standby's shards that could not take over now.
+	RemoteUnreadyCount int
+	// MayWait means that the request being started is repeated after a TransientError.
+	MayWait bool
 	// Lag is a lower bound on the standby's lag. IsLagMeasured means that it is also an estimate.
 	Lag           time.Duration
 	IsLagMeasured bool

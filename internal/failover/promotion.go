@@ -66,7 +66,7 @@ func (t *transition) requirePromotable() error {
 			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.Complete)
 	}
 	if t.IsInstallingRefills {
-		return fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)
+		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
 	}
 	return t.requireCompleteCut()
 }

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -13,6 +14,8 @@ import (
 const (
 	// maxSwitchoverLag is the lag above which a switchover would pause writes for too long.
 	maxSwitchoverLag = time.Second
+	// preferredSwitchoverLag applies while the request may wait, because the lag is part of the pause.
+	preferredSwitchoverLag = 400 * time.Millisecond
 	// switchoverTimeout bounds the primary's drain and, separately, the standby's takeover.
 	switchoverTimeout = 2 * time.Second
 )
@@ -24,18 +27,18 @@ const (
 //	primary: become the standby of that timeline, or resume writes if declined
 
 func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedure, error) {
-	for _, check := range []func() error{t.requirePrimary, t.requireLink, t.requireShardLeaders, t.requireStandby} {
-		if err := check(); err != nil {
-			return nil, err
-		}
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	if err := t.requireLink(); err != nil {
+		return nil, TransientError{err}
 	}
 	if local, remote := t.state.ReplicaCount, t.state.Remote.ReplicaCount; remote < local && !request.Force {
 		return nil, fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
 			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)
 	}
-	// This refusal is last, so that a brief lag does not hide one that needs an operator.
-	if t.Lag > maxSwitchoverLag {
-		return nil, fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
+	if err := cmp.Or(t.requireShardLeaders(), t.requireCurrentStandby()); err != nil {
+		return nil, TransientError{err}
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_SWITCHOVER,
 		fmt.Sprintf("site %q pauses writes, ships its last commits and becomes the standby", t.state.Site))
@@ -43,12 +46,17 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 	return procedure, nil
 }
 
-func (t *transition) requireStandby() error {
+// requireCurrentStandby returns an error unless the standby could take over with a short pause in writes.
+func (t *transition) requireCurrentStandby() error {
 	switch relation, _ := t.compareWithRemote(); {
 	case relation != same || t.state.Remote.Role != wire.Role_ROLE_STANDBY:
 		return errors.New("the other site is not a standby of this timeline")
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
+	case t.Lag > maxSwitchoverLag || t.MayWait && t.Lag > preferredSwitchoverLag:
+		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
+	case t.RemoteUnreadyCount > 0:
+		return fmt.Errorf("%d shards of the standby have no leader or no majority of current replicas", t.RemoteUnreadyCount)
 	default:
 		return nil
 	}

@@ -126,6 +126,7 @@ func (s *simulation) injectLateDiskLosses(p *process) {
 	if len(s.faults.deferredLosses) > 0 {
 		// An operator's request that is still on its way could change the roles.
 		p.sleep(max(reportExpiryTime-(s.now-s.faults.healTime), 0))
+		s.waitUntil(p, "progress of requests", s.checkRequestsAnswered)
 	}
 	for _, loss := range s.faults.deferredLosses {
 		s.waitUntil(p, "progress of repair", func() error { return s.checkRepaired(p, loss) })

@@ -42,6 +42,8 @@ type instance struct {
 	gatewayState *wire.SiteState
 	// pauseCount is the number of faults that pause the process.
 	pauseCount int
+	// pendingRequestCount is the number of the operator's requests that the agent has not answered.
+	pendingRequestCount int
 }
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {

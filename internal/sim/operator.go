@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -16,12 +17,23 @@ func (s *simulation) startProcedure(site string, request *pb.ProcedureRequest) b
 	}
 	request.RequestId = s.random.Uint64() | 1
 	i.machine.logger.Info("requesting a procedure", "request", request)
+	i.pendingRequestCount++
 	i.loops[actor.Agent].Post(func() {
 		i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, err error) {
+			i.pendingRequestCount--
 			i.machine.logger.Info("procedure reply", "procedure", procedure, "error", err)
 		})
 	})
 	return true
+}
+
+func (s *simulation) checkRequestsAnswered() error {
+	for _, m := range s.machines {
+		if m.instance != nil && m.instance.pendingRequestCount > 0 {
+			return fmt.Errorf("node %d has not answered %d requests", m.settings.ID, m.instance.pendingRequestCount)
+		}
+	}
+	return nil
 }
 
 // findSite returns a site whose newest replicated state has one of roles.

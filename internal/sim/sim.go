@@ -65,10 +65,15 @@ type simulation struct {
 // Run executes one seed. Runs share nothing, so they may execute in parallel.
 func Run(options Options) Result { return runScript(options, (*simulation).injectFaults) }
 
-// runScript executes a run whose first phase is injectFaults.
-func runScript(options Options, injectFaults func(*simulation, *process)) (result Result) {
+func newSimulation(options Options) *simulation {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}, faults: newFaultState()}
 	s.logger = s.newLogger()
+	return s
+}
+
+// runScript executes a run whose first phase is injectFaults.
+func runScript(options Options, injectFaults func(*simulation, *process)) (result Result) {
+	s := newSimulation(options)
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:

@@ -16,11 +16,12 @@ import (
 )
 
 var (
-	firstSeed   = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount   = flag.Int("seeds", 0, "the number of seeds of TestSeeds; 0 selects 25 per core, up to 300")
-	maxFailures = flag.Int("max-failures", 10, "the number of failed seeds at which TestSeeds stops")
-	tracedSeed  = flag.Uint64("trace", 0, "run only this seed, and write its log to standard output")
-	messages    = flag.Bool("messages", false, "with -trace, also log every message")
+	firstSeed     = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
+	seedCount     = flag.Int("seeds", 0, "the number of seeds of TestSeeds; 0 selects 25 per core, up to 300")
+	maxFailures   = flag.Int("max-failures", 10, "the number of failed seeds at which TestSeeds stops")
+	tracedSeed    = flag.Uint64("trace", 0, "run only this seed, and write its log to standard output")
+	tracesScripts = flag.Bool("trace-scripts", false, "write the logs of scripted runs to standard output")
+	messages      = flag.Bool("messages", false, "with -trace or -trace-scripts, also log every message")
 )
 
 func TestSeeds(t *testing.T) {

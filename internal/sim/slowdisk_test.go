@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,18 +9,6 @@ import (
 )
 
 const slowWriteLatency = 200 * time.Millisecond
-
-// runScriptOnSeeds runs script as the first phase of several deployments, which then get all usual checks.
-func runScriptOnSeeds(t *testing.T, script func(*simulation, *process)) {
-	for seed := range uint64(6) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			if violation := runScript(Options{Seed: seed}, script).Violation; violation != nil {
-				t.Fatal(violation)
-			}
-		})
-	}
-}
 
 func (m *machine) getStatus() *pb.SiteStatus { return m.instance.node.Agent.GetStatus() }
 

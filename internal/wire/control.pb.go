@@ -573,6 +573,8 @@ type Beacon struct {
 	EpochCeiling uint64                 `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// Sometimes set.
 	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+	// From a standby: the shards without a leader in the current Mode, or without a majority of current replicas.
+	UnreadyShardCount uint32 `protobuf:"varint,6,opt,name=unready_shard_count,json=unreadyShardCount,proto3" json:"unready_shard_count,omitempty"`
 	// All nodes of the sender's site are idle.
 	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -642,6 +644,13 @@ func (x *Beacon) GetDetails() *BeaconDetails {
 		return x.Details
 	}
 	return nil
+}
+
+func (x *Beacon) GetUnreadyShardCount() uint32 {
+	if x != nil {
+		return x.UnreadyShardCount
+	}
+	return 0
 }
 
 func (x *Beacon) GetIdle() bool {
@@ -1097,7 +1106,9 @@ type ProcedureCall struct {
 	state   protoimpl.MessageState       `protogen:"open.v1"`
 	Request *plimsollv1.ProcedureRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	// A call that was delayed across a change of Mode is ignored.
-	ModeVersion   uint64 `protobuf:"varint,2,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	ModeVersion uint64 `protobuf:"varint,2,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
+	// The caller prefers waiting to a refusal whose cause can end without an operator.
+	MayWait       bool `protobuf:"varint,3,opt,name=may_wait,json=mayWait,proto3" json:"may_wait,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,10 +1157,18 @@ func (x *ProcedureCall) GetModeVersion() uint64 {
 	return 0
 }
 
+func (x *ProcedureCall) GetMayWait() bool {
+	if x != nil {
+		return x.MayWait
+	}
+	return false
+}
+
 type ProcedureReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Procedure     *plimsollv1.Procedure  `protobuf:"bytes,2,opt,name=procedure,proto3" json:"procedure,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"fixed64,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// Absent if the call is waiting, and must be repeated.
+	Procedure     *plimsollv1.Procedure `protobuf:"bytes,2,opt,name=procedure,proto3" json:"procedure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1241,13 +1260,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xfc\x01\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xac\x02\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x127\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
-	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12\x12\n" +
+	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
+	"\x13unready_shard_count\x18\x06 \x01(\rR\x11unreadyShardCount\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xdb\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
@@ -1286,10 +1306,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vchunk_count\x18\x06 \x01(\rR\n" +
 	"chunkCount\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
-	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\"k\n" +
+	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\"\x86\x01\n" +
 	"\rProcedureCall\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.plimsoll.v1.ProcedureRequestR\arequest\x12!\n" +
-	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\"e\n" +
+	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\x12\x19\n" +
+	"\bmay_wait\x18\x03 \x01(\bR\amayWait\"e\n" +
 	"\x0eProcedureReply\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x06R\trequestId\x124\n" +

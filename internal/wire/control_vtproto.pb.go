@@ -173,6 +173,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.Progress = m.Progress.CloneVT()
 	r.EpochCeiling = m.EpochCeiling
 	r.Details = m.Details.CloneVT()
+	r.UnreadyShardCount = m.UnreadyShardCount
 	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -345,6 +346,7 @@ func (m *ProcedureCall) CloneVT() *ProcedureCall {
 	}
 	r := new(ProcedureCall)
 	r.ModeVersion = m.ModeVersion
+	r.MayWait = m.MayWait
 	if rhs := m.Request; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *plimsollv1.ProcedureRequest
@@ -867,6 +869,11 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.UnreadyShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadyShardCount))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Details != nil {
 		size, err := m.Details.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1327,6 +1334,16 @@ func (m *ProcedureCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayWait {
+		i--
+		if m.MayWait {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ModeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModeVersion))
 		i--
@@ -1609,6 +1626,9 @@ func (m *Beacon) SizeVT() (n int) {
 		l = m.Details.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.UnreadyShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadyShardCount))
+	}
 	if m.Idle {
 		n += 3
 	}
@@ -1788,6 +1808,9 @@ func (m *ProcedureCall) SizeVT() (n int) {
 	}
 	if m.ModeVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
+	}
+	if m.MayWait {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3077,6 +3100,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyShardCount", wireType)
+			}
+			m.UnreadyShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadyShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -4107,6 +4149,26 @@ func (m *ProcedureCall) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5496,6 +5558,25 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyShardCount", wireType)
+			}
+			m.UnreadyShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreadyShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -6524,6 +6605,26 @@ func (m *ProcedureCall) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayWait", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayWait = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
