@@ -132,3 +132,29 @@ func TestWaitForRetryTokenEndsWithContextRetryTimeoutOrClose(t *testing.T) {
 	requireEqual(t, "the error matches context.Canceled", errors.Is(requireErrorKind(t, err, ErrThrottled), context.Canceled), true)
 	_ = requireErrorKind(t, failWhileWaiting(func(context.CancelFunc) { _ = db.Close() }), ErrClosed)
 }
+
+func TestRetriesOfFullLockQueueHaveTheirOwnBound(t *testing.T) {
+	key, refusalCount := []byte("hot"), 0
+	cluster, db := startScriptedClient(t, func(_ *fakeNode, request *pb.Request) *pb.Response {
+		if !isGet(request) || request.Get.Unlock || refusalCount == 0 {
+			return nil
+		}
+		refusalCount--
+		return &pb.Response{Error: &pb.Error{Code: pb.Error_THROTTLED, Key: key}}
+	})
+	updateAfterRefusals := func(count int) error {
+		cluster.modify(func() { refusalCount = count })
+		return db.Update(newTestContext(t), func(txn *Txn) error {
+			_, err := txn.GetForUpdate(key)
+			return err
+		})
+	}
+	// No tick refills this debt within the test's timeout.
+	setRetryTokenCount(db, -1<<40)
+	db.pool.lockRetryCount.Store(maxLockRetryCount - 1)
+	requireNoError(t, updateAfterRefusals(3))
+
+	db.pool.lockRetryCount.Add(1)
+	requireEqual(t, "Key", requireErrorKind(t, updateAfterRefusals(1), ErrThrottled).Key, key)
+	requireEqual(t, "lockRetryCount", db.pool.lockRetryCount.Load(), maxLockRetryCount)
+}

@@ -19,7 +19,7 @@ var (
 	ErrConflict = errors.New("transaction conflict")
 	// ErrConditionFailed reports that a condition or the bounds of an Add did not hold for Error.Key.
 	ErrConditionFailed = errors.New("condition failed")
-	// ErrThrottled reports overload, standby lag or low disk space.
+	// ErrThrottled reports overload, standby lag or low disk space, or a full lock queue on Error.Key.
 	ErrThrottled = errors.New("throttled")
 	// ErrSnapshotExpired reports a read point that is too old or of another timeline.
 	ErrSnapshotExpired = errors.New("snapshot expired")
@@ -82,6 +82,9 @@ func (e *Error) Unwrap() []error {
 }
 
 func (e *Error) is(kind error) bool { return errors.Is(e.Kind, kind) }
+
+// isLockQueueFull tells the overload of one row from that of a node or site.
+func (e *Error) isLockQueueFull() bool { return e.is(ErrThrottled) && len(e.Key) > 0 }
 
 // asError converts e without creating a non-nil interface that holds a nil pointer.
 func (e *Error) asError() error {

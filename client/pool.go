@@ -47,7 +47,9 @@ type pool struct {
 	routeWaiterCount atomic.Int64
 	routeWaiters     routeWaiters
 	retryBudget      retryBudget
-	sendLimiter      *wakeup.Limiter
+	// lockRetryCount is the number of operations in a backoff after a full lock queue.
+	lockRetryCount atomic.Int64
+	sendLimiter    *wakeup.Limiter
 
 	mutex        sync.Mutex
 	nodes        map[string]*node

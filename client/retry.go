@@ -15,6 +15,11 @@ const (
 	minThrottledBackoff   = 10 * time.Millisecond
 	maxThrottledBackoff   = 500 * time.Millisecond
 
+	// maxLockRetryCount bounds a Client's operations that wait to retry a full lock queue.
+	// Beyond a row's capacity nearly all of them fail anyway. Kept until their deadlines,
+	// they would use up the caller's concurrency, which stops the other rows too.
+	maxLockRetryCount = 1024
+
 	// maxExpiredRetries stops a transaction that always outlives its snapshot.
 	maxExpiredRetries = 3
 )
@@ -39,10 +44,12 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 		// The previous failure explains why the context ran out.
 		failure = r.lastFailure
 	}
-	if r.hasToken && failure.is(ErrThrottled) {
+	// A hot row must not spend the budget that the other rows need after a node failure.
+	isOverload := failure.is(ErrThrottled) && !failure.isLockQueueFull()
+	if r.hasToken && isOverload {
 		r.client.pool.retryBudget.recordRefusedRetry()
 	}
-	r.lastFailure, r.hasToken = failure, failure.is(ErrThrottled) && !r.unlimited
+	r.lastFailure, r.hasToken = failure, isOverload && !r.unlimited
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstFailureTime = time.Now()
 	}
@@ -52,6 +59,12 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 	}
 	if ctx.Err() == nil && r.isExhausted(ctx) {
 		return failure
+	}
+	if failure.isLockQueueFull() {
+		defer r.client.pool.lockRetryCount.Add(-1)
+		if r.client.pool.lockRetryCount.Add(1) > maxLockRetryCount {
+			return failure
+		}
 	}
 	mayRetry := sleep(ctx, delay) && (!r.hasToken || r.acquireToken(ctx))
 	if ctx.Err() == nil && r.client.pool.ctx.Err() != nil {

@@ -95,7 +95,8 @@ func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false
 // snapshot moves to after the grant, unless it has scanned or read more than 64
 // keys. If it already holds a lock and key is contended, it is retried with key locked first.
 // A queue that would take over 2 seconds, or half the time to the context's
-// deadline, is not joined: the request is throttled and retried.
+// deadline, is not joined: the request is throttled and retried, unless 1,024
+// of the Client's transactions already wait for such a retry.
 func (t *Txn) GetForUpdate(key []byte) (Value, error) {
 	if t.locks == nil {
 		return Value{}, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate"))

@@ -193,7 +193,8 @@ const (
 	Error_CONFLICT Error_Code = 1
 	// A condition or the bounds of an ADD did not hold.
 	Error_CONDITION_FAILED Error_Code = 2
-	// Overload, standby lag or low disk space. Retry after a backoff.
+	// Overload, standby lag or low disk space. Retry after a backoff. With key,
+	// only the lock queue of that key is overloaded.
 	Error_THROTTLED Error_Code = 3
 	// The read point or transaction ID is too old, or of another timeline.
 	Error_SNAPSHOT_EXPIRED Error_Code = 4

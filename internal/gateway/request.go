@@ -83,7 +83,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	}
 	g.cancelRequest(request)
 	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {
-		g.finishCall(request.call, convertFailure(result.Failure, nil))
+		g.finishCall(request.call, convertFailure(result.Failure, result.FailedKey))
 		return
 	}
 	request.call.operation.(resultHandler).handleResult(g, request, result)

@@ -104,8 +104,9 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
 		}
 		// Within one Get all owners lock in the same order, so priority cannot deadlock.
 		hasPriority := request.HasPriority || len(keys)-i < len(request.Keys)
-		if failure := l.checkQueue(request, key, hasPriority); failure != wire.Failure_FAILURE_NONE {
-			l.replica.worker.reject(from, request, failure)
+		if refusal := l.checkQueue(request, key, hasPriority); refusal != nil {
+			refusal.Shard, refusal.RequestId = request.Shard, request.RequestId
+			l.env.Send(from, refusal)
 			return
 		}
 		wait := &advisoryWait{lockRequest: received}
@@ -130,16 +131,16 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
 	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-// checkQueue returns the reason why request may not join the queue of key.
-func (l *leader) checkQueue(request *wire.Lock, key []byte, hasPriority bool) wire.Failure {
+// checkQueue returns the refusal of request, or nil if it may join the queue of key.
+func (l *leader) checkQueue(request *wire.Lock, key []byte, hasPriority bool) *wire.ReadResult {
 	maxWait := min(cmp.Or(time.Duration(request.MaxWaitMs)*time.Millisecond, maxQueueWait), maxQueueWait)
 	switch {
 	case request.HoldsLocks && l.advisory.CountWaiters(key) >= maxBoundedQueueLength:
-		return wire.Failure_FAILURE_CONFLICT
+		return &wire.ReadResult{Failure: wire.Failure_FAILURE_CONFLICT}
 	case !request.HoldsLocks && !hasPriority && l.advisory.EstimateWait(key) > maxWait:
-		return wire.Failure_FAILURE_LOCK_QUEUE_FULL
+		return &wire.ReadResult{Failure: wire.Failure_FAILURE_LOCK_QUEUE_FULL, FailedKey: key}
 	}
-	return wire.Failure_FAILURE_NONE
+	return nil
 }
 
 // deferResumption counts a waiter, and returns a function that schedules resume,

@@ -68,7 +68,9 @@ func TestQueueThatTakesTooLongIsNotJoined(t *testing.T) {
 	c.lockKey(leader, &wire.Lock{Owner: 22, HasPriority: true})
 	c.requireNoResult()
 	c.lockKey(leader, &wire.Lock{Owner: 23, MaxWaitMs: 60_000})
-	c.requireLockAnswer(23, queueFull)
+	if result := take[*wire.ReadResult](c); result.GetFailure() != queueFull || string(result.FailedKey) != "key" {
+		t.Fatalf(`the answer is {%v}, expected %v for "key"`, result, queueFull)
+	}
 }
 
 func TestBlindAddRunsBetweenTwoOwnersAndNextOwnerReadsIt(t *testing.T) {

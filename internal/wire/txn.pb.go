@@ -374,8 +374,10 @@ type ReadResult struct {
 	Timestamp        uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	LeaderToken      uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	HasPendingWrites bool   `protobuf:"varint,9,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With FAILURE_LOCK_QUEUE_FULL: the key of that queue.
+	FailedKey     []byte `protobuf:"bytes,10,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResult) Reset() {
@@ -469,6 +471,13 @@ func (x *ReadResult) GetHasPendingWrites() bool {
 		return x.HasPendingWrites
 	}
 	return false
+}
+
+func (x *ReadResult) GetFailedKey() []byte {
+	if x != nil {
+		return x.FailedKey
+	}
+	return nil
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
@@ -1531,7 +1540,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
-	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xcf\x02\n" +
+	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xee\x02\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1543,7 +1552,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\bnext_key\x18\x06 \x01(\fR\anextKey\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x12!\n" +
 	"\fleader_token\x18\b \x01(\x06R\vleaderToken\x12,\n" +
-	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\"\x8a\x02\n" +
+	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\x12\x1d\n" +
+	"\n" +
+	"failed_key\x18\n" +
+	" \x01(\fR\tfailedKey\"\x8a\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
