@@ -61,7 +61,7 @@ so the budget fell far below zero and recovered at 500 a second. Refusals can no
 the next such run the full rate returned in the second after the first commit.
 
 A returning node stalls its shards for 0.7 to 0.8 s about 6 s after its start, which is longer than its death did.
-I suspect that it takes its leaderships back with a cold heap and cache. That is neither shown nor fixed.
+I suspected a cold heap and cache. The cause was [the index of the delta](returning-node.md), and it is fixed.
 
 ## 36 + 12 machines
 

@@ -34,6 +34,8 @@ type leaderState struct {
 	// heartbeatCount numbers the heartbeats, and answeredHeartbeats has its value at each follower's last answer.
 	heartbeatCount     int
 	answeredHeartbeats map[uint64]int
+	// declines has whether each follower's last answer declined the leadership.
+	declines map[uint64]bool
 	// previousApplied is the applied index at the previous heartbeat.
 	previousApplied uint64
 	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
@@ -107,6 +109,7 @@ func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
 		delete(r.leader.answeredHeartbeats, response.From)
 	} else if r.isRaftLeader() {
 		r.leader.answeredHeartbeats[response.From] = r.leader.heartbeatCount
+		r.leader.declines[response.From] = response.DeclinesLeadership
 	}
 }
 
@@ -129,7 +132,7 @@ func (r *Replica) ListCurrentVoters() (nodes []uint32) {
 }
 
 // maybeTransferLeadership hands over to the most preferred follower that has
-// kept up, if it is preferred to this replica, this node is draining, or this
+// kept up, if it is preferred to this replica and ready, this node is draining, or this
 // replica has lost its state.
 func (r *Replica) maybeTransferLeadership() {
 	now, isDraining := r.host.env.Now(), !r.host.canLead(r.host.self) || r.lacksState
@@ -139,7 +142,7 @@ func (r *Replica) maybeTransferLeadership() {
 	target := raft.None
 	for _, follower := range r.leader.synchronized {
 		isEligible := slices.Contains(r.applied.Voters, follower.id) && r.mayHandOverTo(follower.id) &&
-			(isDraining || r.hasKeptUp(follower.id, rebalanceDelay) && r.getPlacementRank(follower.id) < r.getPlacementRank(r.id))
+			(isDraining || r.isPreferredSuccessor(follower.id) && r.hasKeptUp(follower.id, rebalanceDelay) && !r.leader.declines[follower.id])
 		if isEligible && (target == raft.None || r.isPreferred(follower.id, target)) {
 			target = follower.id
 		}

@@ -155,6 +155,9 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 		if r.status.Lead == message.From {
 			r.recordLeaderContact()
 		}
+		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
+			r.offer.isOffered = message.OffersLeadership
+		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp {
 			r.recordHeartbeatResponse(message)
@@ -191,5 +194,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp && (r.lacksState || r.check != nil && r.check.isSuspect) {
 		message.Reject = new(true)
 	}
-	r.host.env.Send(NodeOfReplica(message.GetTo()), encodeRaftMessage(r.group, message))
+	encoded := encodeRaftMessage(r.group, message)
+	r.addOfferFields(encoded)
+	r.host.env.Send(NodeOfReplica(encoded.To), encoded)
 }

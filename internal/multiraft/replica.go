@@ -67,6 +67,7 @@ type Replica struct {
 	retention    retentionState
 	election     electionState
 	leader       leaderState
+	offer        offerState
 	confirmation confirmationState
 
 	// mustSendProbes is set when the library may have produced an empty append
@@ -214,7 +215,7 @@ func (r *Replica) refreshStatus() {
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
-		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval, answeredHeartbeats: map[uint64]int{}}
+		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval, answeredHeartbeats: map[uint64]int{}, declines: map[uint64]bool{}}
 		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
 	r.markDirty()

@@ -69,6 +69,11 @@ type testCluster struct {
 // newCluster starts a primary on nodes 1 to 3 and a standby on nodes 4 to 6,
 // of which standbyReplicaCount hold the shard.
 func newCluster(t *testing.T, standbyReplicaCount int) *testCluster {
+	return newClusterWithShards(t, standbyReplicaCount, 1)
+}
+
+// newClusterWithShards places all shards alike. Reports and requests are those of shard 0, unless a test says otherwise.
+func newClusterWithShards(t *testing.T, standbyReplicaCount, shardCount int) *testCluster {
 	c := &testCluster{t: t, epoch: 1, memoryBytes: 64 << 20}
 	var members []*wire.Member
 	for id := range uint32(6) {
@@ -77,7 +82,7 @@ func newCluster(t *testing.T, standbyReplicaCount int) *testCluster {
 	newSite := func(name string, role wire.Role, ids []uint32, replicaCount int) *testSite {
 		site := &testSite{progress: &wire.SiteProgress{Timeline: firstTimeline}, state: &wire.SiteState{
 			Site: name, Members: members, Mode: &wire.Mode{Version: 1, Role: role, Timeline: firstTimeline},
-			Timelines: []*wire.Timeline{{Id: firstTimeline}}, Shards: []*wire.Placement{{Nodes: ids[:replicaCount]}},
+			Timelines: []*wire.Timeline{{Id: firstTimeline}}, Shards: slices.Repeat([]*wire.Placement{{Nodes: ids[:replicaCount]}}, shardCount),
 		}}
 		for _, id := range ids {
 			n := &testNode{id: kv.NodeID(id), site: site, log: memlog.New(), engine: membase.NewEngine()}
@@ -207,7 +212,9 @@ func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) 
 			})
 		}
 	case *wire.ShardReports:
-		from.report, from.reportAt = message.Reports[0], c.now
+		if report := message.Reports[0]; report.Shard == 0 {
+			from.report, from.reportAt = report, c.now
+		}
 	case *wire.Leaders:
 	case *wire.InDoubt:
 		c.inbox = append(c.inbox, message)

@@ -74,6 +74,7 @@ type Worker struct {
 	reporting reportingState
 	published publishedStats
 	budgets   budgets
+	takeover  takeoverState
 	diffPacer rowdiff.Pacer
 	digests   []pendingDigest
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
@@ -236,6 +237,7 @@ func (w *Worker) Tick() {
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
 	w.divideRowCache()
+	w.paceTakeovers()
 	for _, r := range w.replicas {
 		r.expirePins()
 		r.tickCatchUp()

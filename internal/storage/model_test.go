@@ -56,7 +56,7 @@ func TestStoreMatchesModel(t *testing.T) {
 				"checkpoint": model.stepCheckpoint, "checkpointAgain": model.stepCheckpoint,
 				"read": model.checkRead, "readAll": model.checkAllReads, "changes": model.checkChanges,
 				"load": model.beginLoad, "scan": model.beginScan, "pin": model.beginPin,
-				"job": model.finishJob, "disrupt": model.disrupt,
+				"index": model.checkIndexBuild, "job": model.finishJob, "disrupt": model.disrupt,
 			}
 			// Long sequences are needed to span several checkpoints.
 			for range 8 {
@@ -231,6 +231,20 @@ func (model *storeModel) beginLoad(t *rapid.T) {
 			model.lastLoad = load
 		})
 	})
+}
+
+func (model *storeModel) checkIndexBuild(t *rapid.T) {
+	// A store that has served a read already has its index.
+	if rapid.Bool().Draw(t, "reopens") {
+		model.reopen(t)
+	}
+	build := model.store.BeginIndexBuild()
+	for range rapid.IntRange(0, 4).Draw(t, "concurrentStepCount") {
+		rapid.SampledFrom([]func(*rapid.T){model.applyMany, model.stepCheckpoint, model.disrupt}).Draw(t, "step")(t)
+	}
+	build.Run()
+	model.store.FinishIndexBuild(build)
+	model.checkAllReads(t)
 }
 
 func (model *storeModel) beginScan(t *rapid.T) {

@@ -41,12 +41,14 @@ type Store struct {
 	view                *sharedView
 	checkpointTimestamp kv.Timestamp
 	delta               delta
-	// versions is built by the first point read, and dropped after a checkpoint
+	// versions is built by an IndexBuild or the first point read, and dropped after a checkpoint
 	// interval without one, so followers do not pay for it.
 	versions     *versionIndex
 	versionsUsed bool
-	cache        *rowCache
-	filter       keyFilter
+	// indexBuild is the running build whose segments are still the delta's, or nil.
+	indexBuild *IndexBuild
+	cache      *rowCache
+	filter     keyFilter
 }
 
 // Open returns a Store over base and all metadata, ascending by Key. It blocks.
@@ -132,7 +134,7 @@ func (s *Store) Rollback(to kv.Timestamp) []kv.Commit {
 		return nil
 	}
 	s.delta.truncate(to)
-	s.versions = nil
+	s.versions, s.indexBuild = nil, nil
 	return removed
 }
 

@@ -48,13 +48,18 @@ func newVersionIndex(d *delta, after kv.Timestamp) *versionIndex {
 			}
 		}
 		index.newest.prefetch(hashes)
-		for commit, end := range readCommits(segment.data, 0) {
-			if commit.Timestamp > after {
-				index.addCommit(commit, newLocation(d.firstSegmentNumber+position, end))
-			}
-		}
+		index.addSegment(position, 0, after)
 	}
 	return index
+}
+
+// addSegment indexes the commits above after in the delta's segment at position, from the offset start.
+func (index *versionIndex) addSegment(position, start int, after kv.Timestamp) {
+	for commit, end := range readCommits(index.delta.segments[position].data, start) {
+		if commit.Timestamp > after {
+			index.addCommit(commit, newLocation(index.delta.firstSegmentNumber+position, end))
+		}
+	}
 }
 
 // addCommit indexes commit, whose copy in the delta ends at end.

@@ -37,9 +37,13 @@ type Raft struct {
 	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
 	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	// The first entry has the index that follows the index field.
-	Entries       []*RaftEntry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Entries []*RaftEntry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
+	// A heartbeat says that the leader intends to hand over to its recipient.
+	OffersLeadership bool `protobuf:"varint,13,opt,name=offers_leadership,json=offersLeadership,proto3" json:"offers_leadership,omitempty"`
+	// A heartbeat's response says that its sender is not ready to lead.
+	DeclinesLeadership bool `protobuf:"varint,14,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Raft) Reset() {
@@ -154,6 +158,20 @@ func (x *Raft) GetEntries() []*RaftEntry {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *Raft) GetOffersLeadership() bool {
+	if x != nil {
+		return x.OffersLeadership
+	}
+	return false
+}
+
+func (x *Raft) GetDeclinesLeadership() bool {
+	if x != nil {
+		return x.DeclinesLeadership
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -889,7 +907,7 @@ var File_internal_wire_raft_proto protoreflect.FileDescriptor
 
 const file_internal_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/raft.proto\x12\rplimsoll.wire\"\xb8\x02\n" +
+	"\x18internal/wire/raft.proto\x12\rplimsoll.wire\"\x96\x03\n" +
 	"\x04Raft\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -904,7 +922,9 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\v \x01(\fR\acontext\x122\n" +
-	"\aentries\x18\f \x03(\v2\x18.plimsoll.wire.RaftEntryR\aentries\"G\n" +
+	"\aentries\x18\f \x03(\v2\x18.plimsoll.wire.RaftEntryR\aentries\x12+\n" +
+	"\x11offers_leadership\x18\r \x01(\bR\x10offersLeadership\x12/\n" +
+	"\x13declines_leadership\x18\x0e \x01(\bR\x12declinesLeadership\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
