@@ -70,15 +70,12 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 }
 
 // prepare sends the prepares if the commit is admitted. It first waits for every
-// participant to have a leader: a prepare that cannot be decided holds locks and
-// the watermark, and a call that has sent none can fail with a definite error.
+// participant to have a leader and room in its window: a prepare that cannot be decided
+// holds locks and the watermark, and a call that has sent none can fail with a definite error.
 func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 	t := &commit.transaction
-	for index := range t.participants {
-		if route := &g.router.routes[t.participants[index].shard]; !route.isActive {
-			route.waiters.pushBack(&call.waitLink, call)
-			return
-		}
+	if g.waitForRoutes(call, t) {
+		return
 	}
 	if g.isAwaitingFirstMeasurement() {
 		g.lagWaiters.pushBack(&call.waitLink, call)
@@ -102,7 +99,7 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 			g.heldCalls.schedule(&call.timeoutLink, call, g.env.Now())
 		}
 	}
-	t.timeline, t.mayDecide = g.getTimeline(), true
+	t.timeline, t.mayDecide, t.prepareTime = g.getTimeline(), true, g.env.Now()
 	t.addWaiter(call)
 	g.transactions[t.id] = t
 	g.preparing.schedule(&t.link, t, g.env.Now())
@@ -114,7 +111,9 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
 			prepare.LeaderToken = binding.GetLeaderToken()
 		}
-		if p := &t.participants[index]; !commit.isEarly || !p.isLate {
+		p := &t.participants[index]
+		g.enterWindow(p)
+		if !commit.isEarly || !p.isLate {
 			g.router.startExchange(&p.exchange, prepare)
 		}
 	}

@@ -77,6 +77,8 @@ type Gateway struct {
 	backlog  backlogLimiter
 	overload overloadLimiter
 
+	windowSchedule windowSchedule
+
 	// Every unfinished call is in one of these queues.
 	calls, pinCalls, digestCalls, heldCalls timeoutQueue[Call]
 	// Calls that wait for the standby's cut to rise, and commits that wait for the lag to fall.
@@ -167,6 +169,7 @@ func (g *Gateway) Tick() {
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
+	g.tickWindows()
 	g.router.retransmitExpired()
 	g.tickAdmission()
 	g.overload.adjustLimit(now)

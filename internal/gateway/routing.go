@@ -13,6 +13,8 @@ import (
 const (
 	// retransmitTimeout covers lost messages. A leader change does not wait for it.
 	retransmitTimeout = 200 * time.Millisecond
+	// No message is repeated until it is this many times as old as its shard's latency.
+	retransmitLatencyFactor = 2
 	// maxRetransmitBackoff is the longest interval, in multiples of retransmitTimeout.
 	maxRetransmitBackoff = 8
 	// announcementLifetime is how long a leader's term excludes lower ones. Terms
@@ -48,8 +50,9 @@ type route struct {
 	noticedSequence uint64
 	// exchanges is ordered by retransmission deadline.
 	exchanges list[exchange]
-	// waiters are commits that send no prepare while the route is inactive.
+	// waiters are commits that send no prepare while the route is inactive or window is full.
 	waiters list[Call]
+	window  prepareWindow
 }
 
 // router delivers exchanges to shard leaders.
@@ -110,10 +113,11 @@ func (r *router) listReplicas(shard kv.ShardID) []uint32 {
 func (r *router) retransmitExpired() {
 	now := r.env.Now()
 	for shard := range r.routes {
-		exchanges := &r.routes[shard].exchanges
+		exchanges, minAge := &r.routes[shard].exchanges, retransmitLatencyFactor*r.routes[shard].window.latency
 		for e := exchanges.popExpired(now); e != nil; e = exchanges.popExpired(now) {
 			e.timeoutCount++
-			if bits.OnesCount(e.timeoutCount) == 1 || e.timeoutCount%maxRetransmitBackoff == 0 {
+			isDue := bits.OnesCount(e.timeoutCount) == 1 || e.timeoutCount%maxRetransmitBackoff == 0
+			if isDue && time.Duration(e.timeoutCount)*retransmitTimeout >= minAge {
 				r.transmit(e)
 			}
 			r.scheduleRetransmission(e)
@@ -144,7 +148,8 @@ func (g *Gateway) activateRoute(shard kv.ShardID) {
 	route := &g.router.routes[shard]
 	route.isActive, g.isTopologyStale = true, true
 	route.exchanges.drain(func(e *exchange) { g.router.startExchange(e, e.message) })
-	route.waiters.drain(func(call *Call) { call.operation.resume(g, call) })
+	route.window.reset()
+	g.resumeRouteWaiters(shard)
 }
 
 // invalidateRoute records that node does not serve as the leader of shard.

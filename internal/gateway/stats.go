@@ -17,7 +17,7 @@ type Stats struct {
 	// ErrorCounts is indexed by pb.Error_Code.
 	ErrorCounts [pb.Error_PERMISSION_DENIED + 1]atomic.Uint64
 	// THROTTLED replies, by cause.
-	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount atomic.Uint64
+	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount, ShardRefusalCount atomic.Uint64
 	// ResolutionCount counts transactions that were decided for a wire.InDoubt or a Resolve call.
 	ResolutionCount atomic.Uint64
 	// HeldCount counts the commits of HoldCommits that every participant has prepared.

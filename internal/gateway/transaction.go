@@ -15,6 +15,8 @@ const (
 	prepareTimeout = 2 * time.Second
 	// queryTimeout is how long queries are repeated before the outcome is reported as unknown.
 	queryTimeout = 2 * time.Second
+	// resolutionLatencyFactor covers a shard's backlog for the prepare and for the decision, with a margin.
+	resolutionLatencyFactor = 3
 )
 
 // transaction collects the votes for one ID. Coordinating and resolving differ
@@ -26,6 +28,8 @@ type transaction struct {
 	id           kv.TxnID
 	timeline     uint64
 	participants []participant
+	// prepareTime is when this gateway sent the prepares, if it did.
+	prepareTime time.Duration
 	// waiters are the calls that get the outcome.
 	waiters list[Call]
 
@@ -44,6 +48,8 @@ type participant struct {
 	vote  kv.Timestamp
 	// isLate keeps the prepare back until a fresh epoch has arrived, even if the others are sent early.
 	isLate bool
+	// isInWindow means that the shard's prepareWindow counts this participant as pending.
+	isInWindow bool
 }
 
 // outcome has either a commit timestamp or an error. Any error but OUTCOME_UNKNOWN means aborted.
@@ -104,7 +110,7 @@ func (g *Gateway) sendQueries(t *transaction) {
 
 func (g *Gateway) handleInDoubt(inDoubt *wire.InDoubt) {
 	running := g.transactions[inDoubt.TxnID()]
-	if running != nil && running.mayDecide {
+	if running != nil && running.mayDecide || g.isExplainedByBacklog(inDoubt) {
 		return
 	}
 	t := &transaction{id: inDoubt.TxnID(), mayDecide: true}
@@ -114,6 +120,20 @@ func (g *Gateway) handleInDoubt(inDoubt *wire.InDoubt) {
 		g.removeTransaction(running)
 	}
 	g.startResolution(t, inDoubt.Timeline)
+}
+
+// isExplainedByBacklog reports whether a live coordinator is probably still waiting for
+// a busy participant. Queries would add to that one's work, and could abort the transaction.
+func (g *Gateway) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
+	if inDoubt.AgeWithLiveCoordinator == 0 {
+		return false
+	}
+	for shard := range kv.ShardList(inDoubt.Participants).All() {
+		if time.Duration(inDoubt.AgeWithLiveCoordinator) < resolutionLatencyFactor*g.router.routes[shard].window.latency {
+			return true
+		}
+	}
+	return false
 }
 
 func (g *Gateway) handleVote(from kv.NodeID, vote *wire.Vote) {
@@ -133,12 +153,13 @@ func (g *Gateway) handleVote(from kv.NodeID, vote *wire.Vote) {
 		p.state = vote.State
 		g.decide(t, outcome{err: convertFailure(cmp.Or(vote.Failure, t.defaultFailure), vote.Key)})
 	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
-		p.stop()
 		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
+		g.stopParticipant(t, p)
 		g.countVotes(t)
 	default:
 		g.handleMissingVote(from, t, p, vote.Failure)
 	}
+	g.resumeRouteWaiters(p.shard)
 }
 
 // countVotes acts once every participant is prepared or has forgotten the ID.
@@ -197,6 +218,8 @@ func (g *Gateway) handleMissingVote(from kv.NodeID, t *transaction, p *participa
 func (g *Gateway) decide(t *transaction, result outcome) {
 	if t.link.list == &g.querying.list {
 		g.stats.ResolutionCount.Add(1)
+	} else {
+		g.windowSchedule.recordLatency(g.env.Now() - t.prepareTime)
 	}
 	if t.mayDecide && len(t.participants) > 1 {
 		decisions := make([]wire.Decide, len(t.participants))
@@ -224,7 +247,7 @@ func (g *Gateway) reportOutcome(t *transaction, result outcome) {
 func (g *Gateway) removeTransaction(t *transaction) {
 	t.link.unlink()
 	for index := range t.participants {
-		t.participants[index].stop()
+		g.stopParticipant(t, &t.participants[index])
 	}
 	delete(g.transactions, t.id)
 }

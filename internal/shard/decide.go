@@ -89,12 +89,16 @@ func (l *leader) sweepInDoubt() {
 	w, now := l.replica.worker, l.env.Now()
 	for prepare := range l.replica.state.ListPrepares() {
 		t := l.transactions[prepare.ID]
-		isOrphaned := !t.isReported && w.host.IsDead(t.coordinator)
+		isOrphaned := t.reportCount == 0 && w.host.IsDead(t.coordinator)
 		if t.phase != phasePrepared || now < t.resolveAt && !isOrphaned {
 			continue
 		}
-		t.isReported, t.resolveAt = true, now+resolutionDelay
-		w.env.Send(w.config.Node, &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Participants: prepare.Participants, Timeline: l.replica.state.Mode().Timeline})
+		t.reportCount, t.resolveAt = t.reportCount+1, now+resolutionDelay
+		report := &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Participants: prepare.Participants, Timeline: l.replica.state.Mode().Timeline}
+		if t.coordinator != 0 && !w.host.IsDead(t.coordinator) {
+			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(resolutionDelay)
+		}
+		w.env.Send(w.config.Node, report)
 	}
 }
 

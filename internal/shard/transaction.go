@@ -49,8 +49,8 @@ type transaction struct {
 	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.
 	epochSequence uint64
 	// resolveAt is when a prepared transaction is next reported as in doubt.
-	resolveAt  time.Duration
-	isReported bool
+	resolveAt   time.Duration
+	reportCount int32
 	// isUnresolvable means that every other participant is prepared or destroyed.
 	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.

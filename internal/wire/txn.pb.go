@@ -1252,13 +1252,15 @@ func (x *Decide) GetUnresolvable() bool {
 // InDoubt asks the local gateway to resolve a prepared transaction. It is
 // repeated until the decision arrives.
 type InDoubt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	IdHigh        uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
-	IdLow         uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
-	Participants  []byte                 `protobuf:"bytes,3,opt,name=participants,proto3" json:"participants,omitempty"`
-	Timeline      uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	IdHigh       uint64                 `protobuf:"fixed64,1,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
+	IdLow        uint64                 `protobuf:"fixed64,2,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
+	Participants []byte                 `protobuf:"bytes,3,opt,name=participants,proto3" json:"participants,omitempty"`
+	Timeline     uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// A lower bound of the vote's age in nanoseconds. It is zero if the coordinator is dead or unknown.
+	AgeWithLiveCoordinator int64 `protobuf:"varint,5,opt,name=age_with_live_coordinator,json=ageWithLiveCoordinator,proto3" json:"age_with_live_coordinator,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *InDoubt) Reset() {
@@ -1315,6 +1317,13 @@ func (x *InDoubt) GetParticipants() []byte {
 func (x *InDoubt) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
+	}
+	return 0
+}
+
+func (x *InDoubt) GetAgeWithLiveCoordinator() int64 {
+	if x != nil {
+		return x.AgeWithLiveCoordinator
 	}
 	return 0
 }
@@ -1629,12 +1638,13 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\"\n" +
-	"\funresolvable\x18\x05 \x01(\bR\funresolvable\"y\n" +
+	"\funresolvable\x18\x05 \x01(\bR\funresolvable\"\xb4\x01\n" +
 	"\aInDoubt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline\"7\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
+	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\"7\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\"f\n" +

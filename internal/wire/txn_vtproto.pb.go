@@ -392,6 +392,7 @@ func (m *InDoubt) CloneVT() *InDoubt {
 	r.IdHigh = m.IdHigh
 	r.IdLow = m.IdLow
 	r.Timeline = m.Timeline
+	r.AgeWithLiveCoordinator = m.AgeWithLiveCoordinator
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1463,6 +1464,11 @@ func (m *InDoubt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeWithLiveCoordinator != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeWithLiveCoordinator))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Timeline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
@@ -2104,6 +2110,9 @@ func (m *InDoubt) SizeVT() (n int) {
 	}
 	if m.Timeline != 0 {
 		n += 9
+	}
+	if m.AgeWithLiveCoordinator != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeWithLiveCoordinator))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4525,6 +4534,25 @@ func (m *InDoubt) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeWithLiveCoordinator", wireType)
+			}
+			m.AgeWithLiveCoordinator = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeWithLiveCoordinator |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7310,6 +7338,25 @@ func (m *InDoubt) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeWithLiveCoordinator", wireType)
+			}
+			m.AgeWithLiveCoordinator = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeWithLiveCoordinator |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A prepare that is queued at a saturated shard holds locks and the watermark on
+// its other shards. So each gateway limits its unanswered prepares for such a shard
+// to one interval of that shard's votes. Further commits wait here, where they
+// hold nothing, and beyond that are refused. See journal/hot-shard.md.
+const (
+	// The interval is at least minWindowInterval and medianLatencyFactor times the median
+	// commit latency. A site that is slow as a whole is left to overloadLimiter.
+	minWindowInterval   = 100 * time.Millisecond
+	medianLatencyFactor = 3
+	// Each sample moves the estimate of the median by 1/medianStepDivisor of its value.
+	medianStepDivisor = 64
+
+	minWindowSize = 16
+	// maxWaitingWindowCount bounds the commits that wait for a shard, in multiples of its window.
+	maxWaitingWindowCount = 3
+
+	// A shard that is silent for maxSampleDuration may have lost the prepares, and is no longer limited.
+	maxSampleDuration = time.Second
+	// maxLatencyEstimate bounds how long a backlog can postpone retransmission and resolution.
+	maxLatencyEstimate = 500 * time.Millisecond
+)
+
+var errShardBacklogged = newError(pb.Error_THROTTLED, "a shard of the transaction is overloaded: too many commits wait for it")
+
+// prepareWindow tracks this gateway's prepares for one shard. Like CoDel, it detects a
+// standing queue by the lowest latency of an interval, which lock waits, lost
+// messages and bursts do not raise.
+type prepareWindow struct {
+	pendingCount int
+	// size limits pendingCount. It is zero, for no limit, unless the shard has a standing queue or waiting commits.
+	size int
+	// latency is the minLatency of the previous sample.
+	latency time.Duration
+
+	// A sample ends with the first interval that has a vote, because a long queue is answered in bursts.
+	sampleDuration time.Duration
+	voteCount      int
+	minLatency     time.Duration
+}
+
+func (w *prepareWindow) isFull() bool { return w.size > 0 && w.pendingCount >= w.size }
+
+func (w *prepareWindow) recordVote(latency time.Duration) {
+	if w.voteCount++; w.voteCount == 1 || latency < w.minLatency {
+		w.minLatency = latency
+	}
+}
+
+// reset forgets all measurements.
+func (w *prepareWindow) reset() { *w = prepareWindow{pendingCount: w.pendingCount} }
+
+// finishInterval sets size to the votes per interval. That lowers it while the
+// latency exceeds the interval, and raises it while the latency is below.
+func (w *prepareWindow) finishInterval(interval time.Duration, hasWaiters bool) {
+	w.sampleDuration += interval
+	if w.voteCount == 0 && w.pendingCount > 0 && w.sampleDuration < maxSampleDuration {
+		return
+	}
+	next := prepareWindow{pendingCount: w.pendingCount, latency: min(w.minLatency, maxLatencyEstimate)}
+	if w.minLatency > interval || w.size > 0 && hasWaiters && w.voteCount > 0 {
+		next.size = max(int(time.Duration(w.voteCount)*interval/w.sampleDuration), minWindowSize)
+	}
+	*w = next
+}
+
+// windowSchedule times the intervals of all windows.
+type windowSchedule struct {
+	intervalStart time.Duration
+	// medianLatency estimates the median time from the prepares to the outcome.
+	medianLatency time.Duration
+}
+
+func (s *windowSchedule) recordLatency(latency time.Duration) {
+	if step := s.medianLatency / medianStepDivisor; latency > s.medianLatency {
+		s.medianLatency += step
+	} else {
+		s.medianLatency -= step
+	}
+	s.medianLatency = max(s.medianLatency, minWindowInterval/medianLatencyFactor)
+}
+
+func (g *Gateway) tickWindows() {
+	now, schedule := g.env.Now(), &g.windowSchedule
+	elapsed := now - schedule.intervalStart
+	if elapsed < max(minWindowInterval, medianLatencyFactor*schedule.medianLatency) {
+		return
+	}
+	schedule.intervalStart = now
+	for shard := range g.router.routes {
+		route := &g.router.routes[shard]
+		route.window.finishInterval(elapsed, route.waiters.length > 0)
+		g.resumeRouteWaiters(kv.ShardID(shard))
+	}
+}
+
+// waitForRoutes returns true if a participant of t has no leader or a full window, so that call waits or is refused.
+func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
+	for index := range t.participants {
+		route := &g.router.routes[t.participants[index].shard]
+		if route.isActive && !route.window.isFull() {
+			continue
+		}
+		if route.isActive && route.waiters.length >= maxWaitingWindowCount*route.window.size {
+			g.stats.ShardRefusalCount.Add(1)
+			g.finishCall(call, errShardBacklogged)
+		} else {
+			route.waiters.pushBack(&call.waitLink, call)
+		}
+		return true
+	}
+	return false
+}
+
+// resumeRouteWaiters resumes, in arrival order, the commits for which shard's window has room.
+func (g *Gateway) resumeRouteWaiters(shard kv.ShardID) {
+	route := &g.router.routes[shard]
+	for route.waiters.front != nil && route.isActive && !route.window.isFull() {
+		call := route.waiters.front.owner
+		call.waitLink.unlink()
+		call.operation.resume(g, call)
+	}
+}
+
+// enterWindow counts p's prepare as pending until stopParticipant.
+func (g *Gateway) enterWindow(p *participant) {
+	g.router.routes[p.shard].window.pendingCount++
+	p.isInWindow = true
+}
+
+// stopParticipant ends t's wait for the vote of p.
+func (g *Gateway) stopParticipant(t *transaction, p *participant) {
+	p.stop()
+	if !p.isInWindow {
+		return
+	}
+	window := &g.router.routes[p.shard].window
+	window.pendingCount, p.isInWindow = window.pendingCount-1, false
+	if p.state != wire.TxnState_TXN_STATE_UNKNOWN {
+		window.recordVote(g.env.Now() - t.prepareTime)
+	}
+}
