@@ -9,6 +9,8 @@
 //   - The cut is replicated before any node or the other site sees it, and comes
 //     only from reports of the current Mode.
 //   - Within a timeline, no timestamp in a node's SiteProgress decreases.
+//   - A re-formed standby group's term, and its site's state version, exceed those
+//     of every earlier formation. No clock is involved.
 //   - Only committed states are published, and a node's state version only rises.
 package control
 
@@ -86,7 +88,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.detector.markNeighbors(a.state)
 	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
-	a.host.SetNodes(a.localNodes)
+	a.host.SetSiteState(a.state)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {
 		if err := a.restoreGroup(); err != nil {
 			return nil, err
@@ -108,12 +110,19 @@ func (a *Agent) ensureStarted() {
 // Receive implements actor.Actor. It ignores the agent's own broadcasts to the node's actors.
 func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	a.ensureStarted()
+	if answer, isTerm := message.(*wire.ReformTerm); isTerm {
+		a.lifecycle.restartGrant.Record(answer)
+	}
 	if a.host.Receive(from, message) {
 		return
 	}
 	switch message := message.(type) {
 	case *wire.EpochRequest:
 		a.queueEpochRequest(from, message)
+	case *wire.ReformTermRequest:
+		if a.leader != nil {
+			a.leader.queueTermRequest(from, message)
+		}
 	case *wire.Heartbeat:
 		a.receiveHeartbeat(from, message)
 	case *wire.ConnectionLost:
@@ -221,7 +230,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 		return
 	}
 	a.state, a.hasState, a.localNodes = state, true, state.ListLocalNodes()
-	a.host.SetNodes(a.localNodes)
+	a.host.SetSiteState(a.state)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)
 	a.detector.markNeighbors(state)

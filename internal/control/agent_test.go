@@ -81,6 +81,26 @@ func TestStandbyIssuesNoEpoch(t *testing.T) {
 	}
 }
 
+func TestDeposedLeaderGrantsNoTerm(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	requestTerm := func(n *testNode) uint64 {
+		n.received = nil
+		s.route(n.id, n.id, &wire.ReformTermRequest{Nonce: 1})
+		s.settle()
+		return getLast[*wire.ReformTerm](n).GetTerm()
+	}
+	deposed := s.getLeader()
+	first := requestTerm(deposed)
+	deposed.isPaused = true
+	s.advance(3 * time.Second)
+	second := requestTerm(s.getLeader())
+	s.drops = func(from, to kv.NodeID) bool { return from == deposed.id || to == deposed.id }
+	deposed.isPaused, deposed.inbox = false, nil
+	if third := requestTerm(deposed); first == 0 || second <= first || third != 0 || deposed.agent.leader == nil {
+		t.Fatalf("the granted terms are %d and %d, and %d from the deposed leader", first, second, third)
+	}
+}
+
 func TestCutIsReplicatedBeforeUse(t *testing.T) {
 	s := newSite(t, config.Standby, 4)
 	s.report(50, 0, func(shards []*wire.ShardReport) { shards[2].CompleteTimestamp = 30 })

@@ -111,6 +111,10 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.Reforms && version > machine.State.Version {
 		applyState(machine, record.State)
 	}
+	if record.MinStateVersion > machine.State.Version {
+		machine.State = machine.State.CloneVT()
+		machine.State.Version, machine.State.SummaryVersion = record.MinStateVersion, record.MinStateVersion
+	}
 	if record.ModeVersion == machine.State.Mode.Version {
 		machine.Cut = max(machine.Cut, record.Cut)
 	}

@@ -120,9 +120,11 @@ func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
 		return
 	}
 	n := s.nodes[to-1]
-	if first, _ := actor.Route(message, 1); first == actor.Agent {
+	first, end := actor.Route(message, 1)
+	if first <= actor.Agent && actor.Agent < end {
 		n.inbox = append(n.inbox, delivery{from, message})
-	} else {
+	}
+	if first != actor.Agent {
 		n.received = append(n.received, message)
 	}
 }

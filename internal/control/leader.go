@@ -21,6 +21,8 @@ type leader struct {
 	term      uint64
 	startedAt time.Duration
 	sequencer sequencer
+	// termRequests are in the order of their rounds.
+	termRequests []termRequest
 
 	table     shardTable
 	shards    failover.Shards
@@ -79,6 +81,7 @@ func (l *leader) tick() {
 
 func (l *leader) flush() {
 	if l.state.Mode.Role.IsPrimary() {
+		l.grantTerms()
 		l.sequencer.maybeReserve(l.group)
 	}
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {

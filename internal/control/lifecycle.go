@@ -22,6 +22,8 @@ type lifecycle struct {
 	nextRequest time.Duration
 	// orderExpiry is when an operator's order to re-form the group ends.
 	orderExpiry time.Duration
+	// restartGrant gives a site without any disk its first state version.
+	restartGrant multiraft.TermGrant
 }
 
 // restoreGroup opens the control replica at startup. If its log is unusable, the

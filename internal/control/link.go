@@ -88,7 +88,7 @@ func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duratio
 
 func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	if !a.hasState {
-		a.maybeRestartAsStandby(beacon)
+		a.maybeRestartAsStandby(from, beacon)
 		return
 	}
 	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
@@ -98,6 +98,8 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	isFromOtherSite := a.detector.findPeer(from) == nil
 	if isFromOtherSite {
 		a.detector.recordOtherSite()
+		// A control group without a majority cannot record new members, and needs a term from one.
+		a.host.AddRemoteNode(from)
 	}
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())
 	if a.leader != nil {
@@ -137,7 +139,6 @@ func (l *leader) maybeSendBeacon() {
 	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
 		schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
 		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
-		beacon.Details.KnownSummaryVersion = l.state.Remote.GetVersion()
 		if l.link.getSilence(now) >= failover.LinkTimeout {
 			recipients = nil
 		}

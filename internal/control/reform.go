@@ -17,8 +17,6 @@ const (
 	reformEpochGap = 256 * epochRangeSize
 	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
 	emptySiteDelay = 2 * time.Second
-	// restartVersionGap skips the state versions that did not change the summary.
-	restartVersionGap = 1 << 16
 )
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
@@ -63,15 +61,15 @@ func (a *Agent) maybeReformGroup() {
 		return
 	}
 	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
-	record := &wire.ControlRecord{FormatVersion: formatVersion, Reforms: true, State: a.state, ModeVersion: a.state.Mode.Version}
+	replica := a.group.replica
+	record := &wire.ControlRecord{FormatVersion: formatVersion, Reforms: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetReformTerm()}
 	if a.state.Mode.Role.IsPrimary() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + reformEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
 	}
-	replica := a.group.replica
 	a.closeGroup()
-	a.host.WaitForWrites(func() { a.host.Reform(replica, record.State.Version, wire.Marshal(record), a.reopenGroup) })
+	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
 }
 
 // findHighestEpoch returns the highest epoch that this node has evidence of.
@@ -85,17 +83,20 @@ func (a *Agent) findHighestEpoch() kv.Epoch {
 
 // maybeRestartAsStandby gives a state to a site that has lost all of its disks,
 // once the other site is the primary. Only the node with the lowest ID does this.
-func (a *Agent) maybeRestartAsStandby(beacon *wire.Beacon) {
+func (a *Agent) maybeRestartAsStandby(from kv.NodeID, beacon *wire.Beacon) {
 	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
 	timelines := beacon.Summary.GetTimelines()
 	if beacon.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || beacon.Details == nil || beacon.Site == a.state.Site ||
 		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < emptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
 		return
 	}
+	// The lost state versions are unknown. Each was close to a term that the primary had granted, or to zero.
+	version := a.lifecycle.restartGrant.Term
+	if version == 0 {
+		a.lifecycle.restartGrant.Request(a.env, kv.ControlGroup, from)
+		return
+	}
 	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", beacon.Site)
-	// The lost versions are unknown, but no site has had one per millisecond since 1970.
-	// The primary's record covers a clock that was set back since an earlier restart.
-	version := max(uint64(max(a.env.WallTime().UnixMilli(), 0)), beacon.Details.KnownSummaryVersion+restartVersionGap)
 	a.adoptState(&wire.SiteState{
 		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
 		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},

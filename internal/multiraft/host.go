@@ -37,6 +37,9 @@ type Host struct {
 	liveness     *wire.Liveness
 	nodes        []kv.NodeID
 	leavingNodes []uint32
+	// remoteNodes are the other site's. stateVersion is the version of the site's state.
+	remoteNodes  []kv.NodeID
+	stateVersion uint64
 
 	// updates and writers form the log batch that Flush is building.
 	// writers has one element per pendingWrite that the batch completes.
@@ -78,6 +81,10 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.ReformGroups:
 		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + ReformOrderLifetime}
+	case *wire.ReformTerm:
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.survey.grant.Record(message)
+		}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.receiveLogReport(from, message)
@@ -142,8 +149,17 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 // SetIdle makes the leaders send fewer heartbeats while the site is idle.
 func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }
 
-// SetNodes sets the nodes of the site, any of which may lead a group that a replica has to find.
-func (h *Host) SetNodes(nodes []kv.NodeID) { h.nodes = nodes }
+// SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
+func (h *Host) SetSiteState(state *wire.SiteState) {
+	h.nodes, h.remoteNodes, h.stateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
+}
+
+// AddRemoteNode adds a node of the other site that the state may not list, until the next state.
+func (h *Host) AddRemoteNode(node kv.NodeID) {
+	if !slices.Contains(h.remoteNodes, node) {
+		h.remoteNodes = append(h.remoteNodes, node)
+	}
+}
 
 // SetLeavingNodes sets the nodes that an operator is removing from the site.
 func (h *Host) SetLeavingNodes(nodes []uint32) { h.leavingNodes = nodes }

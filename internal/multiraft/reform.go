@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -16,6 +17,8 @@ const (
 	surveyInterval = 500 * time.Millisecond
 	// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
 	ReformOrderLifetime = 10 * time.Second
+	// orderedTermGap skips the terms that the lost replicas may have had, if no term was granted.
+	orderedTermGap = 1 << 18
 )
 
 // reformOrder is an operator's declaration that lostNodes will not return.
@@ -31,6 +34,39 @@ type survey struct {
 	reports map[kv.NodeID]*wire.LogReport
 	// isConfirmation means that the previous survey found this replica to be the best survivor.
 	isConfirmation bool
+	// grant lasts for as long as consecutive surveys agree.
+	grant TermGrant
+}
+
+// TermGrant obtains the first term of a re-formed group from the primary site.
+//
+// That term must exceed those of all earlier formations of the group, whose disks may
+// return. No node of the standby need remember them, and clocks can be set back. The
+// primary's sequencer is the one counter that has outlasted them.
+type TermGrant struct {
+	nonce uint64
+	// Term is zero until it has been granted.
+	Term uint64
+}
+
+// Request asks nodes for the term, unless it has arrived. It must be repeated.
+func (g *TermGrant) Request(env actor.Env, group kv.ShardID, nodes ...kv.NodeID) {
+	if g.Term != 0 {
+		return
+	}
+	if g.nonce == 0 {
+		g.nonce = env.Random() | 1
+	}
+	for _, node := range nodes {
+		env.Send(node, &wire.ReformTermRequest{Shard: uint32(group), Nonce: g.nonce})
+	}
+}
+
+// Record ignores the answer to any other grant's request, which may precede an earlier formation.
+func (g *TermGrant) Record(answer *wire.ReformTerm) {
+	if g.Term == 0 && answer.Nonce == g.nonce {
+		g.Term = answer.Term
+	}
 }
 
 func (s *survey) record(from kv.NodeID, report *wire.LogReport) {
@@ -42,7 +78,7 @@ func (s *survey) record(from kv.NodeID, report *wire.LogReport) {
 // ShouldReform reports whether the group has lost its majority for good and this
 // replica is its best survivor. It must be polled. Re-forming can lose committed
 // entries, so it needs a recent wire.ReformGroups order unless isRecoverable
-// says that the group's data can be fetched again from elsewhere.
+// says that the other site has the group's data, and that site grants a term.
 func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	now := r.host.env.Now()
 	isOrdered := now < r.host.reform.expiry
@@ -67,10 +103,16 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 	}
 	// One survey can miss a replica that is being created, and that would re-form too.
 	isBest := r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0)
-	if isBest && r.survey.isConfirmation {
+	grant := r.survey.grant
+	switch {
+	case !isBest:
+		grant = TermGrant{}
+	case r.survey.isConfirmation && (grant.Term != 0 || isOrdered):
 		return true
+	case isRecoverable:
+		grant.Request(r.host.env, r.group, r.host.remoteNodes...)
 	}
-	r.survey = survey{isConfirmation: isBest, nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	r.survey = survey{isConfirmation: isBest, grant: grant, nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
 	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: r.survey.nonce}
 	for _, node := range r.listPeerNodes(nil, true) {
 		r.host.env.Send(node, query)
@@ -160,15 +202,21 @@ func (r *Replica) removeRivalLeader(report *wire.LogReport) {
 	}
 }
 
+// GetReformTerm returns the term in which Reform restarts the group. It is above the site's state version too.
+func (r *Replica) GetReformTerm() uint64 {
+	known := max(r.Term(), r.host.stateVersion)
+	if granted := r.survey.grant.Term; granted > known {
+		return granted
+	}
+	return known + orderedTermGap
+}
+
 // Reform makes closed, a replica for which ShouldReform was true, the only voter
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
-func (h *Host) Reform(closed *Replica, stateVersion uint64, firstEntry []byte, done func()) {
+func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
 	state, _ := h.log.GetGroup(closed.group)
-	// Routing prefers the highest term, and the lost replicas' terms are unknown.
-	// No group has had an election per millisecond since 1970. A standby that has lost
-	// all disks has a stateVersion of that kind too, which outlasts a clock that is set back.
-	term := max(state.HardState.Term+1, stateVersion, uint64(max(h.env.WallTime().UnixMilli(), 0)))
+	term := closed.GetReformTerm()
 	var entries []wal.Entry
 	appendEntry := func(kind raftpb.EntryType, data []byte) {
 		entries = append(entries, wal.Entry{Index: state.LastIndex + 1 + uint64(len(entries)), Term: term, Type: uint8(kind), Data: data})

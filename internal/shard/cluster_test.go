@@ -211,6 +211,8 @@ func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) 
 				Worker: message.Worker, Sequence: message.Sequence, Epoch: uint64(c.issueTimestamp().Epoch()), Timeline: from.site.state.Mode.Timeline,
 			})
 		}
+	case *wire.ReformTermRequest:
+		from.worker.Receive(to, &wire.ReformTerm{Shard: message.Shard, Nonce: message.Nonce, Term: uint64(c.issueTimestamp())})
 	case *wire.ShardReports:
 		if report := message.Reports[0]; report.Shard == 0 {
 			from.report, from.reportAt = report, c.now

@@ -176,7 +176,7 @@ func (w *Worker) reformLostGroups() {
 		}
 		w.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
 		r.close(func() error { return nil }, func() {
-			w.host.Reform(r.raft, w.site.GetVersion(), firstEntry, func() { w.openInBackground(r.shard) })
+			w.host.Reform(r.raft, firstEntry, func() { w.openInBackground(r.shard) })
 		})
 	}
 }

@@ -187,7 +187,7 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site, w.remoteNodes = site, site.ListRemoteNodes()
 	w.isRecordingDeletions = site.GetTombstoneState() == wire.Timeline_RECORDING
-	w.host.SetNodes(site.ListLocalNodes())
+	w.host.SetSiteState(site)
 	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())
 	for _, r := range w.replicas {
 		r.followSiteState()

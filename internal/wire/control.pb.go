@@ -87,9 +87,11 @@ type ControlRecord struct {
 	// With cut: the record has no effect under another Mode.
 	ModeVersion uint64 `protobuf:"varint,5,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	// The first record of a re-formed group. It sets all fields, and its state replaces any older one.
-	Reforms       bool `protobuf:"varint,6,opt,name=reforms,proto3" json:"reforms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Reforms bool `protobuf:"varint,6,opt,name=reforms,proto3" json:"reforms,omitempty"`
+	// With reforms: the state's version rises to this value, above those that only lost disks had.
+	MinStateVersion uint64 `protobuf:"varint,7,opt,name=min_state_version,json=minStateVersion,proto3" json:"min_state_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControlRecord) Reset() {
@@ -162,6 +164,13 @@ func (x *ControlRecord) GetReforms() bool {
 		return x.Reforms
 	}
 	return false
+}
+
+func (x *ControlRecord) GetMinStateVersion() uint64 {
+	if x != nil {
+		return x.MinStateVersion
+	}
+	return 0
 }
 
 // ControlSnapshot is the control group's state machine at a log position.
@@ -666,12 +675,10 @@ type BeaconDetails struct {
 	// The nodes of the sender's site.
 	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// From a standby: absent while its cut advances.
-	Pin         *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
-	LostSources []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
-	// The version of the receiving site's summary that the sender has replicated.
-	KnownSummaryVersion uint64 `protobuf:"varint,4,opt,name=known_summary_version,json=knownSummaryVersion,proto3" json:"known_summary_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Pin           *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	LostSources   []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeaconDetails) Reset() {
@@ -723,13 +730,6 @@ func (x *BeaconDetails) GetLostSources() []*LostSource {
 		return x.LostSources
 	}
 	return nil
-}
-
-func (x *BeaconDetails) GetKnownSummaryVersion() uint64 {
-	if x != nil {
-		return x.KnownSummaryVersion
-	}
-	return 0
 }
 
 // CutPin names what holds the cut back.
@@ -1221,14 +1221,15 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xda\x01\n" +
+	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x86\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x03 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\x04R\x03cut\x12!\n" +
 	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12\x18\n" +
-	"\areforms\x18\x06 \x01(\bR\areforms\"\xd7\x01\n" +
+	"\areforms\x18\x06 \x01(\bR\areforms\x12*\n" +
+	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\"\xd7\x01\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12.\n" +
@@ -1268,12 +1269,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
 	"\x13unready_shard_count\x18\x06 \x01(\rR\x11unreadyShardCount\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xdb\x01\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xad\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
-	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x122\n" +
-	"\x15known_summary_version\x18\x04 \x01(\x04R\x13knownSummaryVersion\"H\n" +
+	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSourcesJ\x04\b\x04\x10\x05\"H\n" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +

@@ -15,6 +15,8 @@ func init() {
 	register[Idleness](ToWorkers, LocalLane)
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
+	register[ReformTermRequest](ToAgent, ControlLane)
+	register[ReformTerm](ToReplica, ControlLane)
 }
 
 // Kind implements Message.
@@ -52,3 +54,9 @@ func (*Activity) Kind() Kind { return 90 }
 
 // Kind implements Message.
 func (*Idleness) Kind() Kind { return 91 }
+
+// Kind implements Message.
+func (*ReformTermRequest) Kind() Kind { return 80 }
+
+// Kind implements Message.
+func (*ReformTerm) Kind() Kind { return 81 }

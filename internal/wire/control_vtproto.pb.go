@@ -33,6 +33,7 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.Cut = m.Cut
 	r.ModeVersion = m.ModeVersion
 	r.Reforms = m.Reforms
+	r.MinStateVersion = m.MinStateVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,7 +193,6 @@ func (m *BeaconDetails) CloneVT() *BeaconDetails {
 	}
 	r := new(BeaconDetails)
 	r.Pin = m.Pin.CloneVT()
-	r.KnownSummaryVersion = m.KnownSummaryVersion
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
 		for k, v := range rhs {
@@ -420,6 +420,11 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinStateVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinStateVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Reforms {
 		i--
@@ -949,11 +954,6 @@ func (m *BeaconDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.KnownSummaryVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
-		i--
-		dAtA[i] = 0x20
-	}
 	if len(m.LostSources) > 0 {
 		for iNdEx := len(m.LostSources) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.LostSources[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1460,6 +1460,9 @@ func (m *ControlRecord) SizeVT() (n int) {
 	if m.Reforms {
 		n += 2
 	}
+	if m.MinStateVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinStateVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1657,9 +1660,6 @@ func (m *BeaconDetails) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.KnownSummaryVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSummaryVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2000,6 +2000,25 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Reforms = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinStateVersion", wireType)
+			}
+			m.MinStateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinStateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3294,25 +3313,6 @@ func (m *BeaconDetails) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
-			}
-			m.KnownSummaryVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4457,6 +4457,25 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Reforms = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinStateVersion", wireType)
+			}
+			m.MinStateVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinStateVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5752,25 +5771,6 @@ func (m *BeaconDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
-			}
-			m.KnownSummaryVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -903,6 +903,120 @@ func (x *ReformGroups) GetLostNodes() []uint32 {
 	return nil
 }
 
+// ReformTermRequest goes from a standby that has to re-form a group to the primary's control leader.
+type ReformTermRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReformTermRequest) Reset() {
+	*x = ReformTermRequest{}
+	mi := &file_internal_wire_raft_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReformTermRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReformTermRequest) ProtoMessage() {}
+
+func (x *ReformTermRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_raft_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReformTermRequest.ProtoReflect.Descriptor instead.
+func (*ReformTermRequest) Descriptor() ([]byte, []int) {
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *ReformTermRequest) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReformTermRequest) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// ReformTerm answers a ReformTermRequest with a term that is far above every one granted before the request.
+type ReformTerm struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReformTerm) Reset() {
+	*x = ReformTerm{}
+	mi := &file_internal_wire_raft_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReformTerm) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReformTerm) ProtoMessage() {}
+
+func (x *ReformTerm) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_raft_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReformTerm.ProtoReflect.Descriptor instead.
+func (*ReformTerm) Descriptor() ([]byte, []int) {
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ReformTerm) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *ReformTerm) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ReformTerm) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_internal_wire_raft_proto protoreflect.FileDescriptor
 
 const file_internal_wire_raft_proto_rawDesc = "" +
@@ -983,7 +1097,15 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"firstIndex\"-\n" +
 	"\fReformGroups\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\rR\tlostNodesB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"?\n" +
+	"\x11ReformTermRequest\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"L\n" +
+	"\n" +
+	"ReformTerm\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04termB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_raft_proto_rawDescOnce sync.Once
@@ -997,19 +1119,21 @@ func file_internal_wire_raft_proto_rawDescGZIP() []byte {
 	return file_internal_wire_raft_proto_rawDescData
 }
 
-var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_wire_raft_proto_goTypes = []any{
-	(*Raft)(nil),             // 0: plimsoll.wire.Raft
-	(*RaftEntry)(nil),        // 1: plimsoll.wire.RaftEntry
-	(*TermQuery)(nil),        // 2: plimsoll.wire.TermQuery
-	(*TermConfirmation)(nil), // 3: plimsoll.wire.TermConfirmation
-	(*LogPosition)(nil),      // 4: plimsoll.wire.LogPosition
-	(*LogQuery)(nil),         // 5: plimsoll.wire.LogQuery
-	(*LogReport)(nil),        // 6: plimsoll.wire.LogReport
-	(*JoinRequest)(nil),      // 7: plimsoll.wire.JoinRequest
-	(*Removal)(nil),          // 8: plimsoll.wire.Removal
-	(*LogTruncated)(nil),     // 9: plimsoll.wire.LogTruncated
-	(*ReformGroups)(nil),     // 10: plimsoll.wire.ReformGroups
+	(*Raft)(nil),              // 0: plimsoll.wire.Raft
+	(*RaftEntry)(nil),         // 1: plimsoll.wire.RaftEntry
+	(*TermQuery)(nil),         // 2: plimsoll.wire.TermQuery
+	(*TermConfirmation)(nil),  // 3: plimsoll.wire.TermConfirmation
+	(*LogPosition)(nil),       // 4: plimsoll.wire.LogPosition
+	(*LogQuery)(nil),          // 5: plimsoll.wire.LogQuery
+	(*LogReport)(nil),         // 6: plimsoll.wire.LogReport
+	(*JoinRequest)(nil),       // 7: plimsoll.wire.JoinRequest
+	(*Removal)(nil),           // 8: plimsoll.wire.Removal
+	(*LogTruncated)(nil),      // 9: plimsoll.wire.LogTruncated
+	(*ReformGroups)(nil),      // 10: plimsoll.wire.ReformGroups
+	(*ReformTermRequest)(nil), // 11: plimsoll.wire.ReformTermRequest
+	(*ReformTerm)(nil),        // 12: plimsoll.wire.ReformTerm
 }
 var file_internal_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry
@@ -1032,7 +1156,7 @@ func file_internal_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_raft_proto_rawDesc), len(file_internal_wire_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

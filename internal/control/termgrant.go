@@ -1,0 +1,41 @@
+package control
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A primary derives the terms of its standby's re-formed groups from epochs, which
+// rise across restarts, elections and timelines. See multiraft.TermGrant.
+const (
+	// minGrantedTerm is above the terms of groups that have had no grant, including those
+	// in data directories whose terms are Unix milliseconds.
+	minGrantedTerm = 1 << 42
+	// termsPerEpoch keeps the term of the highest epoch within 64 bits.
+	termsPerEpoch = 1 << 15
+	// epochsPerGrant leaves at least 8 million elections or state versions between two grants.
+	epochsPerGrant      kv.Epoch = 256
+	maxTermRequestCount          = 1024
+)
+
+// termRequest waits for a round of leadership confirmation, because a deposed leader's epochs are old.
+type termRequest struct {
+	*wire.ReformTermRequest
+	from  kv.NodeID
+	round uint64
+}
+
+func (l *leader) queueTermRequest(from kv.NodeID, request *wire.ReformTermRequest) {
+	if l.state.Mode.Role.IsPrimary() && len(l.termRequests) < maxTermRequestCount {
+		l.termRequests = append(l.termRequests, termRequest{request, from, l.group.replica.ConfirmLeadership()})
+	}
+}
+
+func (l *leader) grantTerms() {
+	s := &l.sequencer
+	for len(l.termRequests) > 0 && l.termRequests[0].round <= l.group.replica.ConfirmedRound() && s.next+epochsPerGrant <= s.limit {
+		request := l.termRequests[0]
+		l.env.Send(request.from, &wire.ReformTerm{Shard: request.Shard, Nonce: request.Nonce, Term: minGrantedTerm + uint64(s.next)*termsPerEpoch})
+		l.termRequests, s.next = l.termRequests[1:], s.next+epochsPerGrant
+	}
+}

@@ -1,0 +1,95 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// wipeDisks restarts machines with empty disks.
+func (s *simulation) wipeDisks(machines ...*machine) {
+	s.monitor.timelineOrder[0].wasUnprotected = true
+	for _, m := range machines {
+		diskLoss{machine: m, kind: diskWiped}.replaceDisk()
+	}
+	for _, m := range machines {
+		m.start()
+	}
+}
+
+func (s *simulation) shiftWallClocks(site string, offset time.Duration) {
+	for _, m := range s.listMachines(site) {
+		m.wallClockOffset += offset
+	}
+	s.faults.hasClockJumped[site] = true
+}
+
+// The standby is re-formed twice, with the clocks set back in between, and becomes the
+// primary. One of its nodes then returns with a disk from between the two.
+func TestDiskFromBetweenTwoReformsOverridesNothing(t *testing.T) {
+	for _, kind := range []string{diskRestored, diskRolledBack} {
+		for _, backupDelay := range []time.Duration{2 * time.Second, 8 * time.Second} {
+			t.Run(fmt.Sprint(kind, " ", backupDelay), func(t *testing.T) {
+				runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+					machines := s.listMachines(west)
+					s.shiftWallClocks(west, time.Hour)
+					s.wipeDisks(machines[1:]...)
+					p.sleep(backupDelay)
+					loss := diskLoss{machines[0], kind, machines[0].disk.clone()}
+					s.shiftWallClocks(west, -time.Hour)
+					s.wipeDisks(machines...)
+					p.sleep(10 * time.Second)
+					s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SWITCHOVER)
+					s.deferDiskLoss(loss)
+				})
+			})
+		}
+	}
+}
+
+// The control group is re-formed from a node that has missed some states. A disk that has them returns later.
+func TestDiskWithLostStatesDoesNotOverrideReformedControlGroup(t *testing.T) {
+	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		machines[2].crash(true)
+		for range 10 {
+			for _, kind := range []pb.ProcedureKind{pb.ProcedureKind_SUSPEND_STANDBY, pb.ProcedureKind_RESUME_STANDBY} {
+				s.requireProcedure(p, s.machines[0], kind)
+				p.sleep(300 * time.Millisecond)
+			}
+		}
+		loss := diskLoss{machines[0], diskRestored, machines[0].disk.clone()}
+		s.wipeDisks(machines[:2]...)
+		machines[2].start()
+		p.sleep(10 * time.Second)
+		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SWITCHOVER)
+		s.deferDiskLoss(loss)
+	})
+}
+
+// A disk of the earlier standby would otherwise override the state of the later one.
+func TestStandbyWithoutDisksRestartsAboveItsLostState(t *testing.T) {
+	runScriptOnSeeds(t, func(s *simulation, p *process) {
+		if p.sleep(time.Second); !s.hasStandby() {
+			return
+		}
+		var previousVersion uint64
+		for range 2 {
+			for _, m := range s.listMachines(west) {
+				diskLoss{machine: m, kind: diskWiped}.replaceDisk()
+				m.wallClockOffset -= time.Hour
+			}
+			for _, m := range s.listMachines(west) {
+				m.start()
+			}
+			p.sleep(5 * time.Second)
+			version := s.monitor.siteStates[west].Version
+			if version <= previousVersion {
+				s.fail("state version", "the standby restarted at version %d after version %d", version, previousVersion)
+			}
+			previousVersion = version
+		}
+	})
+}
