@@ -113,6 +113,7 @@ func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var pacing pacer
+	load := newLoadMeter(len(r.loops))
 	for {
 		interval := time.Duration(r.tickInterval.Load())
 		timer.Reset(interval - r.Now()%interval)
@@ -120,6 +121,7 @@ func (r *Runtime) sendTicks() {
 		case <-r.tickIntervalChanged:
 		case <-timer.C:
 			r.batchInterval.Store(int64(scaleInterval(pacing.update(r.Now(), r.requestCount.Load()), r.siteNodeCount.Load())))
+			load.maybePublish(r)
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()
 			}

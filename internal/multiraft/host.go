@@ -51,6 +51,7 @@ type Host struct {
 	lastRebalance time.Duration
 	electionCount uint64
 	isIdle        bool
+	loadPercent   uint32
 }
 
 // NewHost returns a host without replicas.

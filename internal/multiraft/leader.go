@@ -34,8 +34,12 @@ type leaderState struct {
 	// heartbeatCount numbers the heartbeats, and answeredHeartbeats has its value at each follower's last answer.
 	heartbeatCount     int
 	answeredHeartbeats map[uint64]int
+	// followerLoads has the load of each follower's node at that answer, in percent.
+	followerLoads map[uint64]uint32
 	// declines has whether each follower's last answer declined the leadership.
 	declines map[uint64]bool
+	// sheddingTarget, unless it is raft.None, is offered the leadership to lower this node's load.
+	sheddingTarget uint64
 	// previousApplied is the applied index at the previous heartbeat.
 	previousApplied uint64
 	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
@@ -64,6 +68,7 @@ func (r *Replica) tickLeader() {
 		r.raft.Tick()
 		r.refreshStatus()
 		r.updateSynchronized()
+		r.maybeCancelShedding()
 		r.retryConfirmation()
 		r.superviseLaggingFollowers()
 		r.maybeChangeMembership()
@@ -109,7 +114,7 @@ func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
 		delete(r.leader.answeredHeartbeats, response.From)
 	} else if r.isRaftLeader() {
 		r.leader.answeredHeartbeats[response.From] = r.leader.heartbeatCount
-		r.leader.declines[response.From] = response.DeclinesLeadership
+		r.leader.declines[response.From], r.leader.followerLoads[response.From] = response.DeclinesLeadership, response.LoadPercent
 	}
 }
 

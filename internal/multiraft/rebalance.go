@@ -25,13 +25,19 @@ func (r *Replica) SetDeclinesLeadership(isDeclined bool) { r.offer.isDeclined = 
 
 // isPreferredSuccessor reports whether this leader should offer its leadership to replicaID.
 func (r *Replica) isPreferredSuccessor(replicaID uint64) bool {
-	return r.getPlacementRank(replicaID) < r.getPlacementRank(r.id) && r.IsSynchronized(replicaID) &&
-		slices.Contains(r.applied.Voters, replicaID) && r.mayHandOverTo(replicaID)
+	isPreferred := r.getPlacementRank(replicaID) < r.getPlacementRank(r.id) && !r.isTooBusyToLead(replicaID)
+	return (isPreferred || replicaID == r.leader.sheddingTarget) && r.isEligibleSuccessor(replicaID)
+}
+
+func (r *Replica) isEligibleSuccessor(replicaID uint64) bool {
+	return r.IsSynchronized(replicaID) && slices.Contains(r.applied.Voters, replicaID) && r.mayHandOverTo(replicaID)
 }
 
 // addOfferFields completes an outgoing message.
 func (r *Replica) addOfferFields(message *wire.Raft) {
 	kind := raftpb.MessageType(message.Type)
 	message.OffersLeadership = kind == raftpb.MsgHeartbeat && r.isPreferredSuccessor(message.To)
-	message.DeclinesLeadership = kind == raftpb.MsgHeartbeatResp && r.offer.isDeclined
+	if kind == raftpb.MsgHeartbeatResp {
+		message.DeclinesLeadership, message.LoadPercent = r.offer.isDeclined, r.host.loadPercent
+	}
 }

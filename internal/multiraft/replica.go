@@ -215,7 +215,10 @@ func (r *Replica) refreshStatus() {
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
-		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval, answeredHeartbeats: map[uint64]int{}, declines: map[uint64]bool{}}
+		r.leader = leaderState{
+			nextHeartbeat:      r.host.env.Now() + heartbeatInterval,
+			answeredHeartbeats: map[uint64]int{}, declines: map[uint64]bool{}, followerLoads: map[uint64]uint32{},
+		}
 		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
 	r.markDirty()

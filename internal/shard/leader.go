@@ -63,6 +63,8 @@ type leader struct {
 	waiterCount int
 
 	confirmations confirmationQueue
+	// requestCount covers the time since the worker could last shed a leadership.
+	requestCount int
 
 	// A primary has a sender, a standby a receiver.
 	sender   *changestream.Sender
@@ -117,6 +119,7 @@ func (l *leader) isCurrent() bool { return l.replica.leader == l && l.replica.ra
 func (l *leader) acceptsToken(token uint64) bool { return token == 0 || token == l.token }
 
 func (l *leader) receive(from kv.NodeID, message wire.Message) {
+	l.requestCount++
 	switch request := message.(type) {
 	case *wire.Prepare:
 		l.receivePrepare(from, request)

@@ -144,6 +144,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.Idleness:
 		w.isSiteIdle = message.Idle
 		w.host.SetIdle(message.Idle)
+	case *wire.Load:
+		w.receiveLoad(message)
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
 	case *wire.Raft:

@@ -30,6 +30,7 @@ func init() {
 	register[SiteState](ToAllActors, LocalLane)
 	register[SiteProgress](ToAllActors, LocalLane)
 	register[Liveness](ToAllActors, LocalLane)
+	register[Load](ToWorkers, LocalLane)
 	register[ConnectionLost](ToAgent, LocalLane)
 	register[EpochRequest](ToAgent, ControlLane)
 	register[EpochResponse](ToGateway, ControlLane)
@@ -152,3 +153,6 @@ func (*DiffResponse) Kind() Kind { return 35 }
 
 // Kind implements Message.
 func (*ReformGroups) Kind() Kind { return 36 }
+
+// Kind implements Message.
+func (*Load) Kind() Kind { return 49 }

@@ -37,6 +37,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.RejectHint = m.RejectHint
 	r.OffersLeadership = m.OffersLeadership
 	r.DeclinesLeadership = m.DeclinesLeadership
+	r.LoadPercent = m.LoadPercent
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -346,6 +347,11 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoadPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadPercent))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.DeclinesLeadership {
 		i--
@@ -1197,6 +1203,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.DeclinesLeadership {
 		n += 2
 	}
+	if m.LoadPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadPercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1784,6 +1793,25 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclinesLeadership = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadPercent", wireType)
+			}
+			m.LoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3697,6 +3725,25 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.DeclinesLeadership = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadPercent", wireType)
+			}
+			m.LoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

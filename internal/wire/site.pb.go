@@ -1398,6 +1398,69 @@ func (x *Idleness) GetIdle() bool {
 	return false
 }
 
+// Load tells a worker how busy its node is. The event loop sends it periodically.
+type Load struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of time for which the node's busiest actor is busy.
+	Percent         uint32 `protobuf:"varint,1,opt,name=percent,proto3" json:"percent,omitempty"`
+	IsBusiestWorker bool   `protobuf:"varint,2,opt,name=is_busiest_worker,json=isBusiestWorker,proto3" json:"is_busiest_worker,omitempty"`
+	// Set for one worker at a time, so that a node sheds its leaderships one by one.
+	MayShed       bool `protobuf:"varint,3,opt,name=may_shed,json=mayShed,proto3" json:"may_shed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Load) Reset() {
+	*x = Load{}
+	mi := &file_internal_wire_site_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Load) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Load) ProtoMessage() {}
+
+func (x *Load) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Load.ProtoReflect.Descriptor instead.
+func (*Load) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Load) GetPercent() uint32 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *Load) GetIsBusiestWorker() bool {
+	if x != nil {
+		return x.IsBusiestWorker
+	}
+	return false
+}
+
+func (x *Load) GetMayShed() bool {
+	if x != nil {
+		return x.MayShed
+	}
+	return false
+}
+
 // ConnectionLost tells the local agent that the transport lost its control
 // connection from or to a node, or was refused one.
 type ConnectionLost struct {
@@ -1409,7 +1472,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1484,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1497,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1454,7 +1517,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1466,7 +1529,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1479,7 +1542,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1507,7 +1570,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1582,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1595,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -1614,7 +1677,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +1689,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +1702,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1786,7 +1849,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1861,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1874,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1932,7 +1995,11 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"\bActivity\"\x1e\n" +
 	"\bIdleness\x12\x12\n" +
-	"\x04idle\x18\x01 \x01(\bR\x04idle\"$\n" +
+	"\x04idle\x18\x01 \x01(\bR\x04idle\"g\n" +
+	"\x04Load\x12\x18\n" +
+	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
+	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
+	"\bmay_shed\x18\x03 \x01(\bR\amayShed\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +
 	"\fEpochRequest\x12\x1a\n" +
@@ -2000,7 +2067,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2020,12 +2087,13 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*Liveness)(nil),             // 15: plimsoll.wire.Liveness
 	(*Activity)(nil),             // 16: plimsoll.wire.Activity
 	(*Idleness)(nil),             // 17: plimsoll.wire.Idleness
-	(*ConnectionLost)(nil),       // 18: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 19: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 20: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 21: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 22: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 23: plimsoll.v1.Procedure
+	(*Load)(nil),                 // 18: plimsoll.wire.Load
+	(*ConnectionLost)(nil),       // 19: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 20: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 21: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 22: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 23: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 24: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2038,8 +2106,8 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	10, // 8: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	11, // 9: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	23, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	23, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	24, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	24, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
 	12, // 12: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	4,  // 13: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 14: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
@@ -2051,7 +2119,7 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 20: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	14, // 21: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	2,  // 22: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	21, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	22, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -2070,7 +2138,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
