@@ -46,7 +46,7 @@ type testSite struct {
 
 // testCluster runs one shard on real workers. The test plays the gateways and the control groups.
 type testCluster struct {
-	t                *testing.T
+	t                testing.TB
 	now              time.Duration
 	nodes            []*testNode
 	primary, standby *testSite
@@ -73,7 +73,7 @@ func newCluster(t *testing.T, standbyReplicaCount int) *testCluster {
 }
 
 // newClusterWithShards places all shards alike. Reports and requests are those of shard 0, unless a test says otherwise.
-func newClusterWithShards(t *testing.T, standbyReplicaCount, shardCount int) *testCluster {
+func newClusterWithShards(t testing.TB, standbyReplicaCount, shardCount int) *testCluster {
 	c := &testCluster{t: t, epoch: 1, memoryBytes: 64 << 20}
 	var members []*wire.Member
 	for id := range uint32(6) {
