@@ -59,6 +59,11 @@ func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
 	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp, CompleteUnlessStaged: kv.MaxTimestamp}
+	// A re-formed shard has fewer voters than the site's replica count. During a membership change, that count is only the target.
+	minVoterCount := 0
+	if state.MembershipTarget == nil {
+		minVoterCount = int(state.ReplicaCount)
+	}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
@@ -73,7 +78,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			}
 			continue
 		}
-		if 2*len(entry.Synchronized) <= len(entry.Voters) {
+		if 2*len(entry.Synchronized) <= max(len(entry.Voters), minVoterCount) {
 			shards.LaggingMajorityCount++
 		}
 		shards.InDoubtCount += int(entry.InDoubtCount)

@@ -14,8 +14,8 @@ const (
 	// termsPerEpoch keeps the term of the highest epoch within 64 bits.
 	termsPerEpoch = 1 << 15
 	// epochsPerGrant leaves at least 8 million elections or state versions between two grants.
-	epochsPerGrant      kv.Epoch = 256
-	maxTermRequestCount          = 1024
+	epochsPerGrant      = 256
+	maxTermRequestCount = 1024
 )
 
 // termRequest waits for a round of leadership confirmation, because a deposed leader's epochs are old.

@@ -14,6 +14,7 @@
 //   - A standby's fork timestamp is at or above every cut that it has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
+//   - A new primary accepts no write before each shard has had a majority of current replicas.
 //   - A primary that learns of a descendant or sibling timeline fences itself.
 package failover
 
@@ -113,6 +114,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
 	t.recordDrainedFence()
+	t.recordCurrentMajority()
 	if t.state.Remote != nil {
 		t.reactToRemote()
 	}
@@ -171,6 +173,12 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		Control: state.Control, ReplicaCount: state.ReplicaCount, LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
 	}
+	if state.MembershipTarget != nil {
+		// A higher replica count is not in effect until every shard has reached it.
+		for _, shard := range state.Shards {
+			summary.ReplicaCount = min(summary.ReplicaCount, uint32(len(shard.Nodes)))
+		}
+	}
 	switch t := (&transition{state: state}); {
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():
 		summary.PromotionId = state.SiteProcedure.Id
@@ -216,7 +224,7 @@ func (t *transition) setRole(role wire.Role) {
 func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, forkTimestamp kv.Timestamp) {
 	t.setRole(role)
 	state := t.edit()
-	state.Timelines = timelines
+	state.Timelines, state.AwaitsCurrentMajority = timelines, false
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
 	state.LostNodes, state.DestroyedShards = nil, nil

@@ -40,6 +40,9 @@ func (t *transition) describeStep() string {
 		return "asking the old primary to fence itself"
 	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Shards.LaggingMajorityCount > 0:
 		return fmt.Sprintf("waiting for a majority of current replicas of %d shards", t.Shards.LaggingMajorityCount)
+	case t.state.AwaitsCurrentMajority:
+		return fmt.Sprintf("serving reads, and refusing writes until %d shards have a majority of current replicas; "+
+			"if nodes are gone, run `plimsoll node remove` or `plimsoll site set-replicas`", t.Shards.LaggingMajorityCount)
 	case t.Shards.FetchingCount > 0:
 		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:

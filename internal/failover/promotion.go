@@ -87,7 +87,7 @@ func (t *transition) advancePromotion() {
 			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 		}
 	case wire.Role_ROLE_PRIMARY:
-		if t.Shards.PendingCount == 0 {
+		if t.Shards.PendingCount == 0 && !t.state.AwaitsCurrentMajority {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s",
 				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow))
 		}
@@ -116,7 +116,16 @@ func (t *transition) completePromotion() {
 	}
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
 	t.startTimeline(false)
+	// Waiting before the fork could last forever: a replica is copied from a checkpoint, which needs new timestamps.
+	t.edit().AwaitsCurrentMajority = t.Shards.LaggingMajorityCount > 0
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
+}
+
+// recordCurrentMajority ends the pause in writes that completePromotion has begun.
+func (t *transition) recordCurrentMajority() {
+	if t.state.AwaitsCurrentMajority && t.Shards.PendingCount == 0 && t.Shards.LaggingMajorityCount == 0 {
+		t.edit().AwaitsCurrentMajority = false
+	}
 }
 
 // findRemoteFence returns the old primary's fence if it is drained and lasts until this promotion ends.

@@ -90,8 +90,11 @@ func (g *Gateway) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	return g.lag.isWithin(g.config.LagLimit, g.env.Now()) || uint64(commitTimestamp) <= g.progress.GetCut()
 }
 
-// admitCommit returns an error if the standby's lag or a participant's backlog forbids the commit.
+// admitCommit returns an error if missing replicas, the standby's lag or a participant's backlog forbid the commit.
 func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
+	if g.site.GetAwaitsCurrentMajority() {
+		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once every shard has a majority of current replicas", g.site.Site)
+	}
 	if !g.isLagAdmissible() {
 		g.stats.LagRefusalCount.Add(1)
 		if !g.lag.isMeasured {

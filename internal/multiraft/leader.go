@@ -108,9 +108,17 @@ func (r *Replica) updateSynchronized() {
 // it is not promoted and no other replica is removed in its favor.
 func (r *Replica) MarkStateLost() { r.lacksState = true }
 
-// recordHeartbeatResponse ignores the answer of a follower that has called MarkStateLost, or still suspects its disk.
+// RecheckFollowers declares that the entry being applied can make a follower call
+// MarkStateLost. None counts as synchronized until it has applied that entry.
+func (r *Replica) RecheckFollowers() {
+	r.recheckIndex, r.leader.synchronized = r.applied.Index, nil
+	clear(r.leader.answeredHeartbeats)
+}
+
+// recordHeartbeatResponse ignores the answer of a follower that has called
+// MarkStateLost, may be about to, or still suspects its disk.
 func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
-	if response.Reject {
+	if response.Reject || response.Index < r.recheckIndex {
 		delete(r.leader.answeredHeartbeats, response.From)
 	} else if r.isRaftLeader() {
 		r.leader.answeredHeartbeats[response.From] = r.leader.heartbeatCount

@@ -191,10 +191,11 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
 	}
-	if message.GetType() == raftpb.MsgHeartbeatResp && (r.lacksState || r.check != nil && r.check.isSuspect) {
-		message.Reject = new(true)
-	}
 	encoded := encodeRaftMessage(r.group, message)
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		// The library uses neither field of this message.
+		encoded.Reject, encoded.Index = r.lacksState || r.check != nil && r.check.isSuspect, r.applied.Index
+	}
 	r.addOfferFields(encoded)
 	r.host.env.Send(NodeOfReplica(encoded.To), encoded)
 }

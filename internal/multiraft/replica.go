@@ -51,6 +51,8 @@ type Replica struct {
 	// acknowledged has the term and commit index of the latest heartbeat. That
 	// term's leader counts the entries up to the index as acknowledged.
 	acknowledged logEnd
+	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
+	recheckIndex uint64
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite
@@ -104,7 +106,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,
 		applied:   applied.CloneVT(),
 		lastIndex: state.LastIndex, lastTerm: findTerm(state.Terms, state.LastIndex),
-		loggedState: state.HardState,
+		loggedState: state.HardState, recheckIndex: applied.Index,
 	}
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,

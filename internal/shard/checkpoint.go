@@ -150,7 +150,8 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 	if r.state.Mode().Role.IsStandby() {
 		return kv.Timestamp(progress.GetWatermark())
 	}
-	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention
+	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention ||
+		r.checkpoints.isRequested && w.site.AwaitsCurrentMajority
 	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {
 		return min(kv.Timestamp(progress.GetWatermark()), r.getStreamLimit())
 	}

@@ -71,6 +71,10 @@ func (r *replica) changeMode(previous, mode *wire.Mode) {
 		r.followSiteState()
 		return
 	}
+	if mode.Role.IsStandby() {
+		// Each replica's own checkpoint decides whether its base is past the fork.
+		r.raft.RecheckFollowers()
+	}
 	r.closePins(kv.Timestamp(mode.ForkTimestamp) + 1)
 	r.awaitingApplied = nil
 	// A leader's timestamps and streams belong to one timeline.

@@ -599,8 +599,11 @@ type SiteState struct {
 	LimitLiftedReason string `protobuf:"bytes,9,opt,name=limit_lifted_reason,json=limitLiftedReason,proto3" json:"limit_lifted_reason,omitempty"`
 	// The shards that a rejoin does not wait for, because all their disks are lost.
 	// Ascending, and empty from the fork on.
-	DestroyedShards []uint32   `protobuf:"varint,20,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
-	LimitState      LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
+	DestroyedShards []uint32 `protobuf:"varint,20,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
+	// The site was promoted while a shard had no majority of current replicas. It
+	// refuses writes until all have one, because one lost disk could destroy them (P1).
+	AwaitsCurrentMajority bool       `protobuf:"varint,22,opt,name=awaits_current_majority,json=awaitsCurrentMajority,proto3" json:"awaits_current_majority,omitempty"`
+	LimitState            LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
 	// The current timeline's epochs are above this value.
 	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
@@ -721,6 +724,13 @@ func (x *SiteState) GetDestroyedShards() []uint32 {
 		return x.DestroyedShards
 	}
 	return nil
+}
+
+func (x *SiteState) GetAwaitsCurrentMajority() bool {
+	if x != nil {
+		return x.AwaitsCurrentMajority
+	}
+	return false
 }
 
 func (x *SiteState) GetLimitState() LimitState {
@@ -1913,7 +1923,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xe7\a\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9f\b\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -1924,7 +1934,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\a \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
 	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12)\n" +
-	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x12:\n" +
+	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x126\n" +
+	"\x17awaits_current_majority\x18\x16 \x01(\bR\x15awaitsCurrentMajority\x12:\n" +
 	"\vlimit_state\x18\n" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
 	"limitState\x12\x1f\n" +

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func isDiffWithinStandby(from, to *machine, message wire.Message) bool {
+	_, isDiff := message.(*wire.DiffResponse)
+	return isDiff && from.settings.Site == west && to.settings.Site == west
+}
+
+// promoteWithOneCopy promotes a standby whose followers cannot copy a base until
+// allowCopies has run, and requires that it acknowledges nothing before that.
+func (s *simulation) promoteWithOneCopy(p *process, allowCopies func()) {
+	const copyDelay, maxCopyTime = 3 * time.Second, 15 * time.Second
+	p.sleep(6 * time.Second)
+	defer s.dropMessages(isBetweenSites)()
+	s.schedule(copyDelay, func() {
+		for _, t := range s.history.transactionOrder {
+			if t.isAcknowledged && len(t.timeline.lineage) > 1 {
+				s.fail("P1 durability", "transaction %v was acknowledged while each shard had one valid base", t.id)
+			}
+		}
+		allowCopies()
+	})
+	startTime := s.now
+	s.requireProcedure(p, s.listMachines(west)[0], pb.ProcedureKind_PROMOTE)
+	if duration := s.now - startTime; duration < copyDelay || duration > copyDelay+maxCopyTime {
+		s.fail("promotion time", "the promotion took %v, and copies were possible after %v", duration, copyDelay)
+	}
+}
+
+func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {
+	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+		s.faults.mayExceedLagLimit = true
+		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
+		healLink := s.dropMessages(isBetweenSites)
+		// The primary checkpoints what the standby lacks.
+		for range 3 {
+			p.sleep(2 * time.Second)
+			s.skipped += 6 * time.Minute
+		}
+		p.sleep(2 * time.Second)
+		allowCopies := s.dropMessages(isDiffWithinStandby)
+		healLink()
+		s.promoteWithOneCopy(p, allowCopies)
+		leader := s.machines[s.listMachines(west)[0].getStatus().Shards[0].Leader-1]
+		s.wipeDisks(leader)
+	})
+}
+
+func TestPromotionAwaitsMajorityAfterReform(t *testing.T) {
+	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+		allowCopies := s.dropMessages(isDiffWithinStandby)
+		s.wipeDisks(s.listMachines(west)...)
+		p.sleep(3 * time.Second)
+		s.promoteWithOneCopy(p, allowCopies)
+	})
+}
+
+func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
+	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		machines[2].crash(true)
+		defer machines[2].start()
+		defer s.dropMessages(isBetweenSites)()
+		p.sleep(time.Second)
+		startTime := s.now
+		s.requireProcedure(p, machines[0], pb.ProcedureKind_PROMOTE)
+		if duration := s.now - startTime; duration > 500*time.Millisecond {
+			s.fail("promotion time", "the promotion took %v", duration)
+		}
+	})
+}
