@@ -23,14 +23,19 @@ func (s *simulation) checkHistory(final finalState) {
 		s.checkOutcome(t, final.timeline, live, exported)
 	}
 	for _, t := range s.monitor.timelineOrder {
-		s.replayTimeline(t)
+		limit := kv.MaxTimestamp
+		if len(s.faults.destroyedShards) > 0 {
+			// Nothing shows which unacknowledged transactions the destroyed shards committed above the fork.
+			limit, _ = final.timeline.getSharedLimit(t)
+		}
+		s.replayTimeline(t, limit)
 	}
 }
 
 // checkOutcome requires a committed transaction to be wholly in the final state if
 // no fork precedes it, and otherwise wholly in the reconciliation log.
 func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[string]kv.Timestamp, exported map[string]exportedMarker) {
-	markerCount, liveCount, exportedCount := 0, 0, 0
+	markerCount, liveCount, exportedCount, destroyedCount := 0, 0, 0, 0
 	for _, mutation := range t.request.Mutations {
 		if !isMarker(mutation.Key) {
 			continue
@@ -42,8 +47,12 @@ func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[stri
 		}
 		if marker, isExported := exported[string(mutation.Key)]; isExported {
 			exportedCount++
-			s.recordCommit(t, kv.Timestamp(marker.entry.CommitTimestamp), "the reconciliation log")
+			if !marker.entry.OutcomeUnknown {
+				s.recordCommit(t, kv.Timestamp(marker.entry.CommitTimestamp), "the reconciliation log")
+			}
 			s.checkExportedMutations(t, marker.entry)
+		} else if s.isOnDestroyedShard(mutation.Key) {
+			destroyedCount++
 		}
 	}
 	limit, fork := final.getSharedLimit(t.timeline)
@@ -62,7 +71,7 @@ func (s *simulation) checkOutcome(t *transaction, final *timeline, live map[stri
 	default:
 		s.counts["lost commit"]++
 		require("P9 rollback", liveCount == 0)
-		require("P8 export", exportedCount == markerCount)
+		require("P8 export", exportedCount+destroyedCount == markerCount)
 		// A timeline that an operator abandoned for its sibling has no loss window.
 		if t.isAcknowledged && fork != nil {
 			s.checkLossWindow(t, s.monitor.timelines[fork.Id])
@@ -90,12 +99,12 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 	}
 }
 
-// replayTimeline checks the commits, reads and failed conditions of line against a model.
-func (s *simulation) replayTimeline(line *timeline) {
+// replayTimeline checks the commits, reads and failed conditions of line, up to end, against a model.
+func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
 	m := &model{versions: map[string][]version{}}
 	var commits []*transaction
 	for _, t := range s.history.transactionOrder {
-		if limit, _ := line.getSharedLimit(t.timeline); t.commitTimestamp != 0 && t.commitTimestamp <= limit {
+		if limit, _ := line.getSharedLimit(t.timeline); t.commitTimestamp != 0 && t.commitTimestamp <= min(limit, end) {
 			commits = append(commits, t)
 			m.addKeys(t.request)
 		}
@@ -113,7 +122,7 @@ func (s *simulation) replayTimeline(line *timeline) {
 		// Every read is checked, whatever became of its transaction. Only one that
 		// asked for pending writes and got some promises nothing unless that commits.
 		switch _, point := c.getReadPoints(); {
-		case point.Timeline != line.getID() || point.Binding.GetHasPendingWrites():
+		case point.Timeline != line.getID() || kv.Timestamp(point.Timestamp) > end || point.Binding.GetHasPendingWrites():
 		case point.Binding != nil && !c.isContinued:
 			s.checkBoundRead(m, c, line)
 		default:
@@ -121,7 +130,7 @@ func (s *simulation) replayTimeline(line *timeline) {
 		}
 	}
 	for _, t := range s.history.transactionOrder {
-		if t.timeline == line && t.abortReason.GetError().GetCode() == pb.Error_CONDITION_FAILED {
+		if t.timeline == line && t.abortLimit <= end && t.abortReason.GetError().GetCode() == pb.Error_CONDITION_FAILED {
 			s.checkFailedCondition(m, t)
 		}
 	}

@@ -20,7 +20,8 @@ type faultKind struct {
 	inject func(*simulation) bool
 }
 
-var faultKinds = []faultKind{
+// transientFaultKinds end by themselves, and destroy no synced data.
+var transientFaultKinds = []faultKind{
 	{"crash", (*simulation).crashNode},
 	{"site crash", (*simulation).crashSite},
 	{"graceful restart", (*simulation).restartNode},
@@ -38,6 +39,9 @@ var faultKinds = []faultKind{
 	{"unreliable link", (*simulation).degradeLink},
 	{"slow disk", (*simulation).slowDisk},
 	{"low disk space", (*simulation).fillDisk},
+}
+
+var faultKinds = slices.Concat(transientFaultKinds, []faultKind{
 	{"disk loss", (*simulation).loseDisk},
 	{"standby data loss", (*simulation).loseStandbyData},
 	{"wall clock jump", (*simulation).jumpWallClock},
@@ -47,7 +51,7 @@ var faultKinds = []faultKind{
 	{"switchover", (*simulation).switchOver},
 	{"forced failover", (*simulation).forceFailover},
 	{"rejoin", (*simulation).rejoinSite},
-}
+})
 
 // faultState is what the injected faults have left behind.
 type faultState struct {
@@ -72,29 +76,40 @@ type faultState struct {
 	// mayExceedLagLimit means that an operator may have lifted the limit without the standby's knowledge.
 	mayExceedLagLimit                   bool
 	hasChangedRoles, hasLostStandbyData bool
+	// destroyedShards of east have lost their only replica on the first timeline.
+	destroyedShards []uint32
 }
 
 func newFaultState() faultState {
 	return faultState{mayLackRedundancy: map[string]bool{}, hasChangedMembers: map[string]bool{}, hasClockJumped: map[string]bool{}}
 }
 
-// injectFaults uses a random subset of the kinds, because some bugs need a kind
-// to be frequent and others need it to be absent.
-func (s *simulation) injectFaults(p *process) {
-	var kinds []faultKind
+// drawFaultKinds returns a random subset of candidates, because some bugs need a
+// kind to be frequent and others need it to be absent.
+func (s *simulation) drawFaultKinds(candidates []faultKind) (kinds []faultKind) {
 	for share := drawElement(s, 0.2, 0.4, 0.8); len(kinds) < 2; {
-		kinds = slices.DeleteFunc(slices.Clone(faultKinds), func(faultKind) bool { return !s.drawChance(share) })
+		kinds = slices.DeleteFunc(slices.Clone(candidates), func(faultKind) bool { return !s.drawChance(share) })
 	}
 	// Checkpoints and the outcome horizon need more time than a run has.
 	if s.drawChance(0.6) {
 		kinds = append(kinds, slices.Repeat([]faultKind{{"time skip", (*simulation).skipTime}}, len(kinds)/3+1)...)
 	}
+	return kinds
+}
+
+// injectFaults is the usual first phase.
+func (s *simulation) injectFaults(p *process) {
+	kinds := s.drawFaultKinds(faultKinds)
 	if s.scenario.deployment.LagLimit.Duration == config.DefaultLagLimit && s.drawChance(0.3) {
 		// The first faults and the returning clients meet idle sites.
 		s.faults.clientsPausedUntil = idleStartTime + s.drawDuration(0, 2*time.Second)
 		s.scenario.faultTime += idleStartTime
 		p.sleep(idleStartTime)
 	}
+	s.injectFaultsOf(p, kinds)
+}
+
+func (s *simulation) injectFaultsOf(p *process, kinds []faultKind) {
 	for p.sleep(s.drawDuration(0, time.Second)); s.now < s.scenario.faultTime; p.sleep(s.drawDuration(0, s.scenario.maxFaultGap)) {
 		if kind := drawElement(s, kinds...); kind.inject(s) {
 			s.logger.Info("injected a fault", "kind", kind.name)

@@ -31,7 +31,10 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 		if isRow {
 			s.counts["exported row"]++
 		}
-		if !entry.Complete && !s.mayBeCheckpointed(s.monitor.timelines[entry.Timeline], final.timeline) {
+		if entry.OutcomeUnknown {
+			s.checkUnknownOutcome(entry)
+		}
+		if !entry.Complete && !s.lacksDestroyedPart(entry, entries) && !s.mayBeCheckpointed(s.monitor.timelines[entry.Timeline], final.timeline) {
 			s.fail("P9 rollback", "the entry {%v} is incomplete, although the lag limit protected it", entry)
 		}
 		for _, mutation := range entry.Mutations {
@@ -47,6 +50,23 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 		}
 	}
 	return markers
+}
+
+// checkUnknownOutcome requires that only a destroyed shard could have decided entry.
+func (s *simulation) checkUnknownOutcome(entry *pb.LostTransaction) {
+	s.counts["entry with an unknown outcome"]++
+	if entry.Complete || !slices.ContainsFunc(entry.MissingShards, s.isDestroyed) {
+		s.fail("P8 export", "the entry {%v} has an unknown outcome, and the destroyed shards are %v", entry, s.faults.destroyedShards)
+	}
+}
+
+// lacksDestroyedPart reports whether a destroyed shard explains why entry is incomplete. The
+// standby's copy of that shard's part is an entry of its own if the other parts have an unknown outcome.
+func (s *simulation) lacksDestroyedPart(entry *pb.LostTransaction, entries []*pb.LostTransaction) bool {
+	lacksSurvivor := slices.ContainsFunc(entry.MissingShards, func(shard uint32) bool { return !s.isDestroyed(shard) })
+	return len(entry.MissingShards) > 0 && !lacksSurvivor || slices.ContainsFunc(entries, func(other *pb.LostTransaction) bool {
+		return other.OutcomeUnknown && bytes.Equal(other.TransactionId, entry.TransactionId)
+	})
 }
 
 // mayBeCheckpointed reports whether the lost commits of origin could reach a base: origin

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bufio"
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,27 +17,32 @@ import (
 )
 
 var (
-	firstSeed     = flag.Uint64("first-seed", 1, "the first seed of TestSeeds")
-	seedCount     = flag.Int("seeds", 0, "the number of seeds of TestSeeds; 0 selects 25 per core, up to 300")
-	maxFailures   = flag.Int("max-failures", 10, "the number of failed seeds at which TestSeeds stops")
+	firstSeed     = flag.Uint64("first-seed", 1, "the first seed of a sweep")
+	seedCount     = flag.Int("seeds", 0, "the number of seeds of a sweep; 0 selects a default that depends on the cores")
+	maxFailures   = flag.Int("max-failures", 10, "the number of failed seeds at which a sweep stops")
 	tracedSeed    = flag.Uint64("trace", 0, "run only this seed, and write its log to standard output")
 	tracesScripts = flag.Bool("trace-scripts", false, "write the logs of scripted runs to standard output")
 	messages      = flag.Bool("messages", false, "with -trace or -trace-scripts, also log every message")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Options{}, min(300, 25*runtime.GOMAXPROCS(0))) }
+
+func TestRejoinWithDestroyedShards(t *testing.T) {
+	runSeeds(t, Options{DestroysShards: true}, min(60, 6*runtime.GOMAXPROCS(0)))
+}
+
+// runSeeds runs the seeds that the flags select, or else defaultCount of them.
+func runSeeds(t *testing.T, options Options, defaultCount int) {
 	if *tracedSeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
 		defer output.Flush()
-		if violation := Run(Options{Seed: *tracedSeed, Log: output, LogsMessages: *messages}).Violation; violation != nil {
+		options.Seed, options.Log, options.LogsMessages = *tracedSeed, output, *messages
+		if violation := Run(options).Violation; violation != nil {
 			t.Fatal(violation)
 		}
 		return
 	}
-	count := *seedCount
-	if count == 0 {
-		count = min(300, 25*runtime.GOMAXPROCS(0))
-	}
+	count := cmp.Or(*seedCount, defaultCount)
 	// A run allocates much and retains little.
 	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	var mutex sync.Mutex
@@ -51,7 +57,7 @@ func TestSeeds(t *testing.T) {
 			if mustStop {
 				return nil
 			}
-			result := Run(Options{Seed: seed})
+			result := Run(Options{Seed: seed, DestroysShards: options.DestroysShards})
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, value := range result.Counts {
