@@ -11,7 +11,7 @@ work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
 exit_status=0
 
-# break_rule NAME FILE ORIGINAL REPLACEMENT
+# break_rule NAME FILE ORIGINAL REPLACEMENT [TEST]
 break_rule() {
 	[[ $1 =~ $name_pattern ]] || return 0
 	local file=$PWD/internal/$2 source output
@@ -24,7 +24,7 @@ break_rule() {
 	printf '%s\n' "${source/"$3"/"$4"}" >"$work_directory/broken.go"
 	printf '{"Replace": {"%s": "%s"}}' "$file" "$work_directory/broken.go" >"$work_directory/overlay.json"
 	go test -overlay "$work_directory/overlay.json" -vet off -c -o "$work_directory/sim.test" ./internal/sim
-	if output=$("$work_directory/sim.test" -test.run TestSeeds -seeds "$seed_count" -max-failures 1); then
+	if output=$("$work_directory/sim.test" -test.run "${5:-TestSeeds}" -seeds "$seed_count" -max-failures 1); then
 		echo "$1: NOT CAUGHT in $seed_count seeds"
 		exit_status=1
 		return
@@ -82,4 +82,7 @@ break_rule "P6 no lag check before an acknowledgment" gateway/admission.go \
 	'return g.lag.isWithin(g.config.LagLimit, g.env.Now())' 'return true'
 break_rule "P10 a restored disk is trusted" multiraft/startcheck.go \
 	'func (r *Replica) startCheck() {' 'func (r *Replica) startCheck() { if r.check == nil && r.lastTerm >= 0 { defer func() { r.check.hasReports, r.check.isSuspect = true, false }() }'
+break_rule "P8 rejoin --lost drops undecided prepares" failover/failover.go \
+	'ExportsPrepares = len(state.DestroyedShards) > 0' 'ExportsPrepares = false' TestRejoinWithDestroyedShards
+
 exit "$exit_status"
