@@ -35,7 +35,7 @@ func TestCheckAddAgreesWithEveryOrderAndOutcome(t *testing.T) {
 	integers := rapid.OneOf(rapid.Int64Range(-10, 10), rapid.SampledFrom([]int64{math.MinInt64, math.MinInt64 + 5, math.MaxInt64 - 5, math.MaxInt64}))
 	rapid.Check(t, func(t *rapid.T) {
 		table, key, value := locks.NewTable[*holder](), []byte("key"), integers.Draw(t, "value")
-		var holders []*holder
+		var grants []*locks.Grant[*holder]
 		var pending []kv.Operand
 		for range 8 {
 			operand := kv.UnboundedOperand(integers.Draw(t, "amount"))
@@ -53,13 +53,12 @@ func TestCheckAddAgreesWithEveryOrderAndOutcome(t *testing.T) {
 			}
 			if isSafe {
 				h := &holder{locks.Claim{Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Add, Key: key, Payload: operand.Append(nil)})}}
-				table.Acquire(h)
-				holders, pending = append(holders, h), all
+				grants, pending = append(grants, table.Acquire(h)), all
 			}
-			if len(holders) > 0 && rapid.Bool().Draw(t, "aborts") {
-				i := rapid.IntRange(0, len(holders)-1).Draw(t, "index")
-				table.Release(holders[i])
-				holders, pending = slices.Delete(holders, i, i+1), slices.Delete(pending, i, i+1)
+			if len(grants) > 0 && rapid.Bool().Draw(t, "aborts") {
+				i := rapid.IntRange(0, len(grants)-1).Draw(t, "index")
+				table.Release(grants[i])
+				grants, pending = slices.Delete(grants, i, i+1), slices.Delete(pending, i, i+1)
 			}
 		}
 	})

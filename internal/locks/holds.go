@@ -1,66 +1,78 @@
 package locks
 
-import (
-	"cmp"
-	"slices"
+import "github.com/jinhai-freight/plimsoll/internal/kv"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-)
-
+// hold is a holder's element of one holdList.
 type hold[H Holder] struct {
-	holder  H
-	vote    kv.Timestamp
+	previous, next *hold[H]
+	holder         H
+	// lock is nil in the list of all holders.
+	lock    *keyLock[H]
 	operand kv.Operand // if additive
 	mode    mode
-	// isRemoved marks a hold that holdList has not compacted away yet.
-	isRemoved bool
 }
 
-// holdList keeps holds in the order of acquisition, which is ascending vote order.
-// A hot key has thousands, released in any order. If a release took linear time, a
-// backlog would slow the shard further. See journal/separate-machines.md.
+// holdList keeps holds in the order of acquisition. A hot key has thousands,
+// released in any order, so a release must not search. See journal/hot-shard.md.
 type holdList[H Holder] struct {
-	holds []hold[H]
-	// count excludes the removed holds.
-	count int
+	oldest, newest *hold[H]
+	count          int
 }
 
-func (l *holdList[H]) add(h hold[H]) {
-	h.vote = h.holder.GetVote()
-	l.holds, l.count = append(l.holds, h), l.count+1
+func (l *holdList[H]) add(h *hold[H]) {
+	if h.previous = l.newest; l.newest != nil {
+		l.newest.next = h
+	} else {
+		l.oldest = h
+	}
+	l.newest, l.count = h, l.count+1
 }
 
-// remove returns a hold of holder, which must have one, in amortized logarithmic time.
-func (l *holdList[H]) remove(holder H) hold[H] {
-	isMatch := func(h hold[H]) bool { return h.holder == holder && !h.isRemoved }
-	start, _ := slices.BinarySearchFunc(l.holds, holder.GetVote(), func(h hold[H], vote kv.Timestamp) int { return cmp.Compare(h.vote, vote) })
-	index := start + slices.IndexFunc(l.holds[start:], isMatch)
-	if index < start {
-		// The order only speeds up the search.
-		index = slices.IndexFunc(l.holds, isMatch)
+// remove unlinks and clears h, which must be in l.
+func (l *holdList[H]) remove(h *hold[H]) {
+	if h.previous != nil {
+		h.previous.next = h.next
+	} else {
+		l.oldest = h.next
 	}
-	removed := l.holds[index]
-	l.holds[index] = hold[H]{vote: removed.vote, isRemoved: true}
-	if l.count--; 2*l.count < len(l.holds) {
-		l.holds = slices.DeleteFunc(l.holds, func(h hold[H]) bool { return h.isRemoved })
+	if h.next != nil {
+		h.next.previous = h.previous
+	} else {
+		l.newest = h.previous
 	}
-	return removed
+	*h, l.count = hold[H]{}, l.count-1
 }
 
 // iterateBackward yields the holds from the newest to the oldest.
 func (l *holdList[H]) iterateBackward(yield func(*hold[H]) bool) {
-	for index := len(l.holds) - 1; index >= 0; index-- {
-		if h := &l.holds[index]; !h.isRemoved && !yield(h) {
-			return
-		}
+	for h := l.newest; h != nil && yield(h); {
+		h = h.previous
 	}
 }
 
 // iterateForward yields the holds from the oldest to the newest.
 func (l *holdList[H]) iterateForward(yield func(*hold[H]) bool) {
-	for index := range l.holds {
-		if h := &l.holds[index]; !h.isRemoved && !yield(h) {
-			return
-		}
+	for h := l.oldest; h != nil && yield(h); {
+		h = h.next
+	}
+}
+
+// freeList recycles values, whose memory is then still in the CPU cache.
+type freeList[T any] []*T
+
+func (l *freeList[T]) take() *T {
+	last := len(*l) - 1
+	if last < 0 {
+		return new(T)
+	}
+	value := (*l)[last]
+	*l = (*l)[:last]
+	return value
+}
+
+func (l *freeList[T]) put(value *T) {
+	const maxFreeCount = 1024
+	if len(*l) < maxFreeCount {
+		*l = append(*l, value)
 	}
 }

@@ -46,6 +46,7 @@ func getMode(mutation kv.Mutation) mode {
 
 // keyLock is the state of one locked key.
 type keyLock[H Holder] struct {
+	key        string
 	holds      holdList[H]
 	modeCounts [3]int
 	adds       pendingAdds
@@ -57,77 +58,86 @@ type Table[H Holder] struct {
 	// holders has one hold, without a mode, for each holder.
 	holders      holdList[H]
 	rangeHolders []H
-	free         []*keyLock[H]
+	freeLocks    freeList[keyLock[H]]
+	freeGrants   freeList[Grant[H]]
 }
 
 // NewTable returns an empty table.
 func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: map[string]*keyLock[H]{}} }
 
+// Grant is the locks of one holder, from Acquire until Release.
+type Grant[H Holder] struct {
+	// member is in Table.holders.
+	member    hold[H]
+	keyHolds  []hold[H]
+	hasRanges bool
+}
+
 // Acquire takes the locks of holder's claim, which must not conflict.
-func (t *Table[H]) Acquire(holder H) {
-	claim := holder.GetClaim()
+func (t *Table[H]) Acquire(holder H) *Grant[H] {
+	claim, grant := holder.GetClaim(), t.freeGrants.take()
 	for _, key := range claim.ReadKeys {
-		t.addHold(key, hold[H]{holder: holder, mode: shared})
+		grant.keyHolds = append(grant.keyHolds, hold[H]{holder: holder, lock: t.ensureLock(key), mode: shared})
 	}
 	for mutation := range claim.Mutations.All() {
-		h := hold[H]{holder: holder, mode: getMode(mutation)}
+		h := hold[H]{holder: holder, lock: t.ensureLock(mutation.Key), mode: getMode(mutation)}
 		if h.mode == additive {
 			h.operand = mutation.Operand()
 		}
-		t.addHold(mutation.Key, h)
+		grant.keyHolds = append(grant.keyHolds, h)
 	}
-	if len(claim.ReadRanges) > 0 {
+	// The holds are linked only now, because append moves them.
+	for index := range grant.keyHolds {
+		h := &grant.keyHolds[index]
+		h.lock.updateSummary(h, +1)
+		h.lock.holds.add(h)
+	}
+	if grant.hasRanges = len(claim.ReadRanges) > 0; grant.hasRanges {
 		t.rangeHolders = append(t.rangeHolders, holder)
 	}
-	t.holders.add(hold[H]{holder: holder})
+	grant.member.holder = holder
+	t.holders.add(&grant.member)
+	return grant
 }
 
-func (t *Table[H]) addHold(key []byte, h hold[H]) {
+func (t *Table[H]) ensureLock(key []byte) *keyLock[H] {
 	lock := t.keys[string(key)]
 	if lock == nil {
-		if count := len(t.free); count > 0 {
-			lock, t.free = t.free[count-1], t.free[:count-1]
-		} else {
-			lock = &keyLock[H]{}
-		}
+		lock = t.freeLocks.take()
 		// Claims are immutable, so the map can share the key's bytes.
-		t.keys[unsafe.String(unsafe.SliceData(key), len(key))] = lock
+		lock.key = unsafe.String(unsafe.SliceData(key), len(key))
+		t.keys[lock.key] = lock
 	}
-	lock.holds.add(h)
-	lock.modeCounts[h.mode]++
+	return lock
+}
+
+// updateSummary counts h if sign is +1, and uncounts it if sign is -1.
+func (l *keyLock[H]) updateSummary(h *hold[H], sign int) {
+	l.modeCounts[h.mode] += sign
 	if h.mode == additive {
-		lock.adds.update(h.operand, +1)
+		l.adds.update(h.operand, sign)
 	}
 }
 
-// Release frees the locks that Acquire took for holder.
-func (t *Table[H]) Release(holder H) {
-	claim := holder.GetClaim()
-	for _, key := range claim.ReadKeys {
-		t.removeHold(key, holder)
-	}
-	for mutation := range claim.Mutations.All() {
-		t.removeHold(mutation.Key, holder)
-	}
-	if len(claim.ReadRanges) > 0 {
-		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == holder })
-	}
-	t.holders.remove(holder)
-}
-
-func (t *Table[H]) removeHold(key []byte, holder H) {
-	const maxFreeCount = 1024
-	lock := t.keys[string(key)]
-	h := lock.holds.remove(holder)
-	lock.modeCounts[h.mode]--
-	if h.mode == additive {
-		lock.adds.update(h.operand, -1)
-	}
-	if lock.holds.count == 0 {
-		delete(t.keys, string(key))
-		if len(t.free) < maxFreeCount {
-			t.free = append(t.free, lock)
+// Release frees the locks of grant, which must not be used afterwards.
+func (t *Table[H]) Release(grant *Grant[H]) {
+	const maxRecycledHoldCount = 8
+	for index := range grant.keyHolds {
+		h := &grant.keyHolds[index]
+		lock := h.lock
+		lock.updateSummary(h, -1)
+		if lock.holds.remove(h); lock.holds.count == 0 {
+			delete(t.keys, lock.key)
+			lock.key = ""
+			t.freeLocks.put(lock)
 		}
+	}
+	if grant.hasRanges {
+		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == grant.member.holder })
+	}
+	t.holders.remove(&grant.member)
+	if grant.keyHolds = grant.keyHolds[:0]; cap(grant.keyHolds) <= maxRecycledHoldCount {
+		t.freeGrants.put(grant)
 	}
 }
 

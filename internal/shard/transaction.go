@@ -33,7 +33,8 @@ type transaction struct {
 	request *wire.Prepare
 	claim   locks.Claim
 	// vote is not zero exactly while the transaction holds locks.
-	vote kv.Timestamp
+	vote  kv.Timestamp
+	grant *locks.Grant[*transaction]
 	// commitTimestamp is set once the leader has appended a record whose application commits the transaction.
 	commitTimestamp kv.Timestamp
 
@@ -77,7 +78,7 @@ func (t *transaction) addInquirer(node kv.NodeID) {
 func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
 	t := &transaction{id: prepare.ID, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
 	l.transactions[t.id] = t
-	l.locks.Acquire(t)
+	t.grant = l.locks.Acquire(t)
 	l.maxTimestamp = max(l.maxTimestamp, t.vote)
 }
 
@@ -117,7 +118,8 @@ func (l *leader) finish(t *transaction) {
 	if t.vote == 0 {
 		return
 	}
-	l.locks.Release(t)
+	l.locks.Release(t.grant)
+	t.grant = nil
 	l.scheduleWaiters(t)
 }
 
