@@ -101,7 +101,7 @@ func (s *Store) DeltaBytes() int {
 	const bytesPerCommitReference, bytesPerIndexedVersion = 16, 80
 	byteCount := s.delta.byteCount + len(s.delta.commits)*bytesPerCommitReference
 	if s.versions != nil {
-		byteCount += len(s.versions.versions) * bytesPerIndexedVersion
+		byteCount += s.versions.versions.length * bytesPerIndexedVersion
 	}
 	return byteCount
 }

@@ -28,14 +28,14 @@ func (v *version) isSelfContained() bool { return v.kind != kv.Add || v.hasTotal
 // versionIndex finds the versions of a key in the delta.
 type versionIndex struct {
 	delta *delta
-	// versions[i] has the reference newest.floor+i.
-	versions []version
+	// Element i of versions has the reference newest.floor+i.
+	versions chunkedQueue[version]
 	newest   *hashIndex
 }
 
 // newVersionIndex indexes the commits of d that are above after.
 func newVersionIndex(d *delta, after kv.Timestamp) *versionIndex {
-	index := &versionIndex{delta: d, versions: make([]version, 0, 2*len(d.commits))}
+	index := &versionIndex{delta: d}
 	index.newest = newHashIndex(len(d.commits), func(reference uint64, key []byte) bool {
 		return bytes.Equal(index.getMutation(index.getVersion(reference)).Key, key)
 	})
@@ -69,14 +69,14 @@ func (index *versionIndex) addCommit(commit kv.Commit, end location) {
 		var mutation kv.Mutation
 		mutation, rest, _ = rest.Cut()
 		added.kind = mutation.Kind
-		added.previous = index.newest.swap(mutation.Key, index.newest.floor+uint64(len(index.versions)))
+		added.previous = index.newest.swap(mutation.Key, index.newest.floor+uint64(index.versions.length))
 		if previous := index.getVersion(added.previous); previous != nil {
 			added.maxTimestamp = max(added.maxTimestamp, previous.maxTimestamp)
 			if added.kind == kv.Add && previous.isSelfContained() {
 				added.total, added.hasTotal = index.getInteger(previous)+mutation.Operand().Amount, true
 			}
 		}
-		index.versions = append(index.versions, added)
+		index.versions.append(added)
 	}
 }
 
@@ -85,7 +85,7 @@ func (index *versionIndex) getVersion(reference uint64) *version {
 	if reference < index.newest.floor {
 		return nil
 	}
-	return &index.versions[reference-index.newest.floor]
+	return index.versions.getElement(int(reference - index.newest.floor))
 }
 
 // findNewest returns the version of key that arrived last, or nil.
@@ -161,9 +161,9 @@ func (index *versionIndex) setTotals(newest *version, total int64) {
 
 // trim drops the versions in segments that the delta has dropped.
 func (index *versionIndex) trim() {
-	count := sort.Search(len(index.versions), func(position int) bool {
-		return index.versions[position].location.segmentNumber() >= index.delta.firstSegmentNumber
+	count := sort.Search(index.versions.length, func(position int) bool {
+		return index.versions.getElement(position).location.segmentNumber() >= index.delta.firstSegmentNumber
 	})
-	index.versions = dropPrefix(index.versions, count)
+	index.versions.dropPrefix(count)
 	index.newest.floor += uint64(count)
 }
