@@ -28,7 +28,7 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 		return
 	}
 	id, commitTimestamp := request.TxnID(), kv.Timestamp(request.CommitTimestamp)
-	t := l.transactions[id]
+	t, _ := l.transactions.Get(id)
 	switch {
 	case request.Unresolvable:
 		if t != nil && t.phase == phasePrepared {
@@ -72,10 +72,10 @@ func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
 // forceVote refuses a transaction that has no applied record, unless its vote is
 // already on its way through the log.
 func (l *leader) forceVote(id kv.TxnID) *transaction {
-	t := l.transactions[id]
+	t, _ := l.transactions.Get(id)
 	if t == nil {
 		t = &transaction{id: id}
-		l.transactions[id] = t
+		l.transactions.Put(id, t)
 	}
 	if t.phase == phaseWaiting {
 		l.refuse(t, wire.Failure_FAILURE_NONE, nil)
@@ -88,7 +88,7 @@ func (l *leader) forceVote(id kv.TxnID) *transaction {
 func (l *leader) sweepInDoubt() {
 	w, now := l.replica.worker, l.env.Now()
 	for prepare := range l.replica.state.ListPrepares() {
-		t := l.transactions[prepare.ID]
+		t, _ := l.transactions.Get(prepare.ID)
 		isOrphaned := t.reportCount == 0 && w.host.IsDead(t.coordinator)
 		if t.phase != phasePrepared || now < t.resolveAt && !isOrphaned {
 			continue
@@ -107,7 +107,7 @@ func (l *leader) countResolvable() int {
 	count := l.replica.state.InDoubtCount()
 	if len(l.replica.worker.site.DestroyedShards) > 0 {
 		for prepare := range l.replica.state.ListPrepares() {
-			if t := l.transactions[prepare.ID]; t.isUnresolvable && t.phase == phasePrepared {
+			if t, _ := l.transactions.Get(prepare.ID); t.isUnresolvable && t.phase == phasePrepared {
 				count--
 			}
 		}

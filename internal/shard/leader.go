@@ -49,7 +49,7 @@ type leader struct {
 	closing                           closingState
 
 	// transactions has every transaction that is waiting, proposed or undecided.
-	transactions map[kv.TxnID]*transaction
+	transactions kv.TxnMap[*transaction]
 	locks        *locks.Table[*transaction]
 	advisory     *locks.Advisory
 	// advisoryWaits is keyed by owner.
@@ -82,7 +82,6 @@ func newLeader(r *replica) *leader {
 	l := &leader{
 		replica: r, env: w.env, token: w.env.Random() | 1, mode: mode,
 		maxTimestamp:  max(r.state.Closed(), r.state.LastCommit()),
-		transactions:  map[kv.TxnID]*transaction{},
 		locks:         locks.NewTable[*transaction](),
 		advisory:      locks.NewAdvisory(advisoryLockTTL),
 		advisoryWaits: map[uint64]*advisoryWait{},

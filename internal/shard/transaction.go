@@ -77,7 +77,7 @@ func (t *transaction) addInquirer(node kv.NodeID) {
 // recoverPrepare takes the locks of a prepare that an earlier leader replicated.
 func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
 	t := &transaction{id: prepare.ID, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
-	l.transactions[t.id] = t
+	l.transactions.Put(t.id, t)
 	t.grant = l.locks.Acquire(t)
 	l.maxTimestamp = max(l.maxTimestamp, t.vote)
 }
@@ -85,7 +85,7 @@ func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
 // observe implements shardstate.Observer. Every answer about a transaction comes
 // from here or from the applied state, never from what the leader intended (C3).
 func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
-	t := l.transactions[id]
+	t, _ := l.transactions.Get(id)
 	if t == nil {
 		return
 	}
@@ -114,7 +114,7 @@ func (l *leader) newVote(id kv.TxnID, status shardstate.Status) *wire.Vote {
 // finish releases the locks of a transaction whose outcome is applied.
 func (l *leader) finish(t *transaction) {
 	t.phase = phaseFinished
-	delete(l.transactions, t.id)
+	l.transactions.Delete(t.id)
 	if t.vote == 0 {
 		return
 	}

@@ -31,7 +31,7 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 		l.env.Send(from, l.newVote(id, status))
 		return
 	}
-	if t := l.transactions[id]; t != nil {
+	if t, _ := l.transactions.Get(id); t != nil {
 		t.addInquirer(from)
 		return
 	}
@@ -42,7 +42,7 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	if l.isRecordingDeletions() {
 		t.claim.Mutations = t.claim.Mutations.WithTombstones()
 	}
-	l.transactions[id] = t
+	l.transactions.Put(id, t)
 	l.replica.worker.recordActivity()
 	l.tryVote(t, nil)
 }
@@ -55,7 +55,7 @@ func (l *leader) isRecordingDeletions() bool {
 }
 
 func (l *leader) isLogSaturated() bool {
-	return len(l.transactions)-l.replica.state.InDoubtCount() >= maxUnappliedCount
+	return l.transactions.Len()-l.replica.state.InDoubtCount() >= maxUnappliedCount
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {

@@ -54,7 +54,7 @@ type outcomeChunk struct {
 // Open restores the state from a store's metadata. It returns the log position
 // to replay from, or nil if the store has never been checkpointed.
 func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) (*State, *wire.LogPosition, error) {
-	s := &State{store: store, scratch: scratch, mode: &wire.Mode{}, prepares: map[kv.TxnID]*Prepare{}}
+	s := &State{store: store, scratch: scratch, mode: &wire.Mode{}}
 	var position *wire.LogPosition
 	for _, meta := range metadata {
 		var err error

@@ -71,8 +71,8 @@ func (s *State) applyMode(mode *wire.Mode) error {
 // fork moves the commits above forkTimestamp into lost batches, and resets the
 // timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
 func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
-	if len(s.prepares) > 0 {
-		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, len(s.prepares))
+	if s.prepares.Len() > 0 {
+		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.prepares.Len())
 	}
 	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
 		return err
@@ -128,7 +128,7 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 	for _, lost := range s.lost[firstIndex:] {
 		lost.OutcomeUnknown = true
 	}
-	clear(s.prepares)
+	s.prepares = kv.TxnMap[*Prepare]{}
 	s.prepareQueue = nil
 }
 

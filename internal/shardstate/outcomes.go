@@ -33,7 +33,7 @@ type outcomeBucket struct {
 	// highest bounds the expiry timestamps of the outcomes.
 	highest kv.Timestamp
 	// outcomes maps an ID to its commit timestamp, or to zero for an abort.
-	outcomes map[kv.TxnID]kv.Timestamp
+	outcomes kv.TxnMap[kv.Timestamp]
 }
 
 // getExpiry returns the timestamp that the horizon must pass before an outcome is forgotten.
@@ -53,7 +53,7 @@ func (t *outcomeTable) get(id kv.TxnID) (commitTimestamp kv.Timestamp, found boo
 	if len(t.buckets) == 0 || id.Epoch() > t.highestEpoch {
 		return 0, false
 	}
-	commitTimestamp, found = t.findBucket(id).outcomes[id]
+	commitTimestamp, found = t.findBucket(id).outcomes.Get(id)
 	return commitTimestamp, found
 }
 
@@ -64,13 +64,13 @@ func (t *outcomeTable) add(id kv.TxnID, commitTimestamp kv.Timestamp) {
 
 func (t *outcomeTable) insert(id kv.TxnID, commitTimestamp kv.Timestamp) {
 	if len(t.buckets) == 0 {
-		t.buckets = []outcomeBucket{{outcomes: map[kv.TxnID]kv.Timestamp{}}}
-	} else if id.Epoch() > t.highestEpoch && len(t.buckets[len(t.buckets)-1].outcomes) >= outcomeBucketSize {
-		t.buckets = append(t.buckets, outcomeBucket{firstEpoch: id.Epoch(), outcomes: make(map[kv.TxnID]kv.Timestamp, outcomeBucketSize)})
+		t.buckets = []outcomeBucket{{}}
+	} else if id.Epoch() > t.highestEpoch && t.buckets[len(t.buckets)-1].outcomes.Len() >= outcomeBucketSize {
+		t.buckets = append(t.buckets, outcomeBucket{firstEpoch: id.Epoch(), outcomes: kv.NewTxnMap[kv.Timestamp](outcomeBucketSize)})
 	}
 	t.highestEpoch = max(t.highestEpoch, id.Epoch())
 	bucket := t.findBucket(id)
-	bucket.outcomes[id] = commitTimestamp
+	bucket.outcomes.Put(id, commitTimestamp)
 	bucket.highest = max(bucket.highest, getExpiry(id, commitTimestamp))
 }
 
@@ -84,7 +84,7 @@ func (t *outcomeTable) forget(horizon kv.Timestamp) {
 // remove forgets a commit that a fork has rolled back.
 func (t *outcomeTable) remove(id kv.TxnID) {
 	if len(t.buckets) > 0 {
-		delete(t.findBucket(id).outcomes, id)
+		t.findBucket(id).outcomes.Delete(id)
 	}
 }
 

@@ -44,7 +44,7 @@ type State struct {
 	// wallTimes ascend by timestamp, and reach back to the checkpoint.
 	wallTimes []wallTimeSample
 
-	prepares map[kv.TxnID]*Prepare
+	prepares kv.TxnMap[*Prepare]
 	// prepareQueue is in vote order. Its first element is undecided.
 	prepareQueue []*Prepare
 	outcomes     outcomeTable
@@ -81,7 +81,7 @@ func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
 func (s *State) Horizon() kv.Timestamp { return s.horizon }
 
 // InDoubtCount returns the number of undecided prepares.
-func (s *State) InDoubtCount() int { return len(s.prepares) }
+func (s *State) InDoubtCount() int { return s.prepares.Len() }
 
 // ListPrepares iterates over the undecided prepares in vote order.
 func (s *State) ListPrepares() iter.Seq[*Prepare] {
@@ -97,7 +97,7 @@ func (s *State) ListPrepares() iter.Seq[*Prepare] {
 // GetStatus returns the state of a transaction. It is TXN_STATE_UNKNOWN only if
 // the transaction can still get a vote.
 func (s *State) GetStatus(id kv.TxnID) Status {
-	if prepare := s.prepares[id]; prepare != nil {
+	if prepare, _ := s.prepares.Get(id); prepare != nil {
 		return Status{wire.TxnState_TXN_STATE_PREPARED, prepare.Timestamp}
 	}
 	if commitTimestamp, ok := s.outcomes.get(id); ok {
@@ -208,12 +208,12 @@ func (s *State) applyPrepare(prepare *Prepare) Status {
 }
 
 func (s *State) addPrepare(prepare *Prepare) {
-	s.prepares[prepare.ID] = prepare
+	s.prepares.Put(prepare.ID, prepare)
 	s.prepareQueue = append(s.prepareQueue, prepare)
 }
 
 func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status {
-	prepare := s.prepares[id]
+	prepare, _ := s.prepares.Get(id)
 	if prepare == nil {
 		status := s.GetStatus(id)
 		isRefusal := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
@@ -222,7 +222,7 @@ func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status 
 		}
 	} else {
 		prepare.isDecided = true
-		delete(s.prepares, id)
+		s.prepares.Delete(id)
 	}
 	if commitTimestamp == 0 {
 		s.outcomes.add(id, 0)
