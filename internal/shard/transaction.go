@@ -118,9 +118,7 @@ func (l *leader) finish(t *transaction) {
 	if t.vote == 0 {
 		return
 	}
-	if t.grant != nil {
-		l.locks.Release(t.grant)
-	}
+	l.locks.Release(t.grant)
 	t.grant = nil
 	l.scheduleWaiters(t)
 }
@@ -148,10 +146,4 @@ func (l *leader) resumeWaiters() {
 	for _, resume := range resumable {
 		resume()
 	}
-}
-
-// isCombinable reports whether t is one Add, which would share the lock of its batch.
-func (t *transaction) isCombinable() bool {
-	mutation, rest, ok := t.claim.Mutations.Cut()
-	return ok && len(rest) == 0 && mutation.Kind == kv.Add && len(t.claim.ReadKeys) == 0
 }

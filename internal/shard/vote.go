@@ -141,9 +141,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
-	if !t.isCombinable() {
-		t.grant = l.locks.Acquire(t)
-	}
+	t.grant = l.locks.Acquire(t)
 	l.expediteTurn(t)
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(t.id, vote, t.request.Participants, &t.claim)

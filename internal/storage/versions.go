@@ -69,12 +69,6 @@ func (index *versionIndex) addCommit(commit kv.Commit, end location) {
 		var mutation kv.Mutation
 		mutation, rest, _ = rest.Cut()
 		added.kind = mutation.Kind
-		if count := index.versions.length; mutation.Kind == kv.Add && count%256 != 0 {
-			if last := index.versions.getElement(count - 1); last.hasTotal && bytes.Equal(index.getMutation(last).Key, mutation.Key) {
-				last.total += mutation.Operand().Amount
-				continue
-			}
-		}
 		added.previous = index.newest.swap(mutation.Key, index.newest.floor+uint64(index.versions.length))
 		if previous := index.getVersion(added.previous); previous != nil {
 			added.maxTimestamp = max(added.maxTimestamp, previous.maxTimestamp)
