@@ -68,10 +68,6 @@ func (d *delta) append(commit kv.Commit) location {
 	d.byteCount += len(tail.data) - start
 
 	reference := commitReference{commit.Timestamp, newLocation(tailNumber, start)}
-	if len(d.commits) == cap(d.commits) {
-		// The default growth by a quarter would allocate five times the final size when a key becomes hot.
-		d.commits = slices.Grow(d.commits, len(d.commits))
-	}
 	d.commits = slices.Insert(d.commits, d.findInsertionIndex(commit), reference)
 	return newLocation(tailNumber, len(tail.data))
 }
