@@ -1,0 +1,52 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// reportLoads sends the primary's nodes their loads, in node order, for duration.
+func (c *testCluster) reportLoads(duration time.Duration, percents ...uint32) {
+	const interval = 100 * time.Millisecond
+	for ; duration > 0; duration -= interval {
+		for index, n := range c.primary.nodes {
+			n.worker.Receive(n.id, &wire.Load{Percent: percents[index], IsBusiestWorker: true, MayShed: true})
+		}
+		// Shard 0 is the hottest.
+		c.commit(newPut("key", "value"))
+		c.advance(interval)
+	}
+}
+
+func (c *testCluster) requireLeaderCounts(expected [3]int64) {
+	c.t.Helper()
+	var counts [3]int64
+	for index, n := range c.primary.nodes {
+		counts[index] = n.stats.LeaderCount.Load()
+	}
+	if counts != expected {
+		c.t.Fatalf("the nodes lead %v shards, expected %v", counts, expected)
+	}
+}
+
+func TestSaturatedNodeKeepsOnlyItsHottestShardUntilItsLoadFalls(t *testing.T) {
+	c := newClusterWithShards(t, 1, 3)
+	c.reportLoads(3*time.Second, 79, 10, 10)
+	c.requireLeaderCounts([3]int64{3, 0, 0})
+	c.reportLoads(time.Second, 79, 80, 80)
+	c.reportLoads(3*time.Second, 95, 80, 80)
+	c.requireLeaderCounts([3]int64{3, 0, 0})
+
+	c.reportLoads(time.Second, 95, 50, 30)
+	c.requireLeaderCounts([3]int64{1, 0, 2})
+	if leader := c.waitForLeader(c.primary); leader.id != 1 {
+		t.Fatalf("node %d leads the hottest shard, expected node 1", leader.id)
+	}
+	c.reportLoads(5*time.Second, 70, 65, 50)
+	c.requireLeaderCounts([3]int64{1, 0, 2})
+
+	c.reportLoads(time.Second, 55, 65, 50)
+	c.requireLeaderCounts([3]int64{3, 0, 0})
+}
