@@ -68,6 +68,8 @@ type Agent struct {
 	epochRequests []epochRequest
 	calls         []*pendingCall
 	isStarted     bool
+	// isStateConfirmed means that wire.StateConfirmed has been sent.
+	isStateConfirmed bool
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -167,6 +169,7 @@ func (a *Agent) Tick() {
 	a.tickActivity()
 	a.host.Tick()
 	a.retryCalls()
+	a.maybeConfirmState()
 	a.followPlacement()
 	a.maybeReformGroup()
 	if a.group != nil {

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -64,6 +65,16 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		a.view.status = update
 	}
 	a.adoptProgress(update.Progress)
+}
+
+func (a *Agent) maybeConfirmState() {
+	mayHaveNewerState := func(p *peer) bool {
+		return !a.detector.isDead(p.node) && (p.last == nil || p.last.StateVersion > a.state.Version)
+	}
+	if !a.isStateConfirmed && a.getControlLeader() != 0 && !slices.ContainsFunc(a.detector.peers, mayHaveNewerState) {
+		a.isStateConfirmed = true
+		a.env.Send(a.config.Self, &wire.StateConfirmed{})
+	}
 }
 
 // requestState asks a node for its state if its version is higher. Members get

@@ -130,6 +130,9 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	}
 	t.advanceLimit()
 	t.advanceTombstones()
+	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
+		t.edit().HasStartedShards = true
+	}
 	return t.getResult()
 }
 

@@ -15,6 +15,9 @@ const (
 	initialGeneration = 1
 )
 
+// initialTerm is the term of a bootstrapped log. No leader has it.
+const initialTerm = 1
+
 // NewReplicaID returns the ID of node's replica with the low 48 bits of generation.
 func NewReplicaID(node kv.NodeID, generation uint64) uint64 {
 	return uint64(node)<<generationBits | generation&(1<<generationBits-1)
@@ -26,7 +29,7 @@ func NodeOfReplica(replicaID uint64) kv.NodeID { return kv.NodeID(replicaID >> g
 // Bootstrap returns the log batch that creates self's replica of a new group
 // whose voters are nodes. Only the initialization of a deployment may write it.
 func Bootstrap(group kv.ShardID, self kv.NodeID, nodes []kv.NodeID) wal.Batch {
-	position := &wire.LogPosition{Index: 1, Term: 1}
+	position := &wire.LogPosition{Index: 1, Term: initialTerm}
 	for _, node := range nodes {
 		position.Voters = append(position.Voters, NewReplicaID(node, initialGeneration))
 	}

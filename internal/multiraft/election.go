@@ -69,6 +69,9 @@ func (r *Replica) maybeCampaign() {
 	if !slices.Contains(r.applied.Voters, r.id) || !r.mayVoteFor(r.Term()+1, logEnd{r.lastTerm, r.lastIndex}) {
 		return
 	}
+	if r.lastTerm == initialTerm && r.host.holdsInitialReplicas {
+		return
+	}
 	if !r.election.isScheduled {
 		r.election.isScheduled, r.election.nextCampaign = true, now+r.getCampaignDelay()
 	}

@@ -51,7 +51,9 @@ type Host struct {
 	lastRebalance time.Duration
 	electionCount uint64
 	isIdle        bool
-	loadPercent   uint32
+
+	holdsInitialReplicas bool
+	loadPercent          uint32
 }
 
 // NewHost returns a host without replicas.
@@ -146,6 +148,9 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 		r.markDirty()
 	}
 }
+
+// HoldInitialReplicas keeps the replicas that have had no entry since Bootstrap from campaigning, or ends that.
+func (h *Host) HoldInitialReplicas(isHeld bool) { h.holdsInitialReplicas = isHeld }
 
 // SetIdle makes the leaders send fewer heartbeats while the site is idle.
 func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }

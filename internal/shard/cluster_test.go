@@ -115,6 +115,7 @@ func (c *testCluster) start(n *testNode) {
 		c.t.Fatalf("start node %d: %v", n.id, err)
 	}
 	n.worker.Receive(n.id, n.site.state)
+	n.worker.Receive(n.id, &wire.StateConfirmed{})
 	c.publishLiveness()
 }
 

@@ -78,6 +78,12 @@ func (w *Worker) dropUnusableLogs() {
 	w.unusableLogs = nil
 }
 
+// updateInitialHold keeps a shard from starting empty after `init` has run again on all
+// of its nodes. A standby's may: it is then below the cut, and is refilled.
+func (w *Worker) updateInitialHold() {
+	w.host.HoldInitialReplicas(!w.isStateConfirmed || w.site.HasStartedShards && w.site.Mode.Role.IsPrimary())
+}
+
 // followPlacement creates the replicas that the placement puts on this node. An
 // existing base is reused: it holds only committed data.
 func (w *Worker) followPlacement() {

@@ -67,6 +67,8 @@ type Worker struct {
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
 	isSiteIdle  bool
+	// isStateConfirmed is set by wire.StateConfirmed.
+	isStateConfirmed bool
 	// isRecordingDeletions is derived from site.
 	isRecordingDeletions bool
 
@@ -109,6 +111,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
 	w.budgets = newBudgets(config.MemoryBytes)
+	w.updateInitialHold()
 	for _, group := range groups {
 		if err := w.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
@@ -141,6 +144,9 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.setProgress(message)
 	case *wire.Liveness:
 		w.setLiveness(message)
+	case *wire.StateConfirmed:
+		w.isStateConfirmed = true
+		w.updateInitialHold()
 	case *wire.Idleness:
 		w.isSiteIdle = message.Idle
 		w.host.SetIdle(message.Idle)
@@ -190,6 +196,7 @@ func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site, w.remoteNodes = site, site.ListRemoteNodes()
 	w.isRecordingDeletions = site.GetTombstoneState() == wire.Timeline_RECORDING
 	w.host.SetSiteState(site)
+	w.updateInitialHold()
 	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())
 	for _, r := range w.replicas {
 		r.followSiteState()

@@ -32,21 +32,29 @@ func (s *simulation) destroyShards(p *process) {
 		}
 	}
 	p.sleep(s.drawDuration(0, time.Second))
-	placements := s.monitor.siteStates[east].Shards
-	lost := s.machines[drawElement(s, placements...).Nodes[0]-1]
-	for shard, placement := range placements {
+	lost := s.machines[drawElement(s, s.monitor.siteStates[east].Shards...).Nodes[0]-1]
+	s.destroyDisk(lost)
+	s.scheduleUndo(lost.start)
+	s.failOverFrom(p, lost)
+}
+
+// destroyDisk wipes the disk of a node of a primary that has one replica per shard, and leaves the node down.
+func (s *simulation) destroyDisk(lost *machine) {
+	for shard, placement := range s.monitor.siteStates[lost.settings.Site].Shards {
 		if placement.Nodes[0] == uint32(lost.settings.ID) {
 			s.faults.destroyedShards = append(s.faults.destroyedShards, uint32(shard))
+			s.counts["destroyed shard"]++
 		}
 	}
-	s.counts["destroyed shard"] += len(s.faults.destroyedShards)
 	diskLoss{machine: lost, kind: diskWiped}.replaceDisk()
-	s.scheduleUndo(lost.start)
+}
 
-	s.repeatProcedure(p, west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool {
+// failOverFrom promotes the other site, and rejoins the site of lost without that node's shards.
+func (s *simulation) failOverFrom(p *process, lost *machine) {
+	s.repeatProcedure(p, getOtherSite(lost.settings.Site), &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool {
 		return state.Mode.Role.IsPrimary()
 	})
-	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN, Nodes: lost.describe()}, func(state *wire.SiteState) bool {
+	s.repeatProcedure(p, lost.settings.Site, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN, Nodes: lost.describe()}, func(state *wire.SiteState) bool {
 		return state.Mode.Role.IsStandby()
 	})
 }

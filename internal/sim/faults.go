@@ -76,7 +76,7 @@ type faultState struct {
 	// mayExceedLagLimit means that an operator may have lifted the limit without the standby's knowledge.
 	mayExceedLagLimit                   bool
 	hasChangedRoles, hasLostStandbyData bool
-	// destroyedShards of east have lost their only replica on the first timeline.
+	// destroyedShards of a primary have lost their only replica.
 	destroyedShards []uint32
 }
 

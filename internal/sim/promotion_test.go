@@ -35,7 +35,7 @@ func (s *simulation) promoteWithOneCopy(p *process, allowCopies func()) {
 }
 
 func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {
-	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		s.faults.mayExceedLagLimit = true
 		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
 		healLink := s.dropMessages(isBetweenSites)
@@ -54,7 +54,7 @@ func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {
 }
 
 func TestPromotionAwaitsMajorityAfterReform(t *testing.T) {
-	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		allowCopies := s.dropMessages(isDiffWithinStandby)
 		s.wipeDisks(s.listMachines(west)...)
 		p.sleep(3 * time.Second)
@@ -63,7 +63,7 @@ func TestPromotionAwaitsMajorityAfterReform(t *testing.T) {
 }
 
 func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
-	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		machines[2].crash(true)
 		defer machines[2].start()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/node"
 )
 
 // wipeDisks restarts machines with empty disks.
@@ -32,7 +33,7 @@ func TestDiskFromBetweenTwoReformsOverridesNothing(t *testing.T) {
 	for _, kind := range []string{diskRestored, diskRolledBack} {
 		for _, backupDelay := range []time.Duration{2 * time.Second, 8 * time.Second} {
 			t.Run(fmt.Sprint(kind, " ", backupDelay), func(t *testing.T) {
-				runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+				runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 					machines := s.listMachines(west)
 					s.shiftWallClocks(west, time.Hour)
 					s.wipeDisks(machines[1:]...)
@@ -51,7 +52,7 @@ func TestDiskFromBetweenTwoReformsOverridesNothing(t *testing.T) {
 
 // The control group is re-formed from a node that has missed some states. A disk that has them returns later.
 func TestDiskWithLostStatesDoesNotOverrideReformedControlGroup(t *testing.T) {
-	runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		machines[2].crash(true)
 		for range 10 {
@@ -91,5 +92,24 @@ func TestStandbyWithoutDisksRestartsAboveItsLostState(t *testing.T) {
 			}
 			previousVersion = version
 		}
+	})
+}
+
+// An operator runs `init` on the replaced disk of a primary that has one replica per shard.
+func TestRepeatedInitDoesNotServeEmptyShards(t *testing.T) {
+	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
+		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SWITCHOVER)
+		p.sleep(time.Second)
+		lost := s.listMachines(west)[1]
+		s.destroyDisk(lost)
+		lost.disk.appendDurably(node.Bootstrap(lost.settings.ID, lost.initialState))
+		lost.start()
+		p.sleep(4 * time.Second)
+		for _, shard := range s.faults.destroyedShards {
+			if status := s.listMachines(west)[0].getStatus().Shards[shard]; status.Leader != 0 {
+				s.fail("P10 empty disk", "a shard without its data has the status {%v}", status)
+			}
+		}
+		s.failOverFrom(p, lost)
 	})
 }

@@ -31,13 +31,13 @@ func runScriptOnSeeds(t *testing.T, script func(*simulation, *process)) {
 	}
 }
 
-// runTwoSiteScript runs script on the first deployments whose standby starts with replicaCount replicas.
-func runTwoSiteScript(t *testing.T, replicaCount int, script func(*simulation, *process)) {
+// runTwoSiteScript runs script on the first deployments whose standby starts with shape.
+func runTwoSiteScript(t *testing.T, shape siteShape, script func(*simulation, *process)) {
 	const deploymentCount = 3
 	for seed, count := uint64(0), 0; count < deploymentCount; seed++ {
 		s := newSimulation(Options{Seed: seed})
 		s.createDeployment()
-		if site, err := s.scenario.deployment.FindSite(west); err == nil && site.ReplicaCount == replicaCount {
+		if site, err := s.scenario.deployment.FindSite(west); err == nil && shape == (siteShape{len(s.listMachines(west)), site.ReplicaCount}) {
 			runScriptOnSeed(t, seed, func(s *simulation, p *process) {
 				p.sleep(2 * time.Second)
 				script(s, p)

@@ -31,7 +31,7 @@ func TestSwitchoverWaitsBeforeItFences(t *testing.T) {
 		"silent link": isBetweenSites, "lag": isChangeBatch, "no current majority": isStandbyHeartbeatResponse,
 	} {
 		t.Run(name, func(t *testing.T) {
-			runTwoSiteScript(t, 3, func(s *simulation, p *process) {
+			runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 				heal := s.dropMessages(matches)
 				p.sleep(2 * time.Second)
 				s.schedule(3*time.Second, func() {
@@ -47,7 +47,7 @@ func TestSwitchoverWaitsBeforeItFences(t *testing.T) {
 }
 
 func TestSwitchoverIsRefusedAfterItsTimeout(t *testing.T) {
-	runTwoSiteScript(t, 1, func(s *simulation, p *process) {
+	runTwoSiteScript(t, siteShape{1, 1}, func(s *simulation, p *process) {
 		defer s.dropMessages(isChangeBatch)()
 		p.sleep(time.Second)
 		procedure := s.runProcedure(p, s.machines[0], pb.ProcedureKind_SWITCHOVER)

@@ -15,6 +15,7 @@ func init() {
 	register[Idleness](ToWorkers, LocalLane)
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
+	register[StateConfirmed](ToWorkers, LocalLane)
 	register[ReformTermRequest](ToAgent, ControlLane)
 	register[ReformTerm](ToReplica, ControlLane)
 }
@@ -60,3 +61,6 @@ func (*ReformTermRequest) Kind() Kind { return 80 }
 
 // Kind implements Message.
 func (*ReformTerm) Kind() Kind { return 81 }
+
+// Kind implements Message.
+func (*StateConfirmed) Kind() Kind { return 82 }

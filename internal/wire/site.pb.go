@@ -602,8 +602,11 @@ type SiteState struct {
 	DestroyedShards []uint32 `protobuf:"varint,20,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
 	// The site was promoted while a shard had no majority of current replicas. It
 	// refuses writes until all have one, because one lost disk could destroy them (P1).
-	AwaitsCurrentMajority bool       `protobuf:"varint,22,opt,name=awaits_current_majority,json=awaitsCurrentMajority,proto3" json:"awaits_current_majority,omitempty"`
-	LimitState            LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
+	AwaitsCurrentMajority bool `protobuf:"varint,22,opt,name=awaits_current_majority,json=awaitsCurrentMajority,proto3" json:"awaits_current_majority,omitempty"`
+	// Every shard has had a leader. From then on, a primary's shard whose replicas
+	// are all as `init` leaves them has lost its data, and must not start empty.
+	HasStartedShards bool       `protobuf:"varint,23,opt,name=has_started_shards,json=hasStartedShards,proto3" json:"has_started_shards,omitempty"`
+	LimitState       LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
 	// The current timeline's epochs are above this value.
 	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
@@ -729,6 +732,13 @@ func (x *SiteState) GetDestroyedShards() []uint32 {
 func (x *SiteState) GetAwaitsCurrentMajority() bool {
 	if x != nil {
 		return x.AwaitsCurrentMajority
+	}
+	return false
+}
+
+func (x *SiteState) GetHasStartedShards() bool {
+	if x != nil {
+		return x.HasStartedShards
 	}
 	return false
 }
@@ -1471,6 +1481,44 @@ func (x *Load) GetMayShed() bool {
 	return false
 }
 
+// StateConfirmed tells the node's workers, once, that the SiteState is no longer
+// only what the disk had: no live node has a newer one, the control leader included.
+type StateConfirmed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateConfirmed) Reset() {
+	*x = StateConfirmed{}
+	mi := &file_internal_wire_site_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateConfirmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateConfirmed) ProtoMessage() {}
+
+func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
+func (*StateConfirmed) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+}
+
 // ConnectionLost tells the local agent that the transport lost its control
 // connection from or to a node, or was refused one.
 type ConnectionLost struct {
@@ -1482,7 +1530,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1542,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1555,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1527,7 +1575,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1587,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1600,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1580,7 +1628,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1592,7 +1640,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1605,7 +1653,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -1687,7 +1735,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1747,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1760,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1859,7 +1907,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1871,7 +1919,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1884,7 +1932,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -1923,7 +1971,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\x9f\b\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xcd\b\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -1935,7 +1983,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
 	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12)\n" +
 	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x126\n" +
-	"\x17awaits_current_majority\x18\x16 \x01(\bR\x15awaitsCurrentMajority\x12:\n" +
+	"\x17awaits_current_majority\x18\x16 \x01(\bR\x15awaitsCurrentMajority\x12,\n" +
+	"\x12has_started_shards\x18\x17 \x01(\bR\x10hasStartedShards\x12:\n" +
 	"\vlimit_state\x18\n" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
 	"limitState\x12\x1f\n" +
@@ -2010,7 +2059,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
-	"\bmay_shed\x18\x03 \x01(\bR\amayShed\"$\n" +
+	"\bmay_shed\x18\x03 \x01(\bR\amayShed\"\x10\n" +
+	"\x0eStateConfirmed\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +
 	"\fEpochRequest\x12\x1a\n" +
@@ -2078,7 +2128,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2099,12 +2149,13 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*Activity)(nil),             // 16: plimsoll.wire.Activity
 	(*Idleness)(nil),             // 17: plimsoll.wire.Idleness
 	(*Load)(nil),                 // 18: plimsoll.wire.Load
-	(*ConnectionLost)(nil),       // 19: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 20: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 21: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 22: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 23: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 24: plimsoll.v1.Procedure
+	(*StateConfirmed)(nil),       // 19: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 20: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 21: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 22: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 23: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 24: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 25: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2117,8 +2168,8 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
 	10, // 8: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	11, // 9: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	24, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	24, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	25, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	25, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
 	12, // 12: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	4,  // 13: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 14: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
@@ -2130,7 +2181,7 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 20: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	14, // 21: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	2,  // 22: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	22, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	23, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -2149,7 +2200,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
