@@ -14,7 +14,7 @@ const (
 	averagedLoadCount = 4
 	// The workers take turns at shedding, slowly enough for the load to show the effect.
 	samplesPerTurn = 2
-	// In a smaller site, a node's leaderships would overload the few others.
+	// In a smaller site, a node's leaderships would overload the few others, so its load counts as zero.
 	minSheddingNodeCount = 5
 )
 
@@ -37,7 +37,7 @@ func newLoadMeter(loopCount int) *loadMeter {
 func (m *loadMeter) maybePublish(r *Runtime) {
 	now := r.Now()
 	elapsed := now - m.lastTime
-	if elapsed < loadInterval || r.siteNodeCount.Load() < minSheddingNodeCount {
+	if elapsed < loadInterval {
 		return
 	}
 	m.lastTime, m.sampleCount = now, m.sampleCount+1
@@ -47,6 +47,9 @@ func (m *loadMeter) maybePublish(r *Runtime) {
 		m.busyTimes[id] = busyTime
 	}
 	highest := slices.Max(m.shares)
+	if r.siteNodeCount.Load() < minSheddingNodeCount {
+		highest = 0
+	}
 	for index, loop := range r.loops[actor.FirstWorker:] {
 		load := &wire.Load{
 			Percent:         uint32(100 * min(highest, 1)),
