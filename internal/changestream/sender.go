@@ -76,8 +76,9 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	received := kv.Timestamp(ack.Received)
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
-		if ack.WindowBytes == 0 {
-			// A new leader with a full backlog gets no batch, and must still learn where to fetch a refill.
+		if ack.WindowBytes == 0 || received >= s.source.Complete() {
+			// A new leader may get no batch, because its backlog is full or the primary has paused
+			// its close records. It must still learn where to fetch a refill.
 			s.env.Send(from, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: ack.Received, UpTo: ack.Received})
 		}
 	}

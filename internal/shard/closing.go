@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -16,6 +17,9 @@ const (
 	idleCloseInterval     = 80 * time.Millisecond
 	idleSiteCloseInterval = 300 * time.Millisecond
 	activityTimeout       = time.Second
+	// maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
+	// can release. They take at least 2.5 s, and cover the round trip to the standby.
+	maxUnusedCloseCount = 128
 
 	// outcomeRetention is the minimum age of the outcome horizon (C4).
 	outcomeRetention = 30 * time.Second
@@ -74,14 +78,46 @@ type closingState struct {
 	closed      kv.Timestamp
 	horizon     kv.Timestamp
 	nextHorizon time.Duration
+	// unusedCount counts the close records since the last vote, change of the
+	// site's state, or change of frontier.
+	unusedCount int
+	// frontier is the cut or watermark that the site has derived from close records.
+	frontier uint64
+	// requested is the highest timestamp that a snapshot or a refill has had to wait for.
+	requested kv.Timestamp
+}
+
+// requestClose makes a leader close timestamp, even if it is paused.
+func (r *replica) requestClose(timestamp kv.Timestamp) {
+	if r.leader != nil {
+		r.leader.closing.requested = max(r.leader.closing.requested, timestamp)
+	}
+}
+
+// isPaused reports whether the leader closes timestamps only for the requests that wait for one.
+func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseCount }
+
+// isCloseNeeded is false while the standby or another shard has long held the frontier back.
+// This shard's closed timestamp is then above the frontier, so their return moves it without a further record.
+func (l *leader) isCloseNeeded() bool {
+	r, w := l.replica, l.replica.worker
+	frontier := r.getProgress().GetWatermark()
+	if len(w.remoteNodes) > 0 && w.site.LimitLiftedReason == "" {
+		frontier = r.getProgress().GetCut()
+	}
+	if frontier != l.closing.frontier || len(l.awaitingEpoch) > 0 {
+		l.closing.frontier, l.closing.unusedCount = frontier, 0
+	}
+	return !l.closing.isPaused() || l.closing.requested > l.closing.closed || w.site.GetSiteProcedure().GetState() == plimsollv1.Procedure_RUNNING
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
 func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
-	if closed := l.replica.state.Closed(); l.closing.closed <= closed && timestamp > closed {
+	if closed := l.replica.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
 		l.closing.closed = timestamp
+		l.closing.unusedCount++
 		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
 	}
 	waiting := l.awaitingEpoch

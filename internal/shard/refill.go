@@ -154,6 +154,7 @@ func (r *replica) updateRefillPin(ack *wire.StreamAck) {
 func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 	requested := kv.Timestamp(request.Timestamp)
 	at := max(requested, r.store.CheckpointTimestamp())
+	r.requestClose(at)
 	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(request.Timeline) || r.state.Applied() < at {
 		return rowdiff.Offer{}, false
 	}

@@ -95,6 +95,7 @@ func (r *replica) followSiteState() {
 		r.raft.SetPlacement(shards[r.shard].Nodes)
 	}
 	if r.leader != nil {
+		r.leader.closing.unusedCount = 0
 		r.leader.maybeProposeMode()
 	}
 }

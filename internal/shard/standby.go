@@ -48,6 +48,7 @@ func (r *replica) waitUntilApplied(timestamp kv.Timestamp, resume func()) {
 		resume()
 		return
 	}
+	r.requestClose(timestamp)
 	now := r.worker.env.Now()
 	for len(r.awaitingApplied) > 0 && r.awaitingApplied[0].deadline <= now {
 		r.awaitingApplied = r.awaitingApplied[1:]

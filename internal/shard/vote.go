@@ -96,7 +96,8 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 	}
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
 	vote, ok := max(l.maxTimestamp, kv.Timestamp(t.request.StartTimestamp)).Next()
-	if !ok || !l.hasFreshEpoch {
+	// After a pause, a close record must precede the vote, because it dates the commit.
+	if !ok || !l.hasFreshEpoch || l.closing.isPaused() {
 		l.waitForEpoch(t)
 		return
 	}
@@ -142,6 +143,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	t.grant = l.locks.Acquire(t)
+	l.closing.unusedCount = 0
 	l.expediteTurn(t)
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(t.id, vote, t.request.Participants, &t.claim)

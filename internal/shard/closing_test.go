@@ -1,0 +1,58 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// requireLogStopsGrowing waits until the horizon has reached the watermark, and then expects no further entry.
+func (c *testCluster) requireLogStopsGrowing() {
+	c.t.Helper()
+	c.advance(time.Minute)
+	log := c.waitForLeader(c.primary).log
+	before, _ := log.GetGroup(0)
+	c.advance(time.Minute)
+	if after, _ := log.GetGroup(0); after.LastIndex != before.LastIndex {
+		c.t.Fatalf("the log grew from index %d to %d in a minute without requests", before.LastIndex, after.LastIndex)
+	}
+}
+
+func TestLogStopsGrowingWhileStandbyIsDown(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("first", "1"))
+	c.crash(c.getNode(4))
+	c.commit(newPut("second", "1"))
+	c.requireLogStopsGrowing()
+
+	// A snapshot needs a close record on every replica.
+	c.requireEqualReplicas(2, 1, 2, 3)
+	c.requireValue("second", "1")
+	c.commit(newPut("third", "1"))
+	c.requireLogStopsGrowing()
+
+	returnTimestamp := c.issueTimestamp()
+	c.start(c.getNode(4))
+	c.waitUntil("the visible cut is current", 2*time.Second, func() bool {
+		return kv.Timestamp(c.primary.progress.VisibleCut) > returnTimestamp
+	})
+	c.requireEqualReplicas(3, 1, 4)
+}
+
+func TestLogStopsGrowingWhileWatermarkIsHeldBack(t *testing.T) {
+	c := newCluster(t, 1)
+	c.liftLimit()
+	undecided := c.newCrossShardPrepare(newPut("key", "1"))
+	vote := c.requireVote(c.requestVote(undecided), prepared, noFailure)
+	// This pin cannot be served before the decision, however many timestamps are closed.
+	c.send(c.waitForLeader(c.primary), &wire.Pin{Timestamp: uint64(c.issueTimestamp()), Timeline: firstTimeline, TtlMs: 1000})
+	c.requireLogStopsGrowing()
+
+	decisionTimestamp := c.issueTimestamp()
+	c.decide(undecided, vote)
+	c.waitUntil("the watermark is current", time.Second, func() bool {
+		return kv.Timestamp(c.primary.progress.Watermark) > decisionTimestamp
+	})
+}
