@@ -90,7 +90,7 @@ func (g *Gateway) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 	return g.lag.isWithin(g.config.LagLimit, g.env.Now()) || uint64(commitTimestamp) <= g.progress.GetCut()
 }
 
-// admitCommit returns an error if missing replicas, the standby's lag or a participant's backlog forbid the commit.
+// admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
 func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
 	if g.site.GetAwaitsCurrentMajority() {
 		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once every shard has a majority of current replicas", g.site.Site)
@@ -104,6 +104,10 @@ func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
 			g.lag.getAge(0, g.env.Now()).Round(time.Millisecond), refusalPercent, g.config.LagLimit)
 	}
 	for index := range prepares {
+		if failure := g.predictRefusal(&prepares[index]); failure != wire.Failure_FAILURE_NONE {
+			g.stats.OverloadRefusalCount.Add(1)
+			return convertFailure(failure, nil)
+		}
 		if shard := prepares[index].Shard; !g.backlog.hasCapacity(kv.ShardID(shard)) {
 			g.stats.BacklogRefusalCount.Add(1)
 			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind", shard)
@@ -113,6 +117,16 @@ func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
 		g.backlog.addCommit(kv.ShardID(prepares[index].Shard), len(prepares[index].Mutations))
 	}
 	return nil
+}
+
+// predictRefusal returns the failure that the leader has announced for prepare. The
+// leader's own refusal would take memory and log space, which are what it lacks.
+func (g *Gateway) predictRefusal(prepare *wire.Prepare) wire.Failure {
+	route := &g.router.routes[prepare.Shard]
+	if len(prepare.Mutations) > 0 {
+		return route.writeFailure
+	}
+	return route.validationFailure
 }
 
 func (g *Gateway) tickAdmission() {

@@ -175,3 +175,29 @@ func TestInFlightBoundSparesResolution(t *testing.T) {
 	h.requirePending(h.submit(newResolve(request)))
 	requireEqual(t, "topology role", h.submit(&pb.Request{GetTopology: &pb.GetTopologyRequest{}}).GetTopology.Role, pb.SiteRole_PRIMARY)
 }
+
+func TestCommitForFullShardIsRefusedWithoutPrepare(t *testing.T) {
+	h := newHarness(t)
+	announce := func(writeFailure, validationFailure wire.Failure) {
+		h.deliver(2, &wire.Leaders{Shards: []uint32{1}, Terms: []uint64{1}, WriteFailure: writeFailure, ValidationFailure: validationFailure})
+	}
+	submitWithConditionOnShard1 := func() *reply {
+		_, request := h.newCommit(0)
+		request.Commit.Conditions = []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: findKey(1)}}
+		return h.submit(request)
+	}
+
+	announce(wire.Failure_FAILURE_OVERLOADED, wire.Failure_FAILURE_OVERLOADED)
+	h.requireError(submitWithConditionOnShard1(), pb.Error_THROTTLED, "overloaded")
+	announce(wire.Failure_FAILURE_LOW_DISK_SPACE, wire.Failure_FAILURE_NONE)
+	_, request := h.newCommit(0, 1)
+	h.requireError(h.submit(request), pb.Error_THROTTLED, "disk space")
+	takeMessages[*wire.Prepare](h, 0)
+	h.requirePending(submitWithConditionOnShard1())
+	takeMessages[*wire.Prepare](h, 2)
+
+	announce(wire.Failure_FAILURE_NONE, wire.Failure_FAILURE_NONE)
+	_, request = h.newCommit(1)
+	h.requirePending(h.submit(request))
+	takeMessages[*wire.Prepare](h, 1)
+}

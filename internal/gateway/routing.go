@@ -46,6 +46,8 @@ type route struct {
 	announcementTime time.Duration
 	// isActive is false once leader is dead or has denied being the leader.
 	isActive bool
+	// writeFailure and validationFailure are those of the latest announcement.
+	writeFailure, validationFailure wire.Failure
 	// noticedSequence numbers the latest epoch fetch with a wire.ReadNotice for this shard.
 	noticedSequence uint64
 	// exchanges is ordered by retransmission deadline.
@@ -137,6 +139,7 @@ func (g *Gateway) handleLeaders(from kv.NodeID, leaders *wire.Leaders) {
 		}
 		isNew := route.leader != from || route.term != term || !route.isActive
 		route.leader, route.term, route.announcementTime = from, term, now
+		route.writeFailure, route.validationFailure = leaders.WriteFailure, leaders.ValidationFailure
 		if isNew {
 			g.activateRoute(kv.ShardID(shard))
 		}

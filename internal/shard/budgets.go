@@ -17,6 +17,8 @@ type budgets struct {
 	// retainedBytes is held by lost batches and pinned snapshots. No checkpoint
 	// can free it, so it is taken from the other budgets.
 	retainedBytes int
+	// outcomeBytes is taken from them too. It grows for as long as the watermark stands still.
+	outcomeBytes int
 	// deltaBytes bounds the sum of the deltas.
 	deltaBytes int
 	// backlogBytes bounds the sum of a standby's received, unapplied batches.
@@ -32,15 +34,15 @@ type budgets struct {
 
 func newBudgets(memoryBytes int64) budgets {
 	b := budgets{totalBytes: int(memoryBytes)}
-	b.setRetainedBytes(0)
+	b.divide()
 	return b
 }
 
-// setRetainedBytes shrinks the backlogs and row caches first, and then the deltas.
+// divide shrinks the backlogs and row caches first, and then the deltas.
 // Each keeps a minimum, because lost batches are freed only while commits flow.
-func (b *budgets) setRetainedBytes(retainedBytes int) {
-	available := b.totalBytes - min(retainedBytes, b.getRetentionLimit())
-	b.retainedBytes, b.deltaBytes = retainedBytes, min(b.totalBytes*3/5, available-b.totalBytes/10)
+func (b *budgets) divide() {
+	available := b.totalBytes - min(b.retainedBytes+b.outcomeBytes, b.getRetentionLimit())
+	b.deltaBytes = min(b.totalBytes*3/5, available-b.totalBytes/10)
 	// The row caches share the backlog's budget, which a primary does not need.
 	b.backlogBytes = available - b.deltaBytes
 	b.rowCacheBytes = b.backlogBytes
@@ -72,15 +74,16 @@ func (w *Worker) divideRowCache() {
 }
 
 func (w *Worker) measureUsage() {
-	w.budgets.usedDeltaBytes = 0
-	retainedBytes := 0
+	b := &w.budgets
+	b.usedDeltaBytes, b.retainedBytes, b.outcomeBytes = 0, 0, 0
 	for _, r := range w.replicas {
-		w.budgets.usedDeltaBytes += r.store.DeltaBytes()
-		retainedBytes += r.state.LostBytes() + r.measurePinnedBytes()
+		b.usedDeltaBytes += r.store.DeltaBytes()
+		b.retainedBytes += r.state.LostBytes() + r.measurePinnedBytes()
+		b.outcomeBytes += r.state.OutcomeBytes()
 	}
-	w.budgets.setRetainedBytes(retainedBytes)
+	b.divide()
 	stats := w.log.GetStats()
-	w.budgets.isDiskSpaceLow, w.budgets.pinningShards = stats.LowSpace, stats.PinningGroups
+	b.isDiskSpaceLow, b.pinningShards = stats.LowSpace, stats.PinningGroups
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.
@@ -95,12 +98,12 @@ func (b *budgets) isCheckpointUrgent() bool {
 
 func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
 
-// checkCapacity returns why no more data can be accepted, or FAILURE_NONE.
-func (b *budgets) checkCapacity() wire.Failure {
+// checkCapacity returns why no further transaction can be accepted, or FAILURE_NONE.
+func (b *budgets) checkCapacity(hasMutations bool) wire.Failure {
 	switch {
-	case b.isDiskSpaceLow:
+	case hasMutations && b.isDiskSpaceLow:
 		return wire.Failure_FAILURE_LOW_DISK_SPACE
-	case b.isDeltaFull():
+	case hasMutations && b.isDeltaFull() || b.outcomeBytes > b.totalBytes/2:
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	return wire.Failure_FAILURE_NONE

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -186,4 +187,43 @@ func TestLostCommitsShrinkTheOtherBudgetsUntilDiscarded(t *testing.T) {
 	c.send(c.waitForLeader(c.standby), &wire.FetchLost{DiscardUpTo: math.MaxUint64})
 	c.waitUntil("the lost batches are freed", 2*time.Minute, func() bool { return stats.RetainedBytes.Load() == 0 })
 	c.requireEqualReplicas(2*lostCount, 4, 1, 2, 3)
+}
+
+func TestRefusalsStopWhileWatermarkIsHeldBack(t *testing.T) {
+	const memoryBytes, batchCount, batchSize = 1 << 20, 60, 500
+	c := newCluster(t, 1)
+	for _, n := range c.primary.nodes {
+		c.restartWithMemory(n, memoryBytes)
+	}
+	c.liftLimit()
+	c.advance(5 * time.Second)
+	var announced *wire.Leaders
+	c.drops = func(from *testNode, message wire.Message) bool {
+		if leaders, isAnnouncement := message.(*wire.Leaders); isAnnouncement && from.site == c.primary {
+			announced = leaders
+		}
+		return false
+	}
+	undecided := c.newCrossShardPrepare(newPut("key", "1"))
+	vote := c.requireVote(c.requestVote(undecided), prepared, noFailure)
+	leader := c.waitForLeader(c.primary)
+	// Like a gateway, the test sends no prepare whose refusal has been announced.
+	for batch := 0; batch < batchCount && announced.GetValidationFailure() == noFailure; batch++ {
+		for range batchSize {
+			prepare := c.newPrepare()
+			prepare.Conditions = []*plimsollv1.Condition{{Kind: plimsollv1.Condition_PRESENT, Key: []byte("absent")}}
+			c.requireVote(c.requestVote(prepare), aborted, wire.Failure_FAILURE_CONDITION)
+		}
+		c.advance(time.Second)
+	}
+	if byteCount := leader.stats.OutcomeBytes.Load(); byteCount > memoryBytes*3/5 || announced.WriteFailure != wire.Failure_FAILURE_OVERLOADED {
+		t.Fatalf("the outcomes take %d bytes with a budget of %d, and the announcement is {%v}", byteCount, memoryBytes, announced)
+	}
+
+	c.decide(undecided, vote)
+	c.waitUntil("the leader announces capacity", time.Minute, func() bool {
+		return announced.WriteFailure == noFailure && announced.ValidationFailure == noFailure
+	})
+	c.inbox = nil
+	c.commit(newPut("key", "2"))
 }

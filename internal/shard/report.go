@@ -21,6 +21,16 @@ type reportingState struct {
 	// isDue makes the next Flush look for changes.
 	isDue            bool
 	nextAnnouncement time.Duration
+	// writeFailure and validationFailure are the fields of wire.Leaders.
+	writeFailure, validationFailure wire.Failure
+}
+
+// reportCapacity announces at once that the worker has run out of capacity, or regained it.
+func (w *Worker) reportCapacity() {
+	state, write, validation := &w.reporting, w.budgets.checkCapacity(true), w.budgets.checkCapacity(false)
+	if write != state.writeFailure || validation != state.validationFailure {
+		*state = reportingState{isDue: true, writeFailure: write, validationFailure: validation}
+	}
 }
 
 // sendReports tells the control agent about the led shards that have changed,
@@ -48,7 +58,7 @@ func (w *Worker) sendReports() {
 }
 
 func (w *Worker) announceLeaders(nodes []kv.NodeID) {
-	leaders := &wire.Leaders{}
+	leaders := &wire.Leaders{WriteFailure: w.reporting.writeFailure, ValidationFailure: w.reporting.validationFailure}
 	for _, r := range w.replicas {
 		if r.leader != nil {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())

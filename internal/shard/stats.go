@@ -7,7 +7,7 @@ type Stats struct {
 	// Counters.
 	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
-	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes atomic.Int64
+	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
 	UrgentWorkerCount atomic.Int64
 }
@@ -16,12 +16,12 @@ type Stats struct {
 type publishedStats struct {
 	electionCount                                                                    uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
-	urgentCount                                                                      int
+	outcomeBytes, urgentCount                                                        int
 }
 
 func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
-	current.retainedBytes = w.budgets.retainedBytes
+	current.retainedBytes, current.outcomeBytes = w.budgets.retainedBytes, w.budgets.outcomeBytes
 	if w.budgets.isCheckpointUrgent() {
 		current.urgentCount = 1
 	}
@@ -40,6 +40,7 @@ func (w *Worker) publishStats() {
 	stats.DeltaBytes.Add(int64(current.deltaBytes - previous.deltaBytes))
 	stats.BacklogBytes.Add(int64(current.backlogBytes - previous.backlogBytes))
 	stats.RetainedBytes.Add(int64(current.retainedBytes - previous.retainedBytes))
+	stats.OutcomeBytes.Add(int64(current.outcomeBytes - previous.outcomeBytes))
 	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
 	w.published = current
 }

@@ -134,10 +134,8 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 		return wire.Failure_FAILURE_WRONG_MODE
 	case l.entry.Len() >= maxUnproposedBytes || l.waiterCount+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
-	case len(t.claim.Mutations) > 0:
-		return l.replica.worker.budgets.checkCapacity()
 	}
-	return wire.Failure_FAILURE_NONE
+	return l.replica.worker.budgets.checkCapacity(len(t.claim.Mutations) > 0)
 }
 
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {

@@ -245,6 +245,7 @@ func (w *Worker) Tick() {
 
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
+	w.reportCapacity()
 	w.divideRowCache()
 	w.paceTakeovers()
 	for _, r := range w.replicas {

@@ -12,6 +12,8 @@ const (
 	outcomeBucketSize = 3000
 	// outcomeBytes is the size of a journal element: an ID and a commit timestamp.
 	outcomeBytes = kv.TxnIDBytes + 8
+	// tableBytesPerOutcome is an outcome's share of a full bucket.
+	tableBytesPerOutcome = outcomeBytes * 4096 / outcomeBucketSize
 )
 
 // outcomeTable remembers decided transactions until they pass the horizon. It is
@@ -34,6 +36,18 @@ type outcomeBucket struct {
 	highest kv.Timestamp
 	// outcomes maps an ID to its commit timestamp, or to zero for an abort.
 	outcomes kv.TxnMap[kv.Timestamp]
+}
+
+// OutcomeBytes returns the memory of the outcomes, and of their journals that no checkpoint has stored yet.
+func (s *State) OutcomeBytes() int {
+	byteCount := cap(s.outcomes.journal)
+	for _, bucket := range s.outcomes.buckets {
+		byteCount += bucket.outcomes.Len() * tableBytesPerOutcome
+	}
+	for _, m := range s.marks {
+		byteCount += cap(m.outcomes)
+	}
+	return byteCount
 }
 
 // getExpiry returns the timestamp that the horizon must pass before an outcome is forgotten.

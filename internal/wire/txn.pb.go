@@ -1331,11 +1331,15 @@ func (x *InDoubt) GetAgeWithLiveCoordinator() int64 {
 // Leaders tells a gateway which shards the sender leads. It is sent when a
 // leader becomes ready and periodically afterwards; the highest term wins.
 type Leaders struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	Terms         []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
+	Terms  []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	// Why these shards would refuse a prepare with mutations, and one without.
+	// Every refusal of a shard is recorded, so gateways refuse in their place.
+	WriteFailure      Failure `protobuf:"varint,3,opt,name=write_failure,json=writeFailure,proto3,enum=plimsoll.wire.Failure" json:"write_failure,omitempty"`
+	ValidationFailure Failure `protobuf:"varint,4,opt,name=validation_failure,json=validationFailure,proto3,enum=plimsoll.wire.Failure" json:"validation_failure,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Leaders) Reset() {
@@ -1380,6 +1384,20 @@ func (x *Leaders) GetTerms() []uint64 {
 		return x.Terms
 	}
 	return nil
+}
+
+func (x *Leaders) GetWriteFailure() Failure {
+	if x != nil {
+		return x.WriteFailure
+	}
+	return Failure_FAILURE_NONE
+}
+
+func (x *Leaders) GetValidationFailure() Failure {
+	if x != nil {
+		return x.ValidationFailure
+	}
+	return Failure_FAILURE_NONE
 }
 
 // FreshEpochRequest asks the local gateway for an epoch from a fetch sent after
@@ -1644,10 +1662,12 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
-	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\"7\n" +
+	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\"\xbb\x01\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
-	"\x05terms\x18\x02 \x03(\x04R\x05terms\"f\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12;\n" +
+	"\rwrite_failure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\fwriteFailure\x12E\n" +
+	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\"f\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +
@@ -1729,11 +1749,13 @@ var file_internal_wire_txn_proto_depIdxs = []int32{
 	20, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
 	1,  // 8: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
 	0,  // 9: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	0,  // 10: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
+	0,  // 11: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }

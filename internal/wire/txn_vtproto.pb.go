@@ -414,6 +414,8 @@ func (m *Leaders) CloneVT() *Leaders {
 		return (*Leaders)(nil)
 	}
 	r := new(Leaders)
+	r.WriteFailure = m.WriteFailure
+	r.ValidationFailure = m.ValidationFailure
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1527,6 +1529,16 @@ func (m *Leaders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ValidationFailure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidationFailure))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.WriteFailure != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteFailure))
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Terms) > 0 {
 		var pksize2 int
 		for _, num := range m.Terms {
@@ -2137,6 +2149,12 @@ func (m *Leaders) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.WriteFailure != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteFailure))
+	}
+	if m.ValidationFailure != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidationFailure))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4755,6 +4773,44 @@ func (m *Leaders) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFailure", wireType)
+			}
+			m.WriteFailure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidationFailure", wireType)
+			}
+			m.ValidationFailure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidationFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7559,6 +7615,44 @@ func (m *Leaders) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Terms", wireType)
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteFailure", wireType)
+			}
+			m.WriteFailure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ValidationFailure", wireType)
+			}
+			m.ValidationFailure = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ValidationFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
