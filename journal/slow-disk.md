@@ -33,6 +33,10 @@ the last interval's longest write too. Every small burst on a peer then restarte
 The old rule for a stall compared with the peers' write in progress, which is young a fifth of the time when all
 writes take 600 ms. It now uses the same report and ratio.
 
+A stall was first reported for 400 ms after its end. When all disks recover from writes of 800 ms, one node's last slow
+write can end 800 ms after the others', and that node then drained: in 2 of 150 seeds. A stall is now reported for its
+own duration longer, and none of the 150 fails.
+
 ## Measured
 
 In the simulator, a node with 200 ms writes leads nothing within 3 s, wins no election in the next 10 s, and has

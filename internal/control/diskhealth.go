@@ -19,6 +19,8 @@ const (
 	slowDiskTimeout = time.Second
 	// stallThreshold is the duration at which a single write makes a disk slow at once.
 	stallThreshold = 500 * time.Millisecond
+	// minStallReportTime is how long a stall is reported after its end, beyond its own duration.
+	minStallReportTime = 400 * time.Millisecond
 	// A disk counts as slow for a hold time after it has recovered. That time doubles
 	// whenever the disk is slow again within maxDiskHoldTime.
 	minDiskHoldTime = 3 * time.Second
@@ -35,7 +37,7 @@ type diskHealth struct {
 	// peak is the longest write seen in the current heartbeat interval.
 	peak time.Duration
 	// recentPeaks has those of the previous intervals, the newest first.
-	recentPeaks [4]time.Duration
+	recentPeaks [16]time.Duration
 	// peaks is a ring of the recent intervals in which the log was written.
 	peaks     [latencySampleCount]time.Duration
 	nextIndex int
@@ -93,13 +95,16 @@ func (h *diskHealth) updateVerdict(peerLatency, now time.Duration) {
 
 func (h *diskHealth) isSlow(now time.Duration) bool { return now < h.slowUntil }
 
-// getReportedLatency includes a stall, so that peers can tell that their own is shared. It
-// covers several intervals, because a write that has just followed a stalled one still looks fast.
+// getReportedLatency includes a stall, so that peers can tell that their own is shared. It does so
+// after the stall too, because a peer's slow write may have begun just before this one ended.
 func (h *diskHealth) getReportedLatency() time.Duration {
-	if peak := slices.Max(h.recentPeaks[:]); peak >= stallThreshold/slowDiskRatio {
-		return max(h.latency, peak)
+	latency := h.latency
+	for index, peak := range h.recentPeaks {
+		if age := time.Duration(index) * heartbeatInterval; peak >= stallThreshold/slowDiskRatio && age < minStallReportTime+peak {
+			latency = max(latency, peak)
+		}
 	}
-	return h.latency
+	return latency
 }
 
 // updateDiskHealth runs once per heartbeat interval.

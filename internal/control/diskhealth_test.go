@@ -116,3 +116,16 @@ func TestIntermittentlySlowDiskStopsFlapping(t *testing.T) {
 		t.Fatalf("node 1 began to drain %d times, expected 3", drainCount)
 	}
 }
+
+func TestStallIsReportedUntilPeersEqualWriteHasEnded(t *testing.T) {
+	const stall = 800 * time.Millisecond
+	var health diskHealth
+	health.recordSample(wal.Stats{SyncStall: stall})
+	for index := range 20 {
+		health.endInterval(wal.Stats{Position: uint64(index + 1)})
+		age, reported := time.Duration(index)*heartbeatInterval, health.getReportedLatency()
+		if age <= stall && reported != stall || age >= 2*stall && reported != 0 {
+			t.Fatalf("%v after a write of %v, the reported latency is %v", age, stall, reported)
+		}
+	}
+}
