@@ -17,8 +17,8 @@
 //
 // Fixed-size integers are little-endian; the integers in a frame's body are uvarints.
 // A segment is a sequence of frames. Each is one write, padded to 4,096-byte blocks,
-// so a write never touches a block that holds synced data. A frame is cut into
-// 512-byte sectors:
+// so a write never touches a block that holds synced data. In a new file, the write
+// may continue with zeros, as the space read before. A frame is cut into 512-byte sectors:
 //
 //	payload [500]byte | frame's first block uint32 | segment number uint32 | CRC-32C uint32
 //

@@ -12,6 +12,15 @@ import (
 // there up to Options.SegmentBytes, so a log with little data takes little space.
 const initialSegmentBytes = 1 << 20
 
+// The first write to allocated space also changes the file's metadata, which makes its
+// sync slower. A log that takes at least minZeroAheadInterval for zeroAheadBytes therefore
+// appends that many zeros to one write. A faster log cannot afford to write everything
+// twice. See journal/latency.md.
+const (
+	zeroAheadBytes       = 256 << 10
+	minZeroAheadInterval = 25 * time.Millisecond
+)
+
 // segmentInfo describes a live segment.
 type segmentInfo struct {
 	sequence uint64
@@ -30,6 +39,26 @@ type segmentWriter struct {
 	hasBatches bool
 	// isAllocated is false if the disk had no room for the capacity.
 	isAllocated bool
+	// isNew means that the file was empty when it was opened, so nothing beyond offset has been written.
+	isNew bool
+	// At zeroAheadTime, the space up to zeroAheadEnd was either zeroed or skipped.
+	zeroAheadEnd  int64
+	zeroAheadTime time.Time
+}
+
+// planZeroAhead returns the number of zeros to append to the next frame, which has frameBytes.
+func (s *segmentWriter) planZeroAhead(frameBytes int64, now time.Time) int64 {
+	end := s.offset + frameBytes
+	if !s.isNew || !s.isAllocated || end <= s.zeroAheadEnd {
+		return 0
+	}
+	// The segment's first zeroAheadBytes only measure the rate.
+	isSlow := s.zeroAheadEnd > 0 && frameBytes < zeroAheadBytes && now.Sub(s.zeroAheadTime) >= minZeroAheadInterval
+	s.zeroAheadEnd, s.zeroAheadTime = max(min(end+zeroAheadBytes, s.capacity), end), now
+	if !isSlow {
+		return 0
+	}
+	return s.zeroAheadEnd - end
 }
 
 func (l *FileLog) computeCapacity(sequence uint64) int64 {
@@ -52,7 +81,7 @@ func (l *FileLog) openWriter(sequence uint64) (*segmentWriter, error) {
 	return &segmentWriter{
 		segmentID: segmentID{logID: l.logID, sequence: sequence},
 		path:      path, file: file, identity: identity,
-		capacity: max(l.computeCapacity(sequence), info.Size()),
+		capacity: max(l.computeCapacity(sequence), info.Size()), isNew: info.Size() == 0,
 	}, nil
 }
 
@@ -81,13 +110,15 @@ func (l *FileLog) allocateSegment(sequence uint64) (*segmentWriter, error) {
 // writeFrame durably writes body at the segment's offset, without advancing it.
 func (l *FileLog) writeFrame(segment *segmentWriter, body []byte) error {
 	size := computeFrameSize(len(body))
-	if int64(len(l.frameBuffer)) < size {
-		l.frameBuffer = allocateAligned(size + size/4)
+	paddedSize := size + segment.planZeroAhead(size, time.Now())
+	if int64(len(l.frameBuffer)) < paddedSize {
+		l.frameBuffer = allocateAligned(paddedSize + paddedSize/4)
 	}
 	frame := l.frameBuffer[:size]
 	segment.fillFrame(frame, body, segment.offset)
+	clear(l.frameBuffer[size:paddedSize])
 	start := time.Now()
-	if err := writeDurably(segment.file, segment.path, frame, segment.offset); err != nil {
+	if err := writeDurably(segment.file, segment.path, l.frameBuffer[:paddedSize], segment.offset); err != nil {
 		return err
 	}
 	l.options.OnWrite(time.Since(start), len(frame))
