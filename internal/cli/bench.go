@@ -53,7 +53,7 @@ standby lag of at most 1 s. The exit code is non-zero if verification fails.`,
   plimsoll bench --workload freight --rate 0 --output json`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			heap.Start(command.Context(), machine.GetMemoryBytes()/4)
+			heap.Start(command.Context(), machine.GetMemoryBytes()/4, func() int64 { return 0 })
 			return a.runBench(command.Context(), &flags)
 		},
 	}

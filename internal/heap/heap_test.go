@@ -2,8 +2,9 @@ package heap
 
 import "testing"
 
+const mebibyte = 1 << 20
+
 func TestTargetFollowsAllocationRateWithinBudget(t *testing.T) {
-	const mebibyte = 1 << 20
 	s, current := sizer{budgetBytes: 4096 * mebibyte}, usage{}
 	for _, step := range []struct {
 		name                                     string
@@ -11,7 +12,7 @@ func TestTargetFollowsAllocationRateWithinBudget(t *testing.T) {
 	}{
 		{"idle", 10, 0, 42, 42},
 		{"busy", 1000, 20, 1390, 1400},
-		{"at the budget", 1000, 200, 4096, 4096},
+		{"at the budget", 1000, 200, 3584, 3584},
 		{"live data over the budget", 8000, 20, 10_000, 10_000},
 		{"idle again", 10, 0, 42, 42},
 	} {
@@ -21,6 +22,27 @@ func TestTargetFollowsAllocationRateWithinBudget(t *testing.T) {
 		}
 		if target := s.targetBytes / mebibyte; target < step.lowMiB || target > step.highMiB {
 			t.Errorf("%s: target is %d MiB, expected %d to %d", step.name, target, step.lowMiB, step.highMiB)
+		}
+	}
+}
+
+func TestAccountLimitKeepsProcessWithinBudget(t *testing.T) {
+	const budgetBytes, overheadBytes = 768 * mebibyte, 180 * mebibyte
+	s, current := sizer{budgetBytes: budgetBytes}, usage{overheadBytes: overheadBytes}
+	var limitBytes int64
+	for _, unaccountedMiB := range []int64{20, 250, 20} {
+		// The account uses all that it may, and the process allocates as fast as it can.
+		for range 1000 {
+			current.liveBytes = limitBytes + unaccountedMiB*mebibyte
+			current.collectionCount++
+			current.allocatedBytes += 200 * mebibyte
+			limitBytes = s.updateAccountLimit(current, limitBytes)
+			s.update(current)
+		}
+		// The runtime keeps free pages of a tenth of the heap.
+		if residentBytes := s.targetBytes*11/10 + overheadBytes; residentBytes > budgetBytes || current.liveBytes < budgetBytes/2 {
+			t.Errorf("with %d MiB outside the account, %d MiB are live and %d MiB resident; the budget is %d MiB",
+				unaccountedMiB, current.liveBytes/mebibyte, residentBytes/mebibyte, budgetBytes/mebibyte)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -25,6 +26,19 @@ func GetMemoryBytes() int64 {
 		total = min(total, limit)
 	}
 	return int64(total)
+}
+
+// GetResidentBytes returns this process's resident memory, or zero on a system without /proc.
+func GetResidentBytes() int64 {
+	process, err := procfs.Self()
+	if err != nil {
+		return 0
+	}
+	statm, err := process.Statm()
+	if err != nil {
+		return 0
+	}
+	return int64(statm.ResidentBytes())
 }
 
 // GetOpenFileLimit returns how many files this process may open.

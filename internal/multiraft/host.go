@@ -46,6 +46,7 @@ type Host struct {
 	updates []wal.Update
 	writers []*Replica
 
+	cacheBytes    int
 	loads         loadQueue
 	reform        reformOrder
 	lastRebalance time.Duration
@@ -58,7 +59,7 @@ type Host struct {
 
 // NewHost returns a host without replicas.
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
-	return &Host{env: env, log: log, self: self, startedAt: env.Now(), byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}}
+	return &Host{env: env, log: log, self: self, startedAt: env.Now(), byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}, cacheBytes: maxCachedBytes}
 }
 
 // Receive handles message and returns true if it belongs to the Raft layer.

@@ -10,11 +10,21 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// Applied entries stay in memory up to these limits, for followers that are slightly behind.
+// Applied entries stay in memory for followers that are slightly behind.
 const (
-	maxCachedEntryCount = 256
-	maxCachedBytes      = 1 << 20
+	// These bound a replica's share of Host.SetCacheBytes.
+	minCachedBytes = 128 << 10
+	maxCachedBytes = 1 << 20
+	// cachedBytesPerEntry bounds the number of small entries, each of which retains the frame that it arrived in.
+	cachedBytesPerEntry = 4 << 10
 )
+
+// SetCacheBytes sets the memory for the applied entries of all replicas. Each keeps a minimum.
+func (h *Host) SetCacheBytes(byteCount int) { h.cacheBytes = byteCount }
+
+func (h *Host) getReplicaCacheBytes() int {
+	return min(max(h.cacheBytes/max(len(h.replicas), 1), minCachedBytes), maxCachedBytes)
+}
 
 // logCache is a replica's raft.Storage. It never reads the disk: for entries
 // that are only there, it reports ErrCompacted and records the miss. The library
@@ -97,15 +107,15 @@ func (c *logCache) appendRecent(entries []*raftpb.Entry) {
 	c.recent = append(c.recent, entries...)
 }
 
-// evictApplied drops the oldest entries up to applied while the cache is over its limits.
-func (c *logCache) evictApplied(applied uint64) {
-	evictedCount := 0
-	for c.getRecentStart() <= applied && (len(c.recent) > maxCachedEntryCount || c.recentBytes > maxCachedBytes) {
+// evictApplied drops the oldest entries up to applied while the cache is over limitBytes.
+func (c *logCache) evictApplied(applied uint64, limitBytes int) {
+	evictedCount, limitCount := 0, limitBytes/cachedBytesPerEntry
+	for c.getRecentStart() <= applied && (len(c.recent) > limitCount || c.recentBytes > limitBytes) {
 		c.recentBytes -= len(c.recent[0].Data)
 		c.recent = c.recent[1:]
 		evictedCount++
 	}
-	if evictedCount > maxCachedEntryCount {
+	if evictedCount > limitCount {
 		c.recent = slices.Clone(c.recent) // frees the array that a replay filled
 	}
 }

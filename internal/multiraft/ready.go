@@ -121,7 +121,7 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.machine.Apply(entry.GetIndex(), entry.Data)
 		}
 	}
-	r.log.evictApplied(r.applied.Index)
+	r.log.evictApplied(r.applied.Index, r.host.getReplicaCacheBytes())
 }
 
 func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {

@@ -30,6 +30,10 @@ type Config struct {
 	WorkerCount  int
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
+	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
+	GetWorkerMemoryLimit func() int64
+	// RequestBytes is gateway.Config.MaxInFlightBytes.
+	RequestBytes int
 	// ShardStats, which may be nil, receives the statistics of the workers.
 	ShardStats *shard.Stats
 }
@@ -69,7 +73,7 @@ func New(config Config, host Host) (*Node, error) {
 	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
-		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit,
+		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
 	})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
@@ -100,7 +104,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount,
-		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats,
+		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)

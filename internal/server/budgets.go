@@ -13,6 +13,11 @@ import (
 const (
 	minDefaultMemory      = 256 * config.MiB
 	maxDefaultWorkerCount = 16
+	// A request is copied several times on its way through the site. minRequestBytes admits two of the largest.
+	minRequestBytes = 32 << 20
+	maxRequestBytes = 256 << 20
+	// Below minWorkerLimitBytes, shrinking the workers costs much throughput and saves little memory.
+	minWorkerLimitBytes = 64 << 20
 	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
 	diffBudgetPercent = 5
 	// maxOpenTableCount covers about 4 TB of tables that serve reads.
@@ -23,9 +28,10 @@ const (
 type budgets struct {
 	config.Budgets
 	// blockCacheBytes is for the storage engine, workerBytes for all workers
-	// together, and responseBytes for responses that clients have not read yet.
-	// The rest of Memory is for requests, connections and garbage.
-	blockCacheBytes, workerBytes, responseBytes int64
+	// together, requestBytes for requests in flight, and responseBytes for responses
+	// that clients have not read yet. The rest of Memory is for connections, queues
+	// and garbage. If they need more, package heap takes it from workerBytes.
+	blockCacheBytes, workerBytes, requestBytes, responseBytes int64
 }
 
 // resolveBudgets derives the values that the configuration leaves zero from the
@@ -43,7 +49,14 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 		resolved.WorkerCount = min(max(coreCount/2, 1), maxDefaultWorkerCount)
 	}
 	memory := int64(resolved.Memory)
-	return budgets{Budgets: resolved, blockCacheBytes: memory / 10, workerBytes: memory / 2, responseBytes: max(memory/16, maxUnsentBytes)}
+	return budgets{
+		Budgets: resolved, blockCacheBytes: memory / 10, workerBytes: memory / 2,
+		requestBytes: min(max(memory/32, minRequestBytes), maxRequestBytes), responseBytes: max(memory/16, maxUnsentBytes),
+	}
+}
+
+func (s *server) getWorkerMemoryLimit() int64 {
+	return max(s.workerMemory.GetLimitBytes(), minWorkerLimitBytes)
 }
 
 func countNodesOnHost(nodes []config.Node, self config.Node) int {

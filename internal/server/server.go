@@ -58,14 +58,15 @@ type server struct {
 
 	peerListener, clientListener, httpListener net.Listener
 
-	directory  *dataDirectory
-	log        *faults.Log
-	engine     *pebblebase.Engine
-	runtime    *eventloop.Runtime
-	transport  *transport.Transport
-	node       *node.Node
-	frontend   *frontend
-	shardStats shard.Stats
+	directory    *dataDirectory
+	log          *faults.Log
+	engine       *pebblebase.Engine
+	runtime      *eventloop.Runtime
+	transport    *transport.Transport
+	node         *node.Node
+	frontend     *frontend
+	shardStats   shard.Stats
+	workerMemory *heap.Account
 	// faultyWorkers is empty unless debug.fault_controls is set.
 	faultyWorkers []*faults.Worker
 
@@ -118,7 +119,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.createRuntime()
-	heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory)-s.budgets.blockCacheBytes, machine.GetMemoryBytes()))
+	s.workerMemory = heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory), machine.GetMemoryBytes()), s.shardStats.GetUsedBytes)
 	if err := s.openStorage(options); err != nil {
 		s.runtime.Abort(err)
 		return err
@@ -233,6 +234,7 @@ func (s *server) startActors() (err error) {
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
 		LagLimit:     s.deployment.LagLimit.Duration,
 		WorkerCount:  s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
+		GetWorkerMemoryLimit: s.getWorkerMemoryLimit, RequestBytes: int(s.budgets.requestBytes),
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return s.runtime.GetLoop(id) },
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,

@@ -11,6 +11,9 @@ import (
 // checkpoint. It cannot stop: a mark needs a later close record to become eligible.
 const throttledAppendInterval = 2 * time.Second
 
+// logCacheDivisor relates the cache of applied log entries to a worker's budget, which does not include it.
+const logCacheDivisor = 32
+
 // budgets divides a worker's memory, and tracks its use (S4).
 type budgets struct {
 	totalBytes int
@@ -19,6 +22,8 @@ type budgets struct {
 	retainedBytes int
 	// outcomeBytes is taken from them too. It grows for as long as the watermark stands still.
 	outcomeBytes int
+	// shortageBytes is the part of totalBytes that connections, queues and buffers have taken.
+	shortageBytes int
 	// deltaBytes bounds the sum of the deltas.
 	deltaBytes int
 	// backlogBytes bounds the sum of a standby's received, unapplied batches.
@@ -41,7 +46,7 @@ func newBudgets(memoryBytes int64) budgets {
 // divide shrinks the backlogs and row caches first, and then the deltas.
 // Each keeps a minimum, because lost batches are freed only while commits flow.
 func (b *budgets) divide() {
-	available := b.totalBytes - min(b.retainedBytes+b.outcomeBytes, b.getRetentionLimit())
+	available := b.totalBytes - min(b.retainedBytes+b.outcomeBytes+b.shortageBytes, b.getRetentionLimit())
 	b.deltaBytes = min(b.totalBytes*3/5, available-b.totalBytes/10)
 	// The row caches share the backlog's budget, which a primary does not need.
 	b.backlogBytes = available - b.deltaBytes
@@ -80,6 +85,9 @@ func (w *Worker) measureUsage() {
 		b.usedDeltaBytes += r.store.DeltaBytes()
 		b.retainedBytes += r.state.LostBytes() + r.measurePinnedBytes()
 		b.outcomeBytes += r.state.OutcomeBytes()
+	}
+	if getLimit := w.config.GetMemoryLimit; getLimit != nil {
+		b.shortageBytes = max(b.totalBytes-int(getLimit())/w.config.WorkerCount, 0)
 	}
 	b.divide()
 	stats := w.log.GetStats()

@@ -227,3 +227,25 @@ func TestRefusalsStopWhileWatermarkIsHeldBack(t *testing.T) {
 	c.inbox = nil
 	c.commit(newPut("key", "2"))
 }
+
+func TestWorkerYieldsMemoryToRestOfProcess(t *testing.T) {
+	const memoryBytes, rowCount = 8 << 20, 2500
+	c := newCluster(t, 1)
+	for _, n := range c.primary.nodes {
+		c.restartWithMemory(n, memoryBytes)
+	}
+	c.advance(5 * time.Second)
+	c.isCutFrozen = true
+	c.writeRows(0, rowCount)
+	c.advance(time.Second)
+	c.commit(newPut("key", "1"))
+
+	c.memoryLimit = rowCount * rowBytes
+	c.advance(time.Second)
+	c.requireVote(c.requestVote(c.newPrepare(newPut("key", "2"))), aborted, wire.Failure_FAILURE_OVERLOADED)
+
+	// However low the limit is, a checkpoint makes room.
+	c.memoryLimit, c.isCutFrozen = 0, false
+	c.advance(15 * time.Second)
+	c.commit(newPut("key", "3"))
+}

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -62,6 +63,8 @@ type testCluster struct {
 	// drops, unless nil, selects messages to lose.
 	drops       func(from *testNode, message wire.Message) bool
 	memoryBytes int64
+	// memoryLimit is what the rest of each process leaves to its worker.
+	memoryLimit int64
 	sequence    uint64
 	inbox       []wire.Message
 }
@@ -74,7 +77,7 @@ func newCluster(t *testing.T, standbyReplicaCount int) *testCluster {
 
 // newClusterWithShards places all shards alike. Reports and requests are those of shard 0, unless a test says otherwise.
 func newClusterWithShards(t testing.TB, standbyReplicaCount, shardCount int) *testCluster {
-	c := &testCluster{t: t, epoch: 1, memoryBytes: 64 << 20}
+	c := &testCluster{t: t, epoch: 1, memoryBytes: 64 << 20, memoryLimit: math.MaxInt64}
 	var members []*wire.Member
 	for id := range uint32(6) {
 		members = append(members, &wire.Member{Id: id + 1, Site: []string{"east", "west"}[id/3]})
@@ -110,6 +113,7 @@ func (c *testCluster) start(n *testNode) {
 	var err error
 	n.worker, err = shard.NewWorker(n.env, n.log, n.engine, shard.Config{
 		Node: n.id, Actor: actor.FirstWorker, WorkerCount: 1, MemoryBytes: c.memoryBytes, Stats: n.stats,
+		GetMemoryLimit: func() int64 { return c.memoryLimit },
 	})
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", n.id, err)

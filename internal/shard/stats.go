@@ -7,16 +7,21 @@ type Stats struct {
 	// Counters.
 	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
-	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes atomic.Int64
+	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes, RowCacheBytes atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
 	UrgentWorkerCount atomic.Int64
+}
+
+// GetUsedBytes returns the memory that counts against the workers' budgets.
+func (s *Stats) GetUsedBytes() int64 {
+	return s.DeltaBytes.Load() + s.BacklogBytes.Load() + s.RetainedBytes.Load() + s.OutcomeBytes.Load() + s.RowCacheBytes.Load()
 }
 
 // publishedStats is one worker's present contribution to Stats.
 type publishedStats struct {
 	electionCount                                                                    uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
-	outcomeBytes, urgentCount                                                        int
+	outcomeBytes, rowCacheBytes, urgentCount                                         int
 }
 
 func (w *Worker) publishStats() {
@@ -27,6 +32,7 @@ func (w *Worker) publishStats() {
 	}
 	for _, r := range w.replicas {
 		current.backlogBytes += r.state.BacklogBytes()
+		current.rowCacheBytes += r.store.RowCacheBytes()
 		if r.leader != nil {
 			current.leaderCount++
 			current.inDoubtCount += r.state.InDoubtCount()
@@ -41,6 +47,7 @@ func (w *Worker) publishStats() {
 	stats.BacklogBytes.Add(int64(current.backlogBytes - previous.backlogBytes))
 	stats.RetainedBytes.Add(int64(current.retainedBytes - previous.retainedBytes))
 	stats.OutcomeBytes.Add(int64(current.outcomeBytes - previous.outcomeBytes))
+	stats.RowCacheBytes.Add(int64(current.rowCacheBytes - previous.rowCacheBytes))
 	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
 	w.published = current
 }

@@ -40,7 +40,10 @@ type Config struct {
 	WorkerCount int
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
 	MemoryBytes int64
-	Stats       *Stats
+	// GetMemoryLimit, which may be nil, returns what the rest of the process leaves
+	// to all its workers. Below their budgets, it shrinks them.
+	GetMemoryLimit func() int64
+	Stats          *Stats
 }
 
 // Worker implements actor.Actor.
@@ -112,11 +115,15 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
 	w.budgets = newBudgets(config.MemoryBytes)
 	w.updateInitialHold()
+	w.host.SetCacheBytes(w.budgets.totalBytes / logCacheDivisor)
 	for _, group := range groups {
 		if err := w.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
 		}
 		w.host.Flush()
+		// The memory of the replay would otherwise count as the rest of the process.
+		w.measureUsage()
+		w.publishStats()
 	}
 	return w, nil
 }

@@ -71,6 +71,12 @@ func (cache *rowCache) getSpareBytes() int {
 	return cache.capacityBytes/2 - cache.chargeBytes
 }
 
+func (cache *rowCache) getChargeBytes() int {
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	return cache.chargeBytes
+}
+
 func (cache *rowCache) isEmpty() bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

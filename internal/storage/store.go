@@ -92,6 +92,9 @@ func (s *Store) SetRowCacheBytes(byteCount int) {
 	}
 }
 
+// RowCacheBytes returns the memory that the row cache uses.
+func (s *Store) RowCacheBytes() int { return s.cache.getChargeBytes() }
+
 // CheckpointTimestamp returns the timestamp below which reads are expired.
 func (s *Store) CheckpointTimestamp() kv.Timestamp { return s.checkpointTimestamp }
 
