@@ -99,8 +99,6 @@ type Commit struct {
 	Participants ShardList
 	// Mutations is empty if the transaction only read from this shard.
 	Mutations Mutations
-	// LogIndex is the entry of this replica's log that holds Mutations, or zero.
-	LogIndex uint32
 }
 
 // Row is a key with its value and the commit timestamp of its last write.

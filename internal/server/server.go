@@ -34,7 +34,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -196,8 +195,7 @@ func (s *server) addMemberAddresses(state *wire.SiteState) {
 func (s *server) openStorage(options Options) error {
 	pacer := diskpacer.New(s.areCheckpointsUrgent)
 	log, err := s.directory.openLog(wal.Options{
-		// The prototype has no garbage collection, so it keeps the whole log.
-		RetentionBytes: 1 << 50, MinFreeBytes: uint64(s.budgets.MinFreeDisk),
+		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
 		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups, OnWrite: pacer.RecordLogWrite,
 	})
 	if err != nil {
@@ -212,15 +210,7 @@ func (s *server) openStorage(options Options) error {
 		}
 	}
 
-	valueReader := &wal.ValueReader{Log: log}
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
-		ReadLoggedValue: func(shard kv.ShardID, logIndex uint32, key []byte, version kv.Timestamp) ([]byte, error) {
-			entry, err := valueReader.ReadEntry(shard, uint64(logIndex))
-			if err != nil {
-				return nil, err
-			}
-			return shardstate.FindLoggedValue(entry, key, version)
-		},
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
 		WaitToWrite: pacer.WaitToWrite,
 		// Half of the descriptors are left to connections and the log.

@@ -53,7 +53,6 @@ func (r *replica) Apply(index uint64, data []byte) {
 		r.markDirty()
 	}
 	previous, staleness := r.state.Mode(), r.state.GetStaleness()
-	r.state.SetEntry(index, len(data))
 	if err := r.state.Apply(data, observe); err != nil {
 		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
 	}

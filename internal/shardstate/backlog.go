@@ -9,9 +9,8 @@ import (
 // applied. They stay compressed until the cut reaches them.
 type backlog struct {
 	// batches ascend. Each one's After is the UpTo of its predecessor.
-	batches    []*wire.ChangeBatch
-	logIndexes map[*wire.ChangeBatch]uint32
-	byteCount  int
+	batches   []*wire.ChangeBatch
+	byteCount int
 	// head has the commits of batches[0] that remain, if isHeadDecoded.
 	head          []kv.Commit
 	isHeadDecoded bool
@@ -37,10 +36,6 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 	}
 	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, batch.EarliestWallTime, batch.WallTime})
 	s.backlog.batches = append(s.backlog.batches, batch)
-	if s.backlog.logIndexes == nil {
-		s.backlog.logIndexes = map[*wire.ChangeBatch]uint32{}
-	}
-	s.backlog.logIndexes[batch] = s.logIndex
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
 }
 
@@ -60,7 +55,6 @@ func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 		}
 		for ; len(b.head) > 0 && b.head[0].Timestamp <= cut; b.head = b.head[1:] {
 			if b.head[0].Timestamp > kv.Timestamp(batch.After) {
-				b.head[0].LogIndex = b.logIndexes[batch]
 				s.storeCommit(b.head[0])
 			}
 		}
@@ -70,8 +64,7 @@ func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 		}
 		s.applied = max(s.applied, kv.Timestamp(batch.UpTo))
 		b.batches[0] = nil
-		delete(b.logIndexes, batch)
-		*b = backlog{logIndexes: b.logIndexes, batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes}
+		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes}
 		byteLimit -= len(batch.Commits)
 		s.sealMarks()
 	}

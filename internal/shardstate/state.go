@@ -57,9 +57,6 @@ type State struct {
 	// staleness is nil while the store is valid.
 	staleness *Staleness
 
-	// logIndex is the entry being applied, or zero if values must not refer to it.
-	logIndex uint32
-
 	marks     []*mark
 	persisted persistedMeta
 }
@@ -145,14 +142,12 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 	switch kind := reader.readBytes(1)[0]; kind {
 	case recordCommit:
 		commit := reader.readCommit()
-		commit.LogIndex = s.logIndex
 		observe(commit.ID, s.applyCommit(commit))
 	case recordPrepare:
 		prepare, err := decodePrepare(bytes.Clone(reader.readPrepareBody()))
 		if err != nil {
 			return err
 		}
-		prepare.LogIndex = s.logIndex
 		observe(prepare.ID, s.applyPrepare(prepare))
 	case recordDecision:
 		id := reader.readTxnID()

@@ -88,8 +88,6 @@ type Change struct {
 	Key  []byte
 	// Value is set for a Put.
 	Value []byte
-	// LogIndex is the log entry that holds Value, or zero.
-	LogIndex uint32
 	// Amount is set for an Add. Sums wrap around, because a partial sum may
 	// overflow where the total does not.
 	Amount int64

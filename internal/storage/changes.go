@@ -167,7 +167,7 @@ func (reducer *changeReducer) add(head *runCursor, entry runEntry) {
 		reducer.change.Amount += entry.operand
 		reducer.hasAdds = true
 	} else {
-		reducer.change.Value, reducer.change.LogIndex = head.run.getValue(entry), entry.logIndex
+		reducer.change.Value = head.run.getValue(entry)
 	}
 	reducer.change.Version = max(reducer.change.Version, entry.timestamp)
 }
@@ -176,7 +176,7 @@ func (reducer *changeReducer) finish() Change {
 	change := reducer.change
 	if reducer.hasAdds && change.Kind != kv.Add {
 		change.Value = kv.FormatInteger(IntegerOrZero(change.Value) + change.Amount)
-		change.Kind, change.Amount, change.LogIndex = kv.Put, 0, 0
+		change.Kind, change.Amount = kv.Put, 0
 	}
 	return change
 }

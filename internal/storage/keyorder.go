@@ -16,7 +16,6 @@ type runEntry struct {
 	// operand is the amount of an Add, or the offset of a Put's value in the segment.
 	operand     int64
 	valueLength uint32
-	logIndex    uint32
 	kind        kv.MutationKind
 }
 
@@ -25,7 +24,7 @@ func newRunEntry(mutation kv.Mutation, timestamp kv.Timestamp, end int) runEntry
 	if mutation.Kind == kv.Add {
 		return runEntry{timestamp: timestamp, operand: mutation.Operand().Amount, kind: kv.Add}
 	}
-	return runEntry{timestamp, int64(end - len(mutation.Payload)), uint32(len(mutation.Payload)), 0, mutation.Kind}
+	return runEntry{timestamp, int64(end - len(mutation.Payload)), uint32(len(mutation.Payload)), mutation.Kind}
 }
 
 // keyBound is where a key starts in a run's keys and entries, and the one before ends.

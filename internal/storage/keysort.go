@@ -78,7 +78,6 @@ func (sorter *keySorter) listMutations(start int) (keyBytes int) {
 			mutation := kv.Mutation{Kind: kv.MutationKind(rest[0])}
 			mutation.Payload, rest, _ = kv.CutField(afterKey)
 			entry, keyEnd := newRunEntry(mutation, commit.Timestamp, end-len(rest)), end-len(afterKey)
-			entry.logIndex = commit.LogIndex
 			sorter.items = append(sorter.items, uint64(len(sorter.mutations)))
 			sorter.mutations = append(sorter.mutations, unsortedMutation{entry, uint32(keyEnd - len(key)), uint32(keyEnd)})
 			keyBytes += len(key)

@@ -71,10 +71,6 @@ func (b *batch) Append(change storage.Change) error {
 	b.tableRowBytes += len(b.key) + len(change.Value)
 	switch change.Kind {
 	case kv.Put:
-		if change.LogIndex != 0 && len(change.Value) >= minLoggedValueBytes && b.base.engine.options.ReadLoggedValue != nil {
-			b.value = binary.LittleEndian.AppendUint32(appendVersion(b.value[:0], change.Version|loggedValueFlag), change.LogIndex)
-			return b.table.Set(b.key, b.value)
-		}
 		b.value = append(appendVersion(b.value[:0], change.Version), change.Value...)
 		return b.table.Set(b.key, b.value)
 	case kv.Add:

@@ -63,8 +63,6 @@ type Options struct {
 	OnFailure func(error)
 	// WaitToWrite may delay a write of byteCount bytes to a table or key list.
 	WaitToWrite func(byteCount int)
-	// ReadLoggedValue returns the value that the log entry logIndex of shard gave to key.
-	ReadLoggedValue func(shard kv.ShardID, logIndex uint32, key []byte, version kv.Timestamp) ([]byte, error)
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }

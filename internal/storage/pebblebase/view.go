@@ -116,7 +116,7 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 		rowKey := make([]byte, 0, 64)
 		for keyIndex, key := range keys {
 			if rowKey = appendRowKey(rowKey[:0], key); iterator.SeekPrefixGE(rowKey) {
-				row, err := v.base.readRow(iterator)
+				row, err := readRow(iterator)
 				if err != nil {
 					return err
 				}
@@ -148,19 +148,19 @@ func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
 	if err != nil {
 		return err
 	}
-	row, err := v.base.resolveRow(key, stored)
+	row, err := decodeRow(key, stored)
 	if err == nil {
 		visit(row)
 	}
 	return errors.Join(err, closer.Close())
 }
 
-func (b *base) readRow(iterator *pebble.Iterator) (kv.Row, error) {
+func readRow(iterator *pebble.Iterator) (kv.Row, error) {
 	stored, err := iterator.ValueAndErr()
 	if err != nil {
 		return kv.Row{}, err
 	}
-	return b.resolveRow(iterator.Key()[1:], stored)
+	return decodeRow(iterator.Key()[1:], stored)
 }
 
 func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
@@ -179,7 +179,7 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 			if v.base.closing.Load() {
 				return storage.ErrClosed
 			}
-			if row, err := v.base.readRow(iterator); err != nil || !visit(row) {
+			if row, err := readRow(iterator); err != nil || !visit(row) {
 				return err
 			}
 		}
