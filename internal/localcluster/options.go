@@ -26,8 +26,9 @@ const DefaultNodeCount = 3
 const (
 	maxNodeCount = 500
 	// The retained logs of all nodes together may use a quarter of the free disk.
-	diskDivisor                      = 4
-	minLogRetention, maxLogRetention = 64 * config.MiB, 2 * config.GiB
+	diskDivisor = 4
+	// A longer log is recycled later, which makes a virtual disk stall (journal/disk-priority.md).
+	minLogRetention, maxLogRetention = 64 * config.MiB, config.GiB
 	minFreeDisk                      = 128 * config.MiB
 )
 
