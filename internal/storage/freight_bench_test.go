@@ -18,18 +18,18 @@ import (
 var (
 	freightSeconds    = flag.Int("freight.seconds", 600, "simulated duration")
 	freightScale      = flag.Int("freight.scale", 1, "initial data, in multiples of 5 million shipments")
+	freightRate       = flag.Int("freight.rate", 4400, "commits per second on the shard; 4400 is one of 64 shards at 150,000 transactions per second")
+	freightCopyCount  = flag.Int("freight.copies", 4, "replicas, of which the first is the leader")
 	freightInterval   = flag.Int("freight.interval", 10, "simulated seconds between checkpoints")
 	freightRowCache   = flag.Int("freight.rowcache", 96, "row cache of a replica, in MiB")
 	freightBlockCache = flag.Int("freight.blockcache", 8, "block cache per replica, in MiB")
 )
 
-// One of 64 shards at 150,000 freight transactions per second.
+// One of 64 shards.
 const (
-	freightCopyCount        = 4
-	freightCommitsPerSecond = 4400
-	freightShipmentCount    = 5_000_000 / 64
-	freightAccountCount     = 100_000 / 64
-	freightLabels           = `","consignee_reference":","port_of_loading_id":"","container_seal_code":","harmonized_tariff":["`
+	freightShipmentCount = 5_000_000 / 64
+	freightAccountCount  = 100_000 / 64
+	freightLabels        = `","consignee_reference":","port_of_loading_id":"","container_seal_code":","harmonized_tariff":["`
 )
 
 // freightShard drives the copies of one shard, the first as leader.
@@ -157,26 +157,29 @@ func (shard *freightShard) checkpoint(at kv.Timestamp) {
 }
 
 func (shard *freightShard) loadInitialRows() {
-	for id := range shard.shipmentCount {
-		shard.put(shard.formatKey("shipment", id, false), 256)
-		if id < shard.shipmentCount/5 {
-			shard.put(shard.formatKey("invoice", id, false), 256)
-		}
-		if shard.commit(); (id+1)%freightShipmentCount == 0 {
-			shard.checkpoint(shard.timestamp)
+	const rowsPerCheckpoint = 20_000
+	loadTable := func(table string, rowCount int) {
+		for id := range rowCount {
+			shard.put(shard.formatKey(table, id, false), 256)
+			if shard.commit(); (id+1)%rowsPerCheckpoint == 0 {
+				shard.checkpoint(shard.timestamp)
+			}
 		}
 	}
+	loadTable("invoice", shard.shipmentCount/5)
+	loadTable("shipment", shard.shipmentCount)
+	shard.checkpoint(shard.timestamp)
 	shard.longestPause = 0
 }
 
 func (shard *freightShard) run() {
 	const checkpointAge = 5
 	for shard.second = 1; shard.second <= *freightSeconds; shard.second++ {
-		for range freightCommitsPerSecond {
+		for range *freightRate {
 			shard.runTransaction()
 		}
 		if shard.second > checkpointAge && (shard.second-checkpointAge)%*freightInterval == 0 {
-			shard.checkpoint(shard.timestamp - checkpointAge*freightCommitsPerSecond)
+			shard.checkpoint(shard.timestamp - kv.Timestamp(checkpointAge**freightRate))
 		}
 	}
 	shard.checkpoint(shard.timestamp)
@@ -198,11 +201,11 @@ func waitForCompactions(engine *pebblebase.Engine) {
 // over a leader and three followers. It runs simulated time as fast as it can, and
 // includes the load generator, garbage collection and compactions. Use -benchtime 1x.
 func BenchmarkFreight(b *testing.B) {
-	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache) * freightCopyCount << 20})
+	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
 	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), shipmentCount: *freightScale * freightShipmentCount}
-	for copyIndex := range freightCopyCount {
+	for copyIndex := range *freightCopyCount {
 		// These shard numbers span the range of compaction thresholds.
 		base, err := engine.OpenBase(kv.ShardID(2 * copyIndex))
 		requireNoError(b, err)
@@ -218,19 +221,19 @@ func BenchmarkFreight(b *testing.B) {
 		shard.run()
 		waitForCompactions(engine)
 	}
-	stats, commitCount := engine.GetStats(), float64(b.N*freightCopyCount*freightCommitsPerSecond**freightSeconds)
+	stats, commitCount := engine.GetStats(), float64(b.N**freightCopyCount**freightRate**freightSeconds)
 	b.ReportMetric(float64((getCPUTime(b)-startTime).Microseconds())/commitCount, "cpu-us/commit")
 	b.ReportMetric(float64(stats.WrittenBytes-startBytes)/commitCount, "disk-B/commit")
 	b.ReportMetric(float64(shard.loadCount)/float64(shard.readCount), "loads/read")
 	b.ReportMetric(float64(stats.MaxReadAmplification), "runs")
-	b.ReportMetric(float64(stats.TableBytes)/freightCopyCount/1e6, "table-MB")
+	b.ReportMetric(float64(stats.TableBytes)/float64(*freightCopyCount)/1e6, "table-MB")
 	b.ReportMetric(float64(shard.longestPause.Microseconds()), "pause-us")
 	b.ReportMetric(float64(measureTakeover(shard.stores[1], shard).Microseconds()), "takeover-us")
 }
 
 // measureTakeover times the first read of a follower with 15 s of commits in its delta.
 func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration {
-	for range 15 * freightCommitsPerSecond {
+	for range 15 * *freightRate {
 		shard.runTransaction()
 	}
 	start := time.Now()
@@ -249,7 +252,7 @@ func BenchmarkFreightReads(b *testing.B) {
 	shard.loadInitialRows()
 	since := shard.timestamp
 	for shard.second = 1; shard.second <= 135; shard.second++ {
-		for range freightCommitsPerSecond {
+		for range *freightRate {
 			shard.runTransaction()
 		}
 		if shard.second%10 == 0 && shard.second <= 120 {
