@@ -228,7 +228,7 @@ func BenchmarkFreight(b *testing.B) {
 	b.ReportMetric(float64(stats.MaxReadAmplification), "runs")
 	b.ReportMetric(float64(stats.TableBytes)/float64(*freightCopyCount)/1e6, "table-MB")
 	b.ReportMetric(float64(shard.longestPause.Microseconds()), "pause-us")
-	b.ReportMetric(float64(measureTakeover(shard.stores[1], shard).Microseconds()), "takeover-us")
+	b.ReportMetric(float64(measureTakeover(shard.stores[len(shard.stores)-1], shard).Microseconds()), "takeover-us")
 }
 
 // measureTakeover times the first read of a follower with 15 s of commits in its delta.

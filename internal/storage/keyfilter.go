@@ -1,26 +1,18 @@
 package storage
 
 import (
-	"math/bits"
-	"runtime"
 	"slices"
-	"sync/atomic"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/keybloom"
 )
 
 const (
 	// scannedKeysPerAbsentLoad is the most keys that are scanned to build a filter,
 	// per load that it would have saved so far. A load costs about as much as 50.
 	scannedKeysPerAbsentLoad = 500
-	// keysPerFilterWord is the load at which a filter is replaced. Its false positive
-	// rate is then about 1%.
-	keysPerFilterWord = 5
 	// filterGrowthFactor is the capacity of a new filter relative to its keys.
 	filterGrowthFactor = 4
-	filterWordBytes    = 8
 	// maxFilterBytes and storedBytesPerKey bound the scan that builds a filter, and so
 	// the delay of its checkpoint, to a few seconds. A larger base is not scanned at all.
 	maxFilterBytes    = 16 << 20
@@ -33,7 +25,7 @@ const (
 // loop, each on its own copy of this struct.
 type keyFilter struct {
 	// bloom is nil if there is no filter.
-	bloom *bloomFilter
+	bloom *keybloom.Filter
 	// absentLoadCount counts the loads that a filter would have saved.
 	absentLoadCount int
 	// minKeyCount is a lower bound on the keys of the base, from an abandoned build.
@@ -44,17 +36,13 @@ type keyFilter struct {
 
 // excludes reports whether the base certainly does not have key.
 func (filter *keyFilter) excludes(key []byte) bool {
-	if filter.bloom == nil {
-		return false
-	}
-	word, mask := filter.bloom.locate(xxhash.Sum64(key))
-	return word.Load()&mask != mask
+	return filter.bloom != nil && !filter.bloom.MayContain(key)
 }
 
 // beginCheckpoint returns the copy for a checkpoint, which later replaces filter.
 func (filter *keyFilter) beginCheckpoint(budgetBytes int) keyFilter {
 	next := *filter
-	next.maxKeyCount = min(budgetBytes, maxFilterBytes) / filterWordBytes * keysPerFilterWord
+	next.maxKeyCount = keybloom.ComputeCapacity(min(budgetBytes, maxFilterBytes))
 	return next
 }
 
@@ -66,10 +54,10 @@ func (filter *keyFilter) update(changes []Change) {
 	hashes := make([]uint64, 0, changeBatchCount)
 	for _, change := range changes {
 		if change.Kind != kv.Delete {
-			hashes = append(hashes, xxhash.Sum64(change.Key))
+			hashes = append(hashes, keybloom.HashKey(change.Key))
 		}
 	}
-	filter.bloom.add(hashes)
+	filter.bloom.Add(hashes)
 }
 
 // rebuildIfNeeded replaces a filter that is missing, full or over its budget.
@@ -77,7 +65,7 @@ func (filter *keyFilter) rebuildIfNeeded(view View) error {
 	// Half of the budget is left for growth.
 	keyLimit := filter.maxKeyCount / 2
 	if filter.bloom != nil {
-		if capacity := len(filter.bloom.words) * keysPerFilterWord; filter.bloom.keyCount <= capacity && capacity <= filter.maxKeyCount {
+		if !filter.bloom.IsOverfull() && filter.bloom.GetCapacity() <= filter.maxKeyCount {
 			return nil
 		}
 	} else {
@@ -90,7 +78,7 @@ func (filter *keyFilter) rebuildIfNeeded(view View) error {
 	}
 	var hashes []uint64
 	err := view.Scan(kv.Range{}, func(row kv.Row) bool {
-		hashes = append(hashes, xxhash.Sum64(row.Key))
+		hashes = append(hashes, keybloom.HashKey(row.Key))
 		return len(hashes) <= keyLimit
 	})
 	if err != nil || len(hashes) > keyLimit {
@@ -98,44 +86,10 @@ func (filter *keyFilter) rebuildIfNeeded(view View) error {
 		return err
 	}
 	capacity := min(filterGrowthFactor*len(hashes), filter.maxKeyCount)
-	filter.bloom = &bloomFilter{words: make([]atomic.Uint64, max(capacity/keysPerFilterWord, 1))}
+	filter.bloom = keybloom.New(capacity)
 	for batch := range slices.Chunk(hashes, changeBatchCount) {
-		filter.bloom.add(batch)
+		filter.bloom.Add(batch)
 	}
 	filter.absentLoadCount, filter.minKeyCount = 0, 0
 	return nil
-}
-
-// bloomFilter sets five bits of one word per key, so that a lookup is one cache
-// miss. It allows one writer and any readers. Its hash is fixed, because false
-// positives must be the same in every run of a simulation.
-type bloomFilter struct {
-	words []atomic.Uint64
-	// keyCount counts the additions that changed a word.
-	keyCount int
-}
-
-func (bloom *bloomFilter) locate(hash uint64) (word *atomic.Uint64, mask uint64) {
-	index, _ := bits.Mul64(hash, uint64(len(bloom.words)))
-	// The keys of one shard may agree in the lowest 10 bits of this hash.
-	for shift := 10; shift < 40; shift += 6 {
-		mask |= 1 << (hash >> shift & 63)
-	}
-	return &bloom.words[index], mask
-}
-
-func (bloom *bloomFilter) add(hashes []uint64) {
-	// The first pass overlaps the cache misses, which atomic writes would serialize.
-	var sum uint64
-	for _, hash := range hashes {
-		word, _ := bloom.locate(hash)
-		sum += word.Load()
-	}
-	runtime.KeepAlive(sum)
-	for _, hash := range hashes {
-		if word, mask := bloom.locate(hash); word.Load()&mask != mask {
-			word.Or(mask)
-			bloom.keyCount++
-		}
-	}
 }

@@ -28,9 +28,8 @@ type base struct {
 	usesLastLevelFilters atomic.Bool
 	// tableBytes and tableCount describe the tables after the last batch.
 	tableBytes, tableCount atomic.Int64
-	// tableVersion rises when idle iterators must be reopened.
-	tableVersion   atomic.Uint64
-	readCompaction readCompaction
+	lookups                lookupState
+	readCompaction         readCompaction
 	// These determine the rate of compactions, and are as old as tableBytes.
 	compactionDebtBytes atomic.Uint64
 	isCompactionUrgent  atomic.Bool
@@ -80,7 +79,7 @@ func (b *base) NewView() (storage.View, error) {
 	if b.failure != nil {
 		return nil, b.failure
 	}
-	created := &view{base: b, state: b.state.Load(), snapshot: b.db.NewSnapshot()}
+	created := newView(b)
 	b.viewMutex.Lock()
 	defer b.viewMutex.Unlock()
 	b.views[created] = struct{}{}
@@ -94,10 +93,15 @@ func (b *base) listViews() []*view {
 }
 
 func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
-	if b.closing.Load() {
+	if !b.beginUse() {
 		return nil, storage.ErrClosed
 	}
-	return &batch{base: b, recordKeys: recordKeys}, nil
+	defer b.endUse()
+	shallow, err := b.renewShallowSnapshot()
+	if err != nil {
+		return nil, err
+	}
+	return &batch{base: b, recordKeys: recordKeys, shallowSnapshot: shallow}, nil
 }
 
 func (b *base) Close() error {
@@ -108,6 +112,7 @@ func (b *base) Close() error {
 	if b.db == nil {
 		return nil
 	}
+	b.dropShallowSnapshot()
 	var err error
 	for _, open := range b.listViews() {
 		err = errors.Join(err, open.release())
@@ -121,9 +126,8 @@ func (b *base) Close() error {
 // refreshAfterWrite makes later reads use the current tables.
 func (b *base) refreshAfterWrite() {
 	b.adaptToSize(b.db.Metrics())
-	b.tableVersion.Add(1)
 	for _, open := range b.listViews() {
-		open.closeIdleIterators()
+		open.iterators.clear()
 	}
 }
 
@@ -149,6 +153,10 @@ func (b *base) getKeyListBudget() int64 {
 func (b *base) chooseFilterUse(metrics *pebble.Metrics) {
 	filterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / tableBytesPerFilterByte
 	b.usesLastLevelFilters.Store(filterBytes <= b.engine.getShare(b.engine.options.CacheBytes)/2)
+}
+
+func (b *base) getIteratorOptions() *pebble.IterOptions {
+	return &pebble.IterOptions{UseL6Filters: b.usesLastLevelFilters.Load()}
 }
 
 func (b *base) addStats(stats *Stats) {

@@ -36,6 +36,11 @@ type batch struct {
 	keyListPath string
 	keyList     *keyListWriter
 
+	rowCount int
+	// shallowSnapshot may be nil. keyHashes are the keys that its filter lacks so far.
+	shallowSnapshot *shallowSnapshot
+	keyHashes       []uint64
+
 	// firstKey is the lowest row key of the batch, and key the highest so far.
 	firstKey, key, value []byte
 	yielder              yielder
@@ -59,6 +64,8 @@ func (b *batch) Append(change storage.Change) error {
 		return err
 	}
 	b.yielder.countRow()
+	b.rowCount++
+	b.recordChangedKey(change.Key)
 	if b.recordKeys {
 		if err := b.keyList.add(change.Key); err != nil {
 			return err

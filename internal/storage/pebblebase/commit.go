@@ -44,6 +44,7 @@ func (b *base) commit(written *batch, timestamp kv.Timestamp, meta []storage.Met
 		b.failure = fmt.Errorf("commit to %s: %w", b.directory, err)
 		return b.failure
 	}
+	b.recordBatchForLookups(written)
 	b.state.Store(next)
 	b.deleteObsoleteFiles(previous, next)
 	b.refreshAfterWrite()

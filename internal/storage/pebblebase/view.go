@@ -1,34 +1,34 @@
 package pebblebase
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/keybloom"
 )
-
-// maxIdleIteratorCount covers the concurrent reads of a shard that reads from disk.
-const maxIdleIteratorCount = 8
 
 // view implements storage.View.
 type view struct {
 	base  *base
 	state *state
 
-	// releaseMutex is held for reading during a read of snapshot that has no iterator.
+	// releaseMutex is held for reading during a lookup.
 	releaseMutex sync.RWMutex
-	mutex        sync.Mutex
-	// snapshot is nil once the view is released. Writing it needs both mutexes.
+	// snapshot is nil once the view is released.
 	snapshot *pebble.Snapshot
-	// idleIterators keep their tables open between reads. They do not outlive the next
-	// commit, because an iterator prevents the deletion of compacted tables.
-	idleIterators []*pebble.Iterator
+	// iterators is cleared by every commit.
+	iterators iteratorPool
+}
+
+func newView(b *base) *view {
+	snapshot := b.db.NewSnapshot()
+	openIterator := func() (*pebble.Iterator, error) { return snapshot.NewIter(b.getIteratorOptions()) }
+	return &view{base: b, state: b.state.Load(), snapshot: snapshot, iterators: iteratorPool{open: openIterator}}
 }
 
 func (v *view) Timestamp() kv.Timestamp { return v.state.Timestamp }
@@ -57,81 +57,8 @@ func (v *view) ReadMeta() ([]storage.Meta, error) {
 	return meta, nil
 }
 
-// withIterator calls read with an iterator without bounds, which it must leave so.
-func (v *view) withIterator(read func(iterator *pebble.Iterator) error) error {
-	if !v.base.beginUse() {
-		return storage.ErrClosed
-	}
-	defer v.base.endUse()
-	tableVersion := v.base.tableVersion.Load()
-	iterator, err := v.takeIterator()
-	if err != nil {
-		return err
-	}
-	if err = read(iterator); err == nil && v.keepIterator(iterator, tableVersion) {
-		return nil
-	}
-	return cmp.Or(err, iterator.Close())
-}
-
-func (v *view) takeIterator() (*pebble.Iterator, error) {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.snapshot == nil {
-		return nil, storage.ErrClosed
-	}
-	if count := len(v.idleIterators); count > 0 {
-		iterator := v.idleIterators[count-1]
-		v.idleIterators = slices.Delete(v.idleIterators, count-1, count)
-		return iterator, nil
-	}
-	return v.snapshot.NewIter(&pebble.IterOptions{UseL6Filters: v.base.usesLastLevelFilters.Load()})
-}
-
-// keepIterator makes iterator an idle one, unless there are enough already or the tables
-// have changed since tableVersion.
-func (v *view) keepIterator(iterator *pebble.Iterator, tableVersion uint64) bool {
-	v.mutex.Lock()
-	defer v.mutex.Unlock()
-	if v.snapshot == nil || len(v.idleIterators) >= maxIdleIteratorCount || tableVersion != v.base.tableVersion.Load() {
-		return false
-	}
-	v.idleIterators = append(v.idleIterators, iterator)
-	return true
-}
-
-func (v *view) closeIdleIterators() {
-	v.mutex.Lock()
-	iterators := v.idleIterators
-	v.idleIterators = nil
-	v.mutex.Unlock()
-	for _, iterator := range iterators {
-		// Close repeats the last read error, and an idle iterator has none.
-		_ = iterator.Close()
-	}
-}
-
-func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
-	return v.withIterator(func(iterator *pebble.Iterator) error {
-		rowKey := make([]byte, 0, 64)
-		for keyIndex, key := range keys {
-			if rowKey = appendRowKey(rowKey[:0], key); iterator.SeekPrefixGE(rowKey) {
-				row, err := readRow(iterator)
-				if err != nil {
-					return err
-				}
-				visit(keyIndex, row)
-			} else if err := iterator.Error(); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// GetRecent stops at the newest table that has the key. An iterator would also read a
-// block of the last level, which for a large base is a random disk read per changed row.
-func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
+// withSnapshot calls read while neither the base nor the view can close.
+func (v *view) withSnapshot(read func() error) error {
 	if !v.base.beginUse() {
 		return storage.ErrClosed
 	}
@@ -141,14 +68,64 @@ func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
 	if v.snapshot == nil {
 		return storage.ErrClosed
 	}
-	stored, closer, err := v.snapshot.Get(appendRowKey(make([]byte, 0, 1+len(key)), key))
+	return read()
+}
+
+func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+	v.base.lookups.keyCount.Add(int64(len(keys)))
+	return v.withSnapshot(func() error {
+		if shallow := v.base.lookups.snapshot.Load(); shallow != nil && shallow.rowsSequence <= v.state.RowsSequence {
+			err := shallow.iterators.withIterator(func(iterator *pebble.Iterator) error {
+				return v.seekKeys(iterator, shallow.changedKeys, keys, visit)
+			})
+			// A batch may have dropped the shallow snapshot in the meantime.
+			if !errors.Is(err, storage.ErrClosed) {
+				return err
+			}
+		}
+		return v.iterators.withIterator(func(iterator *pebble.Iterator) error { return v.seekKeys(iterator, nil, keys, visit) })
+	})
+}
+
+// seekKeys reads keys from iterator, except those in changedKeys, which may be nil.
+func (v *view) seekKeys(iterator *pebble.Iterator, changedKeys *keybloom.Filter, keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+	rowKey := make([]byte, 0, 64)
+	for keyIndex, key := range keys {
+		var err error
+		rowKey = appendRowKey(rowKey[:0], key)
+		switch {
+		case changedKeys != nil && changedKeys.MayContain(key):
+			err = v.readNewestRow(rowKey, func(row kv.Row) { visit(keyIndex, row) })
+		case iterator.SeekPrefixGE(rowKey):
+			var row kv.Row
+			if row, err = readRow(iterator); err == nil {
+				visit(keyIndex, row)
+			}
+		default:
+			err = iterator.Error()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
+	return v.withSnapshot(func() error { return v.readNewestRow(appendRowKey(make([]byte, 0, 1+len(key)), key), visit) })
+}
+
+// readNewestRow stops at the newest table that has rowKey. An iterator would also read a
+// block of the last level, which for a large base is a random disk read per changed row.
+func (v *view) readNewestRow(rowKey []byte, visit func(row kv.Row)) error {
+	stored, closer, err := v.snapshot.Get(rowKey)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
 	if err != nil {
 		return err
 	}
-	row, err := decodeRow(key, stored)
+	row, err := decodeRow(rowKey[1:], stored)
 	if err == nil {
 		visit(row)
 	}
@@ -169,7 +146,11 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 		end = appendRowKey(nil, r.End)
 	}
 	v.base.recordScan()
-	return v.withIterator(func(iterator *pebble.Iterator) error {
+	if !v.base.beginUse() {
+		return storage.ErrClosed
+	}
+	defer v.base.endUse()
+	return v.iterators.withIterator(func(iterator *pebble.Iterator) error {
 		// The upper bound stops the iterator from skipping tombstones beyond r.
 		iterator.SetBounds(nil, end)
 		defer iterator.SetBounds(nil, nil)
@@ -218,14 +199,12 @@ func (v *view) Close() {
 func (v *view) release() error {
 	v.releaseMutex.Lock()
 	defer v.releaseMutex.Unlock()
-	v.mutex.Lock()
 	snapshot := v.snapshot
 	v.snapshot = nil
-	v.mutex.Unlock()
 	if snapshot == nil {
 		return nil
 	}
-	v.closeIdleIterators()
+	v.iterators.close()
 	v.base.viewMutex.Lock()
 	delete(v.base.views, v)
 	v.base.viewMutex.Unlock()
