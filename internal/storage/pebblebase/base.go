@@ -42,8 +42,6 @@ type base struct {
 	// commitMutex keeps state and the rows in db consistent with each other.
 	commitMutex sync.Mutex
 	state       atomic.Pointer[state]
-	// lastKey is the highest row key of the last batch with rows since the base was opened.
-	lastKey []byte
 	// failure is set when a commit may or may not be durable.
 	failure error
 	// obsoleteMetaFiles are deleted once no view refers to them.

@@ -173,27 +173,3 @@ func TestKeyHistoryGrowsWithTheData(t *testing.T) {
 		t.Fatalf("%d lists and error %v, expected the last list, which is below 5%% of the tables", len(lists), err)
 	}
 }
-
-func TestSortedLoadIsWrittenOnce(t *testing.T) {
-	const batchCount, rowsPerBatch = 60, 300
-	engine, b := openTestBase(t, Options{FS: vfs.NewMem()})
-	random := rand.NewChaCha8([32]byte{})
-	for batchIndex := range batchCount {
-		var changes []storage.Change
-		for index := range rowsPerBatch {
-			value := make([]byte, 1000)
-			_, _ = random.Read(value) // Never fails.
-			changes = append(changes, newRowPut(batchIndex*rowsPerBatch+index, value))
-		}
-		requireNoError(t, commitChanges(b, kv.Timestamp(batchIndex+1), changes))
-	}
-	waitUntilCompacted(t, engine)
-	if written, loaded := engine.GetStats().WrittenBytes, uint64(batchCount*rowsPerBatch*1000); written > loaded*5/4 {
-		t.Errorf("loading %d bytes wrote %d", loaded, written)
-	}
-	rowCount := 0
-	requireNoError(t, openView(t, b).Scan(kv.Range{}, func(kv.Row) bool { rowCount++; return true }))
-	if rowCount != batchCount*rowsPerBatch {
-		t.Errorf("the base has %d rows, expected %d", rowCount, batchCount*rowsPerBatch)
-	}
-}

@@ -1,7 +1,6 @@
 package pebblebase
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -13,12 +12,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-)
-
-// No compaction merges the tables of a sorted load, so their size and number are bounded.
-const (
-	minSortedLoadBytes      = 256 << 10
-	maxSortedLoadTableCount = 512
 )
 
 // batch implements storage.Batch. It streams rows to tables beside the database,
@@ -41,9 +34,11 @@ type batch struct {
 	shallowSnapshot *shallowSnapshot
 	keyHashes       []uint64
 
-	// firstKey is the lowest row key of the batch, and key the highest so far.
-	firstKey, key, value []byte
-	yielder              yielder
+	sortedLoad sortedLoad
+
+	// lastKey is the highest row key so far. key and value are buffers.
+	lastKey, key, value []byte
+	yielder             yielder
 }
 
 func (b *batch) createTemporaryFile() (vfs.File, string, error) {
@@ -60,6 +55,11 @@ func (b *batch) createTemporaryFile() (vfs.File, string, error) {
 }
 
 func (b *batch) Append(change storage.Change) error {
+	rowKey := appendRowKey(b.key[:0], change.Key)
+	if err := b.followSortedLoad(change.Kind, rowKey); err != nil {
+		return err
+	}
+	b.lastKey, b.key = rowKey, b.lastKey
 	if err := b.prepareFiles(); err != nil {
 		return err
 	}
@@ -71,20 +71,16 @@ func (b *batch) Append(change storage.Change) error {
 			return err
 		}
 	}
-	b.key = appendRowKey(b.key[:0], change.Key)
-	if b.firstKey == nil {
-		b.firstKey = bytes.Clone(b.key)
-	}
-	b.tableRowBytes += len(b.key) + len(change.Value)
+	b.tableRowBytes += len(rowKey) + len(change.Value)
 	switch change.Kind {
 	case kv.Put:
 		b.value = append(appendVersion(b.value[:0], change.Version), change.Value...)
-		return b.table.Set(b.key, b.value)
+		return b.table.Set(rowKey, b.value)
 	case kv.Add:
 		b.value = appendSum(b.value[:0], change.Version, change.Amount)
-		return b.table.Merge(b.key, b.value)
+		return b.table.Merge(rowKey, b.value)
 	case kv.Delete:
-		return b.table.Delete(b.key)
+		return b.table.Delete(rowKey)
 	default:
 		return fmt.Errorf("change of key %q has the unknown kind %d", change.Key, change.Kind)
 	}
@@ -123,18 +119,15 @@ func (b *batch) finishTable() error {
 	return table.Close()
 }
 
-// continuesSortedLoad reports whether the marker should get a table of its own. Rows
-// above all earlier ones then overlap nothing, so Pebble ingests them into the last
-// level, and a sorted load leaves no compactions to do.
-func (b *batch) continuesSortedLoad(next *state) bool {
-	isLarge := b.tableRowBytes >= minSortedLoadBytes && b.base.tableCount.Load() < maxSortedLoadTableCount
-	return next.RowsSequence == 0 || isLarge && bytes.Compare(b.firstKey, b.base.lastKey) > 0
-}
-
 // finishFiles completes the tables and the key list of a batch with rows, and
 // records them in next.
 func (b *batch) finishFiles(next *state) error {
-	if b.continuesSortedLoad(next) {
+	isSortedLoad, err := b.hasSortedLoadTable()
+	if err != nil {
+		return err
+	}
+	// With the marker, the last table would overlap all later rows of a load.
+	if isSortedLoad || next.RowsSequence == 0 {
 		if err := b.finishTable(); err != nil {
 			return err
 		}
@@ -142,7 +135,6 @@ func (b *batch) finishFiles(next *state) error {
 			return err
 		}
 	}
-	b.base.lastKey = b.key
 	next.RowsSequence++
 	if err := b.table.Set(markerKey, binary.AppendUvarint(nil, next.RowsSequence)); err != nil {
 		return err
