@@ -34,6 +34,11 @@ const (
 	// tableBytesPerFilterByte estimates filter size for rows of about 256 bytes.
 	tableBytesPerFilterByte = 100
 	tableBytes              = 64 << 20
+	// Every compaction of L0 rewrites the whole level below it, since checkpoints span all keys.
+	// baseLevelBytes bounds that level. Its small tables let Pebble move down only what is in
+	// excess, and first the key ranges that overlap the least.
+	baseLevelBytes      = 64 << 20
+	baseLevelTableBytes = 4 << 20
 	// syncIntervalBytes spreads the writeback of a table, so that its final fsync
 	// does not delay the log's.
 	syncIntervalBytes = 512 << 10
@@ -56,7 +61,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 		// Pebble compacts at half of this depth.
 		L0CompactionThreshold: 2 * (compactionRunCount + int(shard)%compactionRunSpread),
 		L0StopWritesThreshold: 4 * stallRunCount,
-		LBaseMaxBytes:         256 << 20,
+		LBaseMaxBytes:         baseLevelBytes,
 		// The manifest is replayed at startup.
 		MaxManifestFileSize: 1 << 20,
 		EventListener: &pebble.EventListener{
@@ -80,6 +85,8 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 			Compression:    func() *sstable.CompressionProfile { return sstable.SnappyCompression },
 		}
 	}
+	// These indexes count from the level below L0, whichever that is.
+	options.TargetFileSizes[1], options.TargetFileSizes[2] = baseLevelTableBytes, 4*baseLevelTableBytes
 	options.Levels[0].IndexBlockSize = checkpointIndexBlockBytes
 	options.EnsureDefaults()
 	return options
