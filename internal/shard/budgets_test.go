@@ -249,3 +249,23 @@ func TestWorkerYieldsMemoryToRestOfProcess(t *testing.T) {
 	c.advance(15 * time.Second)
 	c.commit(newPut("key", "3"))
 }
+
+func TestSmallDeltaOfLargeBaseIsCheckpointedLessOften(t *testing.T) {
+	// In 40 s these writes add less than 2% to the large base.
+	const rowsPerSecond, secondCount = 6, 120
+	countCheckpoints := func(baseRowCount int) uint64 {
+		c := newCluster(t, 1)
+		c.writeRows(0, baseRowCount)
+		c.advance(75 * time.Second)
+		stats := c.getNode(1).stats
+		countBefore := stats.CheckpointCount.Load()
+		for range secondCount {
+			c.writeRows(0, rowsPerSecond)
+			c.advance(time.Second)
+		}
+		return stats.CheckpointCount.Load() - countBefore
+	}
+	if smallCount, largeCount := countCheckpoints(100), countCheckpoints(16000); largeCount == 0 || 2*largeCount > smallCount {
+		t.Fatalf("a small base had %d checkpoints and a large one %d, expected at least one and at most half as many", smallCount, largeCount)
+	}
+}

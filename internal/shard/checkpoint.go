@@ -13,6 +13,8 @@ const (
 	markInterval = time.Second
 	// checkpointInterval trades write amplification against memory and replay time.
 	checkpointInterval = 10 * time.Second
+	// smallDeltaCheckpointInterval applies while the delta is small beside the base.
+	smallDeltaCheckpointInterval = 40 * time.Second
 	// A shard with less than idleDeltaBytes checkpoints only to release its log.
 	idleCheckpointInterval = 60 * time.Second
 	idleDeltaBytes         = 64 << 10
@@ -131,15 +133,18 @@ func (r *replica) getReleasableIndex() uint64 {
 
 func (r *replica) getCheckpointInterval() time.Duration {
 	budgets := &r.worker.budgets
+	isPinningLog := slices.Contains(budgets.pinningShards, r.shard)
 	switch {
 	case budgets.isDiskSpaceLow || r.checkpoints.isRequested:
 		return checkpointInterval / 4
-	case r.store.DeltaBytes() < idleDeltaBytes && !slices.Contains(budgets.pinningShards, r.shard):
+	case r.store.DeltaBytes() < idleDeltaBytes && !isPinningLog:
 		return idleCheckpointInterval
 	case budgets.isNearlyFull():
 		return checkpointInterval / 4
 	case budgets.isUnderPressure():
 		return checkpointInterval * 3 / 4
+	case r.store.IsDeltaSmall() && !isPinningLog:
+		return smallDeltaCheckpointInterval
 	}
 	return checkpointInterval
 }

@@ -10,6 +10,19 @@ import (
 // bounds how long a checkpoint holds the row cache's mutex.
 const changeBatchCount = 32
 
+// A delta is small if it has fewer bytes than both bounds. maxSmallDeltaBytes is well below a
+// busy shard's delta, so that waiting for it does not raise the worst case of memory or replay time.
+const (
+	baseBytesPerSmallDeltaByte = 48
+	maxSmallDeltaBytes         = 5 << 20
+)
+
+// IsDeltaSmall reports whether a later checkpoint would save much work. The compaction that
+// follows a number of checkpoints rewrites as much of a large base however small they are.
+func (s *Store) IsDeltaSmall() bool {
+	return int64(s.delta.byteCount) < min(s.view.estimatedBytes/baseBytesPerSmallDeltaByte, maxSmallDeltaBytes)
+}
+
 // Checkpoint is a job that moves the oldest commits of the delta into the base.
 type Checkpoint struct {
 	base   Base

@@ -177,11 +177,12 @@ func (s *Store) getVersions() *versionIndex {
 type sharedView struct {
 	View
 	timestamp      kv.Timestamp
+	estimatedBytes int64
 	referenceCount atomic.Int32
 }
 
 func newSharedView(view View) *sharedView {
-	return (&sharedView{View: view, timestamp: view.Timestamp()}).acquire()
+	return (&sharedView{View: view, timestamp: view.Timestamp(), estimatedBytes: view.EstimateBytes()}).acquire()
 }
 
 func (view *sharedView) acquire() *sharedView {
