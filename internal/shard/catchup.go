@@ -178,6 +178,9 @@ func (r *replica) finishCatchUp(source kv.NodeID, err error) {
 
 // cancelCatchUp discards a row diff whose fetcher has finished.
 func (r *replica) cancelCatchUp(reason error) {
+	if errors.Is(reason, storage.ErrPieceNotCommitted) {
+		r.fail(reason)
+	}
 	c, level := r.catchUp, slog.LevelWarn
 	if errors.Is(reason, rowdiff.ErrSourceStale) || errors.Is(reason, rowdiff.ErrDeclined) {
 		level = slog.LevelDebug

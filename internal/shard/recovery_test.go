@@ -364,3 +364,27 @@ func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
 	c.waitForVoters(c.primary, 1, 3)
 	c.requireValue("key", "1")
 }
+
+func TestFullCopyContinuesAfterCrash(t *testing.T) {
+	const rowCount = 10_000
+	c := newCluster(t, 1)
+	c.writeRows(0, rowCount)
+	c.truncateLogs()
+	for _, n := range []*testNode{c.getNode(3), c.getNode(4)} {
+		c.wipe(n)
+		c.drops = func(_ *testNode, message wire.Message) bool {
+			_, isDiff := message.(*wire.DiffResponse)
+			return isDiff && n.stats.CatchUpBytes.Load() > rowCount*rowBytes/2
+		}
+		c.start(n)
+		c.waitUntil("half of the rows have arrived", time.Minute, func() bool { return n.stats.CatchUpBytes.Load() > rowCount*rowBytes/2 })
+		c.crash(n)
+		c.drops = nil
+		c.start(n)
+		c.advance(10 * time.Second)
+		c.requireEqualReplicas(rowCount, 1, n.id)
+		if byteCount := n.stats.CatchUpBytes.Load(); byteCount > rowCount*rowBytes/2 {
+			t.Fatalf("node %d fetched %d bytes after its restart, expected less than half of %d", n.id, byteCount, rowCount*rowBytes)
+		}
+	}
+}

@@ -55,6 +55,11 @@ func (c *Checkpoint) Run() error {
 }
 
 func (c *Checkpoint) write() error {
+	if c.delta.after == 0 {
+		if err := deletePartialCopy(c.base); err != nil {
+			return err
+		}
+	}
 	batch, err := c.base.NewBatch(true)
 	if err != nil {
 		return err

@@ -12,7 +12,7 @@ import (
 
 // Errors after which an Import must be aborted and can be started again.
 var (
-	// ErrBaseChanged reports that a checkpoint raised the target's timestamp.
+	// ErrBaseChanged reports that a checkpoint changed the target's rows.
 	ErrBaseChanged = errors.New("storage: the base changed during the import")
 	// ErrSourceChanged reports responses from snapshots with different timestamps.
 	ErrSourceChanged = errors.New("storage: the source snapshot changed during the import")
@@ -35,14 +35,17 @@ type ImportProgress struct {
 }
 
 // Import is the target of a row diff. It stages the rows that differ from an
-// Export beside the base, in bounded memory, and installs them atomically.
+// Export beside the base, in bounded memory, and installs them atomically. An empty
+// base also keeps most of them for the next Import, should this one not finish.
 //
 // Its methods block and are not safe for concurrent use. The Store stays usable
-// meanwhile, but no checkpoint may raise its timestamp. After any error the
-// Import must be aborted.
+// meanwhile, but no checkpoint may raise its timestamp, or run at all on an empty
+// base. After any error the Import must be aborted.
 type Import struct {
 	// ResponseBytes is the size of the responses to ask for. It may be lowered.
 	ResponseBytes uint32
+	// MinPieceBytes is the least that is committed to an empty base at a time. It may be lowered.
+	MinPieceBytes uint64
 
 	base  Base
 	own   *Snapshot
@@ -61,6 +64,9 @@ type Import struct {
 	request    []byte
 	isComplete bool
 	progress   ImportProgress
+	// committedBytes is the part of progress.RowBytes that is in a partial copy.
+	committedBytes uint64
+	hasPartialCopy bool
 	// installed is the base after Install.
 	installed View
 }
@@ -70,7 +76,7 @@ type Import struct {
 // undoes. With since zero, or when either side lacks the changed-key lists, it
 // compares range digests, which for an empty base is a full copy.
 func (s *Store) NewImport(since kv.Timestamp) *Import {
-	return &Import{ResponseBytes: maxResponseBytes, base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp)}
+	return &Import{ResponseBytes: maxResponseBytes, MinPieceBytes: minPieceBytes, base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp)}
 }
 
 // IsComplete reports whether everything is staged, so that Install may be called.
@@ -158,7 +164,9 @@ func (i *Import) Accept(encodedResponse []byte) error {
 	case response.NoKeyHistory:
 		err = i.startMethod(true)
 	default:
-		err = i.method.accept(&response, i.stage)
+		if err = i.method.accept(&response, i.stage); err == nil {
+			err = i.maybeCommitPiece()
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("accept row diff response: %w", err)
@@ -195,6 +203,9 @@ func (i *Import) acceptMeta(response *diffpb.Response) error {
 		return nil
 	}
 	i.ownMeta = nil
+	if err := i.adoptPartialCopy(); err != nil {
+		return err
+	}
 	return i.startMethod(i.since == 0)
 }
 
@@ -211,7 +222,10 @@ func (i *Import) Install(meta []Meta) error {
 	if !i.isComplete {
 		return errors.New("the import is not complete")
 	}
-	updates, err := i.listMetaDeletions()
+	updates, err := i.readUnchangedMeta()
+	for index := range updates {
+		updates[index].Value = nil
+	}
 	if err == nil {
 		err = i.batch.Commit(i.timestamp, append(updates, meta...))
 	}
@@ -225,9 +239,9 @@ func (i *Import) Install(meta []Meta) error {
 	return nil
 }
 
-// listMetaDeletions returns a deletion for each metadata entry of the base, after
-// checking that its rows are still those that the diff was computed against.
-func (i *Import) listMetaDeletions() ([]Meta, error) {
+// readUnchangedMeta returns the metadata of the base, after checking that its rows
+// are still those that the diff was computed against.
+func (i *Import) readUnchangedMeta() ([]Meta, error) {
 	current, err := i.base.NewView()
 	if err != nil {
 		return nil, err
@@ -237,13 +251,13 @@ func (i *Import) listMetaDeletions() ([]Meta, error) {
 		return nil, fmt.Errorf("%w: from %v to %v", ErrBaseChanged, i.own.Timestamp(), current.Timestamp())
 	}
 	meta, err := current.ReadMeta()
-	for index := range meta {
-		meta[index].Value = nil
+	if err == nil && i.hasPartialCopy && !slices.ContainsFunc(meta, isPartialCopyMarker) {
+		return nil, fmt.Errorf("%w: a checkpoint has deleted the partial copy", ErrBaseChanged)
 	}
 	return meta, err
 }
 
-// Abort discards the staged rows. It does nothing after a successful Install.
+// Abort discards the staged rows that are in no partial copy. It does nothing after a successful Install.
 func (i *Import) Abort() {
 	if i.batch != nil {
 		i.batch.Abort()

@@ -63,6 +63,9 @@ func Open(base Base, options Options) (*Store, []Meta, error) {
 		view.Close()
 		return nil, nil, fmt.Errorf("read checkpoint metadata: %w", err)
 	}
+	if slices.ContainsFunc(meta, isPartialCopyMarker) {
+		view, meta = emptyView{view}, slices.DeleteFunc(meta, isPartialCopyMarker)
+	}
 	return newStore(base, view, options), meta, nil
 }
 
