@@ -43,7 +43,7 @@ the exception, and the short run allows it 60 s.
 
 - While the standby is unreachable and nobody suspends it, close records grow the log by 265 KB/s on a node with 64
   shards. Closing less often would only divide that, and would delay snapshots and the fence of a promotion, which
-  an operator needs exactly then. `docs/guarantees.md` states it.
+  an operator needs exactly then. [Fixed later](memory-and-disk-bounds.md), like the next item.
 - While a shard has no majority and the lag limit is lifted, the other shards cannot forget their refusals, and each
   retry adds one. Dropping requests instead would turn definite answers into unknown outcomes. Not measured.
 - A damaged table stops the node instead of being repaired. With 64 damaged tables, an export still returned all

@@ -49,7 +49,7 @@ Later work removed several of these; see `acceptance-test.md` and `failover.md`.
 - After `node recover`, the standby can keep commits that the primary has lost. The runbook now says to verify.
 - While the cut stands still, close records grow the log, and their wall times take about 26 MB of memory per
   shard and day (24 bytes every 80 ms). While the watermark stands still with the limit lifted, refusals are
-  not forgotten. Both need an outage of hours to matter.
+  not forgotten. Both need an outage of hours to matter, and were [fixed later](memory-and-disk-bounds.md).
 - Reads that wait for one in-doubt key count toward their shard's 50,000 waiters, so a long outage of one shard
   can make a healthy one refuse requests.
 
