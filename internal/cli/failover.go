@@ -69,9 +69,10 @@ func newSwitchoverCommand(a *app) *cobra.Command {
 		Short: "Exchange the roles of the sites without losing a commit",
 		Long: `Exchange the roles of the sites without losing a commit.
 
-Writes pause while the primary ships its last commits, and clients then move to
-the new primary. If that does not finish within seconds, the original primary
-resumes writes and the command fails.`,
+The command first waits up to 5 s for the standby to catch up. Writes then pause
+while the primary ships its last commits, and clients move to the new primary.
+If that does not finish within seconds, the original primary resumes writes and
+the command fails.`,
 		Args: cobra.NoArgs,
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_SWITCHOVER, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {

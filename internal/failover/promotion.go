@@ -88,8 +88,8 @@ func (t *transition) advancePromotion() {
 		}
 	case wire.Role_ROLE_PRIMARY:
 		if t.Shards.PendingCount == 0 && !t.state.AwaitsCurrentMajority {
-			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s",
-				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow))
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancy())
 		}
 	default:
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
@@ -119,6 +119,13 @@ func (t *transition) completePromotion() {
 	// Waiting before the fork could last forever: a replica is copied from a checkpoint, which needs new timestamps.
 	t.edit().AwaitsCurrentMajority = t.Shards.LaggingMajorityCount > 0
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
+}
+
+func (t *transition) describeRedundancy() string {
+	if t.state.ReplicaCount > 1 {
+		return ""
+	}
+	return "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
 }
 
 // recordCurrentMajority ends the pause in writes that completePromotion has begun.
