@@ -45,6 +45,39 @@ About 250 ms of what remains is the new primary waiting for its first lag measur
 takeover instead would remove it, but a paused node learns of the takeover late and would understate its lag,
 which breaks the loss window. Not built.
 
+## Waiting before a switchover
+
+A switchover was refused at once above 1 s of lag, so a machine that stalled for a second failed the runbook tests. A standby
+without a current majority was noticed only after the fence, which cost 2 s of paused writes for nothing.
+
+| Option | Verdict |
+|---|---|
+| The command line repeats the request | Every other caller of the API needs the same loop, and the simulator would not cover it. Not built. |
+| A replicated "waiting" step | A refusal would replace the last procedure's record, and a dry run could not wait. Not built. |
+| **The node that took the request repeats it for 5 s, and the leader defers a refusal whose cause can end by itself** | Chosen. The leader keeps no state, and the node already repeated unanswered calls. |
+
+The 5 s are counted in ticks, so the stall itself does not use them up. A waiting request would fence at the moment at which the
+lag falls below 1 s, and that lag is part of the pause. So it waits for 400 ms, and accepts 1 s only at its timeout.
+
+## A promotion with one valid copy
+
+After a refill or a re-forming, only the leader of a standby shard has a base. A forced promotion did not wait for the
+others, on the argument that one copy is better than no primary. But the site reported three replicas and acknowledged commits that one
+lost disk would destroy. The window was also far longer than assumed: followers copy a checkpoint, and a primary whose limit is lifted
+delays its checkpoints by 5 minutes.
+
+| Option | Verdict |
+|---|---|
+| Wait before the fork, as a switchover does | The followers need a checkpoint past the refill, and without a primary no timestamp advances. Not built. |
+| Each shard leader refuses votes until it has heard from a valid majority | Adds a heartbeat round to every election. Not built. |
+| **Fork at once, and let the gateways refuse writes while a flag in the state is set** | Chosen. The flag is set only if a majority is missing, so an ordinary promotion has no extra step. |
+
+While the flag is set, a requested checkpoint runs as soon as it may. In the simulator the writes began 5 to 6 s after the promotion.
+
+"Current majority" had three gaps, which a switchover shared. A re-formed shard with one voter was a majority of itself; the count is now
+against the site's replica count. A follower counted until it had applied the fork that made its base stale; heartbeat
+responses now carry the applied index. And a standby announced a higher replica count before it had the replicas.
+
 ## Forced promotion
 
 Stopping the streams at once gives the fastest promotion. Waiting 400 ms for a live primary to fence and ship

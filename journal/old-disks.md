@@ -68,3 +68,13 @@ believes a report whose membership is newer than its own and has other voters.
 - Memberships are compared by term and then index. A re-formed group can have a shorter log.
 - Other reports are ignored. Taking the term of a re-formed group's learner would have made the old voter the
   rival with the higher term, and a learner that is ahead of a rolled-back sole voter would have blocked it forever.
+
+## `init` on every replica of a shard
+
+An initialized replica counts as restored and waits for all voters. If all of them were initialized again, they agreed on an empty
+shard, and the guarantees only said so. On a promoted standby that takes one disk and one mistaken command.
+`TestRepeatedInitDoesNotServeEmptyShards` showed the result: the shard reported its own acknowledged commits as aborted.
+
+The watermark would reveal it, but is not durable on a primary. So the control group records once that every shard has had a leader.
+A replica that has had no entry since `init` does not campaign until its node has the control leader's state, and on such a primary never. The
+shard is then like one whose disks are empty, and a promotion with `rejoin --lost` recovers it.

@@ -182,3 +182,11 @@ switchover 0.9 s later, before they are repaired. Its one valid disk is then rol
 and nothing refills a primary. A standby now takes over only with a current majority of every shard, and declines
 otherwise. A forced promotion does not wait, because the alternative to a site with one valid copy is none.
 With that change, seeds 1 to 20,000 all pass.
+
+That reasoning about forced promotions was wrong, because such a site breaks P1: see [failover.md](failover.md#a-promotion-with-one-valid-copy).
+
+## `rejoin --lost`
+
+A new fault kind would have changed what every existing seed does, and would rarely have met its preconditions. So this is a second
+family of seeds, `TestRejoinWithDestroyedShards`, with the same workload and checks. In its first 400 seeds, 342 shards were destroyed,
+1,954 commits lost and 107 entries exported with an unknown outcome. It found no bug. A fork that drops the undecided prepares is caught by seed 2.

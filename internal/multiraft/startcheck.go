@@ -259,6 +259,10 @@ func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 	hasNewerMembership := getLogEnd(check.membership).isBefore(getLogEnd(report.Applied))
 	showsOtherVoters := hasNewerMembership && !r.isSoleVoter(report.Applied)
 	if report.From == 0 || r.isSoleVoter(check.membership) && (check.hasReports || !showsOtherVoters) {
+		if !check.hasReports && r.isSoleVoter(report.Applied) {
+			// This replica's own learner may have entries of a term that the disk has forgotten.
+			check.term = max(check.term, report.Term)
+		}
 		r.maybeAcceptReports()
 		return
 	}

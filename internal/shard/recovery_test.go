@@ -188,6 +188,31 @@ func TestOldDiskOfFormerSoleVoterElectsNobody(t *testing.T) {
 	}
 }
 
+// A repeated term would give the learner and the leader different entries that Raft takes for equal.
+func TestRestoredSoleVoterSkipsTermOfItsLearner(t *testing.T) {
+	c := newCluster(t, 1)
+	voter := c.getNode(4)
+	c.writeRows(0, 10)
+	restore := c.saveDisk(voter)
+	c.crash(voter)
+	c.start(voter)
+	c.waitForVoters(c.standby, 4)
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{4, 5} })
+	c.waitUntil("the learner has entries", 10*time.Second, func() bool {
+		group, _ := c.getNode(5).log.GetGroup(0)
+		return group.LastIndex > 1
+	})
+	c.advance(100 * time.Millisecond)
+	forgottenTerm := voter.report.Term
+	restore(true)
+	c.start(voter)
+	if term := c.waitForLeader(c.standby).report.Term; term <= forgottenTerm {
+		t.Fatalf("the restored voter leads in term %d, and has led in term %d before", term, forgottenTerm)
+	}
+	c.waitForVoters(c.standby, 4, 5)
+	c.requireEqualReplicas(10, 1, 4, 5)
+}
+
 func TestRestoredDiskCommitsNoOverwrittenEntry(t *testing.T) {
 	for _, isDeclared := range []bool{true, false} {
 		c := newCluster(t, 1)
