@@ -146,10 +146,21 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })
 	s.waitUntil(p, "progress of snapshots", func() (err error) {
 		c.primarySite = s.waitForRoles(p)
-		final, err = s.compareReplicas(c)
+		if final, err = s.compareReplicas(c); err != nil {
+			s.releaseSnapshots(c.primarySite)
+		}
 		return err
 	})
 	return final
+}
+
+// releaseSnapshots ends the snapshots that clients have abandoned. They outlast
+// recoveryTimeout, and a node whose memory they fill refuses to pin another.
+func (s *simulation) releaseSnapshots(site string) {
+	for _, point := range s.history.pinnedPoints {
+		s.submit(s.listMembers(site)[0], &pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}}, func(*pb.Response) {})
+	}
+	s.history.pinnedPoints = nil
 }
 
 // checkExportFinished returns an error unless the shards report no lost batches for longer than a report takes.

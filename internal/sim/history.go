@@ -18,6 +18,8 @@ type history struct {
 	reads []*call
 	// boundReads maps a bound read point to the call that chose it.
 	boundReads map[*pb.ReadPoint]*call
+	// pinnedPoints are the snapshots that have been pinned, whether or not they were released.
+	pinnedPoints []*pb.ReadPoint
 	// isClosed drops the commit requests that are still on their way.
 	isClosed bool
 }
@@ -118,6 +120,8 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	switch t := c.transaction; {
 	case code == pb.Error_INVALID_ARGUMENT || code == pb.Error_LIMIT_EXCEEDED:
 		s.fail("valid request refused", "request %v got %v", c.request, response)
+	case response.PinSnapshot != nil && c.request.PinSnapshot.ReadPoint == nil:
+		s.history.pinnedPoints = append(s.history.pinnedPoints, response.PinSnapshot.ReadPoint)
 	case response.Get != nil || response.Scan != nil:
 		s.recordRead(c)
 	case response.Commit != nil || response.Resolve.GetCommitted():
