@@ -89,6 +89,7 @@ func (l *leader) flush() {
 		l.aggregateShards()
 		l.maybeProposeCut()
 		l.updateProgress()
+		l.maybeProposeAdoptedState()
 		if !l.isProposingState {
 			l.proposeState(failover.Advance(l.state, l.observe()))
 		}

@@ -56,7 +56,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 // the state, so an empty replica will do. A standby needs no order: it has
 // issued no epochs, and its cut follows from its shards.
 func (a *Agent) maybeReformGroup() {
-	isAllowed := a.state.Mode.Role == wire.Role_ROLE_STANDBY || a.env.Now() < a.lifecycle.orderExpiry
+	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
 	if a.group == nil || !a.group.replica.ShouldReform(isAllowed) {
 		return
 	}
@@ -70,6 +70,16 @@ func (a *Agent) maybeReformGroup() {
 	}
 	a.closeGroup()
 	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
+}
+
+func isStandby(state *wire.SiteState) bool { return state.Mode.Role == wire.Role_ROLE_STANDBY }
+
+// maybeProposeAdoptedState brings a standby's group from an old disk up to the state that the
+// site's other nodes have. A primary's group must not do so: it lacks the epochs that were reserved since.
+func (l *leader) maybeProposeAdoptedState() {
+	if known := l.group.machine.State; l.state.Version > known.Version && isStandby(l.state) && isStandby(known) && !l.isProposingState {
+		l.isProposingState = l.group.propose(&wire.ControlRecord{Reforms: true, State: l.state})
+	}
 }
 
 // findHighestEpoch returns the highest epoch that this node has evidence of.

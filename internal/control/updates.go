@@ -49,7 +49,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		if state.Site != a.state.Site || len(state.Shards) != len(a.state.Shards) || state.Mode == nil {
 			return
 		}
-		if a.leader == nil {
+		if a.leader == nil || isStandby(a.state) && isStandby(state) {
 			a.adoptState(state)
 		}
 	}

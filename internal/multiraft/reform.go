@@ -145,7 +145,8 @@ func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
 		return slices.Contains(own.GetVoters(), id) && hasMajority(own.GetVoters())
 	}
 	hasCandidate := isElectable(r.id, r.applied) || slices.ContainsFunc(r.host.nodes, func(node kv.NodeID) bool {
-		return isElectable(r.survey.reports[node].GetFrom(), r.survey.reports[node].GetApplied())
+		report := r.survey.reports[node]
+		return isElectable(report.GetFrom(), report.GetApplied()) && !report.IsBehind
 	})
 	return len(r.host.nodes) > 0 && (!hasMajority(membership.Voters) || !hasCandidate)
 }

@@ -109,6 +109,11 @@ func (r *Replica) MayAnswer() bool { return r.check == nil || r.check.hasReports
 
 func (r *Replica) isUnchecked() bool { return !r.MayAnswer() && r.check.isSuspect }
 
+// isBehindReports reports whether a suspect disk cannot campaign, because another replica has reported a later log.
+func (r *Replica) isBehindReports() bool {
+	return r.check != nil && r.check.isSuspect && !r.hasCaughtUp()
+}
+
 func (r *Replica) mayVoteFor(term uint64, end logEnd) bool {
 	return r.check == nil || r.check.hasReports && term > r.check.term && r.isCurrent(end)
 }
@@ -236,6 +241,7 @@ func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 	report := &wire.LogReport{
 		Shard: query.Shard, From: r.id, Nonce: query.Nonce,
 		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(), IsUnchecked: r.isUnchecked(),
+		IsBehind: r.isBehindReports(),
 	}
 	if report.IsLeader = r.isRaftLeader(); report.IsLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -288,7 +294,9 @@ func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
-	if report.AcknowledgedIndex > r.lastIndex && report.Term >= r.Term() {
+	// An old log can be longer than the leader's, which sends no append to a follower that has acknowledged all of it.
+	lacksAcknowledgedEnd := report.IsLeader && report.AcknowledgedIndex == report.LastIndex && logEnd{r.lastTerm, r.lastIndex}.isBefore(end)
+	if (report.AcknowledgedIndex > r.lastIndex || lacksAcknowledgedEnd) && report.Term >= r.Term() {
 		if !check.isSuspect {
 			r.suspectDisk(report.Term, report.AcknowledgedIndex)
 		}

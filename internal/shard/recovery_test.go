@@ -324,37 +324,6 @@ func TestReplicaFindsGroupThatHasLeftAllItsPeers(t *testing.T) {
 	c.requireEqualReplicas(10, 2, 4)
 }
 
-// The replica has the ID of a current voter, and has applied entries that the re-formed group lacks.
-func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
-	c := newCluster(t, 1)
-	first, second := c.getNode(4), c.getNode(5)
-	setPlacement := func(nodes ...uint32) {
-		c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
-	}
-	// Node 5 survives with a prefix of the log, and node 4 then joins under its old ID.
-	setPlacement(4, 5)
-	c.waitForVoters(c.standby, 4, 5)
-	restoreFirstEarly, restoreSecond := c.saveDisk(first), c.saveDisk(second)
-	c.advance(20 * time.Second)
-	restoreLate := c.saveDisk(first)
-	c.wipe(first)
-	restoreSecond(false)
-	setPlacement(5)
-	c.start(first)
-	c.start(second)
-	c.waitForVoters(c.standby, 5)
-	restoreFirstEarly(true)
-	setPlacement(5, 4)
-	c.start(first)
-	c.waitForVoters(c.standby, 4, 5)
-	c.writeRows(0, 10)
-	restoreLate(true)
-	c.start(first)
-	c.advance(3 * time.Second)
-	c.waitForVoters(c.standby, 4, 5)
-	c.requireEqualReplicas(10, 1, first.id, second.id)
-}
-
 func TestOldDiskWithReplacedReplicaRejoins(t *testing.T) {
 	c := newCluster(t, 1)
 	target := c.getNode(2)
@@ -369,25 +338,6 @@ func TestOldDiskWithReplacedReplicaRejoins(t *testing.T) {
 	c.advance(3 * time.Second)
 	c.waitForVoters(c.primary, 1, 2, 3)
 	c.requireEqualReplicas(1, 1, 2, 3, 4)
-}
-
-func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
-	c := newCluster(t, 1)
-	c.commit(newPut("key", "1"))
-	c.advance(time.Second)
-	for _, id := range []kv.NodeID{1, 2} {
-		c.wipe(c.getNode(id))
-	}
-	c.start(c.getNode(1))
-	c.advance(20 * time.Second)
-	if leader := c.findLeader(c.primary); leader != nil {
-		t.Fatalf("node %d leads without a majority or an order", leader.id)
-	}
-	for _, id := range []kv.NodeID{1, 3} {
-		c.send(c.getNode(id), &wire.ReformGroups{LostNodes: []uint32{2}})
-	}
-	c.waitForVoters(c.primary, 1, 3)
-	c.requireValue("key", "1")
 }
 
 func TestFullCopyContinuesAfterCrash(t *testing.T) {

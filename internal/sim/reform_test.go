@@ -95,6 +95,25 @@ func TestStandbyWithoutDisksRestartsAboveItsLostState(t *testing.T) {
 	})
 }
 
+// The control group on the restored disk has an older state than the node's peer, which has no control replica yet.
+func TestRestoredControlGroupAdoptsStateOfRestartedStandby(t *testing.T) {
+	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		s.wipeDisks(machines...)
+		hasState := func() bool { return machines[1].getStatus().Role == pb.SiteRole_STANDBY }
+		// The group is saved while it has one voter.
+		for !hasState() || machines[1].getStatus().ControlLeader == 0 {
+			p.sleep(10 * time.Millisecond)
+		}
+		loss := diskLoss{machines[0], diskRestored, machines[0].disk.clone()}
+		for s.wipeDisks(machines...); !hasState(); {
+			p.sleep(10 * time.Millisecond)
+		}
+		loss.replaceDisk()
+		loss.machine.start()
+	})
+}
+
 // An operator runs `init` on the replaced disk of a primary that has one replica per shard.
 func TestRepeatedInitDoesNotServeEmptyShards(t *testing.T) {
 	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {

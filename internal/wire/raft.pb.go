@@ -533,7 +533,9 @@ type LogReport struct {
 	AcknowledgedIndex uint64 `protobuf:"varint,8,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
 	IsLeader          bool   `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The replica's disk is suspect, and it still waits for the reports of all voters.
-	IsUnchecked   bool `protobuf:"varint,10,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	IsUnchecked bool `protobuf:"varint,10,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
+	// The replica's disk is suspect, and it does not campaign until it has caught up with another replica.
+	IsBehind      bool `protobuf:"varint,11,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -634,6 +636,13 @@ func (x *LogReport) GetIsLeader() bool {
 func (x *LogReport) GetIsUnchecked() bool {
 	if x != nil {
 		return x.IsUnchecked
+	}
+	return false
+}
+
+func (x *LogReport) GetIsBehind() bool {
+	if x != nil {
+		return x.IsBehind
 	}
 	return false
 }
@@ -1072,7 +1081,7 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xc0\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdd\x02\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1085,7 +1094,8 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x12acknowledged_index\x18\b \x01(\x04R\x11acknowledgedIndex\x12\x1b\n" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x12!\n" +
 	"\fis_unchecked\x18\n" +
-	" \x01(\bR\visUnchecked\"\x7f\n" +
+	" \x01(\bR\visUnchecked\x12\x1b\n" +
+	"\tis_behind\x18\v \x01(\bR\bisBehind\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +

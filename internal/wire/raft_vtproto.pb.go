@@ -187,6 +187,7 @@ func (m *LogReport) CloneVT() *LogReport {
 	r.AcknowledgedIndex = m.AcknowledgedIndex
 	r.IsLeader = m.IsLeader
 	r.IsUnchecked = m.IsUnchecked
+	r.IsBehind = m.IsBehind
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -756,6 +757,16 @@ func (m *LogReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBehind {
+		i--
+		if m.IsBehind {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.IsUnchecked {
 		i--
@@ -1353,6 +1364,9 @@ func (m *LogReport) SizeVT() (n int) {
 		n += 2
 	}
 	if m.IsUnchecked {
+		n += 2
+	}
+	if m.IsBehind {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2706,6 +2720,26 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnchecked = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBehind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4635,6 +4669,26 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsUnchecked = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBehind", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBehind = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

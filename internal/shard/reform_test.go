@@ -1,0 +1,110 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// The replica has the ID of a current voter, and has applied entries that the re-formed group lacks.
+func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
+	c := newCluster(t, 1)
+	first, second := c.getNode(4), c.getNode(5)
+	setPlacement := func(nodes ...uint32) {
+		c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+	}
+	// Node 5 survives with a prefix of the log, and node 4 then joins under its old ID.
+	setPlacement(4, 5)
+	c.waitForVoters(c.standby, 4, 5)
+	restoreFirstEarly, restoreSecond := c.saveDisk(first), c.saveDisk(second)
+	c.advance(20 * time.Second)
+	restoreLate := c.saveDisk(first)
+	c.wipe(first)
+	restoreSecond(false)
+	setPlacement(5)
+	c.start(first)
+	c.start(second)
+	c.waitForVoters(c.standby, 5)
+	restoreFirstEarly(true)
+	setPlacement(5, 4)
+	c.start(first)
+	c.waitForVoters(c.standby, 4, 5)
+	c.writeRows(0, 10)
+	restoreLate(true)
+	c.start(first)
+	c.advance(3 * time.Second)
+	c.waitForVoters(c.standby, 4, 5)
+	c.requireEqualReplicas(10, 1, first.id, second.id)
+}
+
+func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	c.advance(time.Second)
+	for _, id := range []kv.NodeID{1, 2} {
+		c.wipe(c.getNode(id))
+	}
+	c.start(c.getNode(1))
+	c.advance(20 * time.Second)
+	if leader := c.findLeader(c.primary); leader != nil {
+		t.Fatalf("node %d leads without a majority or an order", leader.id)
+	}
+	for _, id := range []kv.NodeID{1, 3} {
+		c.send(c.getNode(id), &wire.ReformGroups{LostNodes: []uint32{2}})
+	}
+	c.waitForVoters(c.primary, 1, 3)
+	c.requireValue("key", "1")
+}
+
+// The old log is longer than the new one, and no append reveals that they differ.
+func TestOldDiskFromBeforeReformIsRebuiltInIdleGroup(t *testing.T) {
+	c := newCluster(t, 2)
+	first, second := c.getNode(4), c.getNode(5)
+	restoreEarly := c.saveDisk(second)
+	c.advance(20 * time.Second)
+	restoreLate := c.saveDisk(second)
+	c.wipe(first)
+	restoreEarly(false)
+	c.start(first)
+	c.start(second)
+	c.advance(5 * time.Second)
+	c.waitUntil("node 4 leads", 30*time.Second, func() bool { return c.findLeader(c.standby) == first })
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isBatch := message.(*wire.ChangeBatch)
+		return isBatch
+	}
+	c.advance(time.Second)
+	restoreLate(true)
+	restored, _ := second.log.GetGroup(0)
+	c.start(second)
+	c.waitUntil("the replica is rebuilt", 10*time.Second, func() bool {
+		group, _ := second.log.GetGroup(0)
+		return group.ReplicaID != restored.ReplicaID
+	})
+	c.drops = nil
+	c.waitForVoters(c.standby, 4, 5)
+}
+
+// The restored voters are a majority, but vote for nobody who is behind the learner.
+func TestLearnerReformsGroupWhoseVotersAreBehindIt(t *testing.T) {
+	c := newCluster(t, 3)
+	c.writeRows(0, 10)
+	survivor, learner, third := c.getNode(4), c.getNode(5), c.getNode(6)
+	restoreSurvivor, restoreThird := c.saveDisk(survivor), c.saveDisk(third)
+	c.wipe(learner)
+	c.wipe(third)
+	c.start(learner)
+	c.start(third)
+	c.waitUntil("the learner has entries", 10*time.Second, func() bool {
+		group, _ := learner.log.GetGroup(0)
+		return group.LastIndex > 1
+	})
+	restoreSurvivor(true)
+	restoreThird(true)
+	c.start(survivor)
+	c.start(third)
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.requireEqualReplicas(10, 1, 4, 5, 6)
+}
