@@ -36,3 +36,13 @@ survivor knows, and its operator must keep the lost disks away.
   The voter now skips the term of a replica whose membership names it as the only voter
   (`TestRestoredSoleVoterSkipsTermOfItsLearner`). A private script that wiped, saved and restored standby disks at
   random found it in 1 of 400 runs. The ordinary seeds restore no disk while another is being repaired.
+
+The same script found three stalls in about 750 further runs:
+
+| Effect | Cause | Fix and test |
+|---|---|---|
+| A restored control replica never caught up. | Its log from before the re-forming was longer than the leader's, and an idle leader sends no append that could contradict it. | The startup check also compares terms with a log that the leader counts as acknowledged. `TestOldDiskFromBeforeReformIsRebuiltInIdleGroup` |
+| A standby's control group had no leader, and was not re-formed. | Two restored voters were a majority, but voted for nobody behind a learner's log. The learner took them for electable. | Their reports say that they are behind. `TestLearnerReformsGroupWhoseVotersAreBehindIt` |
+| A standby's cut stayed at zero. | A restored control group led with an older state than its own node had adopted, so no record matched. | The leader of a standby replicates the newer state. `TestRestoredControlGroupAdoptsStateOfRestartedStandby` |
+
+The first version of the first test passed without the fix: its harness told the leader of the crash, and a leader probes a follower that was down.

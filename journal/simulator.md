@@ -190,3 +190,9 @@ That reasoning about forced promotions was wrong, because such a site breaks P1:
 A new fault kind would have changed what every existing seed does, and would rarely have met its preconditions. So this is a second
 family of seeds, `TestRejoinWithDestroyedShards`, with the same workload and checks. In its first 400 seeds, 342 shards were destroyed,
 1,954 commits lost and 107 entries exported with an unknown outcome. It found no bug. A fork that drops the undecided prepares is caught by seed 2.
+
+## An abandoned snapshot
+
+A private build that drew site faults more often failed 1 of 8,000 seeds: a replica refused the final snapshot for 40 s. The first guess was that the
+checker's own attempts had reached the limit of 32 snapshots. It was one snapshot of a stopped client, with 100 s to live, that filled a
+2 MiB worker. That refusal is documented, so the simulator now releases abandoned snapshots once an attempt has failed.

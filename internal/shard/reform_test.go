@@ -76,8 +76,11 @@ func TestOldDiskFromBeforeReformIsRebuiltInIdleGroup(t *testing.T) {
 		return isBatch
 	}
 	c.advance(time.Second)
+	// The leader does not learn of the restart, which would make it probe the follower.
+	first.isIsolated = true
 	restoreLate(true)
 	restored, _ := second.log.GetGroup(0)
+	first.isIsolated = false
 	c.start(second)
 	c.waitUntil("the replica is rebuilt", 10*time.Second, func() bool {
 		group, _ := second.log.GetGroup(0)
