@@ -37,7 +37,7 @@ survivor knows, and its operator must keep the lost disks away.
   (`TestRestoredSoleVoterSkipsTermOfItsLearner`). A private script that wiped, saved and restored standby disks at
   random found it in 1 of 400 runs. The ordinary seeds restore no disk while another is being repaired.
 
-The same script found three stalls in about 750 further runs:
+The same script found three stalls in about 800 further runs:
 
 | Effect | Cause | Fix and test |
 |---|---|---|
