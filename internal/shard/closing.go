@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"os"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -51,6 +52,9 @@ func (w *Worker) maybeRequestEpoch() {
 	now, interval := w.env.Now(), idleCloseInterval
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
+		if d, err := time.ParseDuration(os.Getenv("PLIMSOLL_CLOSE_INTERVAL")); err == nil {
+			interval = d
+		}
 	} else if w.isSiteIdle {
 		interval = idleSiteCloseInterval
 	}
