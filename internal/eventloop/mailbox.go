@@ -41,6 +41,8 @@ type mailbox struct {
 	byteCount int
 	tickDue   bool
 	closed    bool
+	// isClaimed means that a goroutine is running the actor.
+	isClaimed bool
 }
 
 func newMailbox() *mailbox {
@@ -63,7 +65,7 @@ func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
 		m.mutex.Unlock()
 		return
 	}
-	wasEmpty := len(m.events) == 0
+	wasEmpty := len(m.events) == 0 && !m.isClaimed
 	m.events = append(m.events, events...)
 	m.byteCount += byteCount
 	m.mutex.Unlock()
@@ -84,9 +86,10 @@ func (m *mailbox) putTick() {
 func (m *mailbox) take(empty []event) (events []event, tickDue, open bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for len(m.events) == 0 && !m.tickDue && !m.closed {
+	for (m.isClaimed || len(m.events) == 0 && !m.tickDue) && !m.closed {
 		m.notEmpty.Wait()
 	}
+	m.isClaimed = true
 	events, tickDue = m.events, m.tickDue
 	m.events, m.byteCount, m.tickDue = empty, 0, false
 	m.notFull.Broadcast()

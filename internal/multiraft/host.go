@@ -209,7 +209,11 @@ func (h *Host) writeBatch() {
 			r.completeWrite()
 		}
 	}
-	h.log.Append(batch, func() { h.env.Post(complete) })
+	post := h.env.Post
+	if inline, ok := h.env.(interface{ PostInline(posted func()) }); ok {
+		post = inline.PostInline
+	}
+	h.log.Append(batch, func() { post(complete) })
 }
 
 // CloseReplica stops replica. Its log stays on disk.

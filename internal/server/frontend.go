@@ -86,7 +86,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 		return err
 	}
 	f.runtime.CountRequests(len(calls))
-	f.loop.Post(func() {
+	f.loop.PostInline(func() {
 		for _, call := range calls {
 			f.gateway.Submit(call)
 		}
