@@ -74,7 +74,9 @@ func (f *frontend) serveBatch(stream pb.KeyValue_BatchServer) error {
 		senderWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
 	}
 	b.publishStaged = func() {
-		b.publish(b.staged)
+		if !b.trySendStaged() {
+			b.publish(b.staged)
+		}
 		clear(b.staged)
 		b.staged = b.staged[:0]
 	}
