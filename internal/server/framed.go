@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/framed"
+	"github.com/jinhai-freight/plimsoll/internal/spin"
 )
 
 // framedListener serves framed connections itself, and passes the others to gRPC.
@@ -17,8 +18,11 @@ type framedListener struct {
 func (l framedListener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
-		if err != nil || !framed.IsEnabled {
-			return socket, err
+		if err != nil {
+			return nil, err
+		}
+		if socket = spin.Wrap(socket); !framed.IsEnabled {
+			return socket, nil
 		}
 		stream := framed.NewStream(socket)
 		if first, _ := stream.Reader.Peek(1); len(first) == 0 || first[0] != framed.Preface {
