@@ -17,7 +17,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/framed"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/spin"
 )
 
 const (
@@ -71,7 +70,7 @@ func buildDialOptions(config Config, socketReadCount *atomic.Uint64) []grpc.Dial
 			if err != nil {
 				return nil, err
 			}
-			return countingSocket{Conn: spin.Wrap(socket), readCount: socketReadCount}, nil
+			return countingSocket{Conn: socket, readCount: socketReadCount}, nil
 		}),
 		grpc.WithStaticStreamWindowSize(flowControlWindowBytes),
 		grpc.WithStaticConnWindowSize(flowControlWindowBytes),

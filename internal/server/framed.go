@@ -6,7 +6,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/framed"
-	"github.com/jinhai-freight/plimsoll/internal/spin"
 )
 
 // framedListener serves framed connections itself, and passes the others to gRPC.
@@ -18,11 +17,8 @@ type framedListener struct {
 func (l framedListener) Accept() (net.Conn, error) {
 	for {
 		socket, err := l.Listener.Accept()
-		if err != nil {
-			return nil, err
-		}
-		if socket = spin.Wrap(socket); !framed.IsEnabled {
-			return socket, nil
+		if err != nil || !framed.IsEnabled {
+			return socket, err
 		}
 		stream := framed.NewStream(socket)
 		if first, _ := stream.Reader.Peek(1); len(first) == 0 || first[0] != framed.Preface {

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/spin"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 	"golang.org/x/time/rate"
 )
@@ -62,9 +61,6 @@ func (t *Transport) serveSocket(socket net.Conn, warnings *rate.Sometimes) {
 	}
 	// A paused node finds abandoned connections in its accept queue. They carry no
 	// frame, and must not replace the live one.
-	if peer := t.findPeer(key.from); peer != nil && peer.profile == &sameSiteProfile && key.lane == wire.DataLane && t.config.Authenticator == nil {
-		stream = spin.Wrap(socket)
-	}
 	reader := bufio.NewReaderSize(stream, readBufferBytes)
 	if _, err := reader.Peek(1); err != nil {
 		return

@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/spin"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -221,9 +220,6 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	stream, err := c.performHandshake(socket)
 	if err != nil {
 		return false, err
-	}
-	if c.peer.profile == &sameSiteProfile && c.lane == wire.DataLane && c.transport.config.Authenticator == nil {
-		stream = spin.Wrap(socket)
 	}
 	c.stats.DialCount.Add(1)
 	c.isDialed.Store(true)
