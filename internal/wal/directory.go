@@ -99,9 +99,6 @@ func isDiskFull(err error) bool {
 
 // writeDurably writes data at offset and syncs it.
 func writeDurably(file vfs.File, path string, data []byte, offset int64) error {
-	if isDataSyncWrite && file.Fd() != vfs.InvalidFd {
-		return wrapSyncError(path, writeWithDataSync(file, data, offset))
-	}
 	if _, err := file.WriteAt(data, offset); err != nil {
 		return fmt.Errorf("wal: write %d bytes at offset %d of %s: %w", len(data), offset, path, err)
 	}

@@ -92,11 +92,6 @@ func (l *FileLog) allocateSegment(sequence uint64) (*segmentWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isZeroing {
-		if _, err := segment.file.WriteAt(make([]byte, segment.capacity), 0); err != nil {
-			return nil, errors.Join(err, segment.file.Close())
-		}
-	}
 	// On a full disk the segment is still usable: each write allocates what it needs.
 	if err = allocateFile(segment.file, segment.capacity); err == nil || isDiskFull(err) {
 		segment.isAllocated = err == nil
