@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/framed"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
@@ -170,14 +169,6 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 		conn.pending[request.Id] = waiter
 	}
 	wake := conn.batch.add(request, len(conn.pending))
-	if framed.IsEnabled && conn.batch.ready && conn.batch.requestCount == 1 && len(conn.batch.encoded) < 16<<10 {
-		buffer := conn.batch.take()
-		conn.lastSentID = conn.lastID
-		conn.mutex.Unlock()
-		// The receiver reports a failure.
-		_ = conn.stream.SendMsg(grpccodec.Encoded{buffer})
-		return nil
-	}
 	conn.mutex.Unlock()
 	if wake {
 		conn.signalSender()

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/framed"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -31,9 +30,6 @@ const (
 func dial(ctx context.Context, address string, config Config) (*connection, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	conn := newConnection(ctx, address, cancel)
-	if framed.IsEnabled {
-		return conn, conn.dialFramed()
-	}
 	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, &conn.socketReadCount)...)
 	if err != nil {
 		cancel(err)

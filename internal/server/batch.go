@@ -74,9 +74,7 @@ func (f *frontend) serveBatch(stream pb.KeyValue_BatchServer) error {
 		senderWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
 	}
 	b.publishStaged = func() {
-		if !b.trySendStaged() {
-			b.publish(b.staged)
-		}
+		b.publish(b.staged)
 		clear(b.staged)
 		b.staged = b.staged[:0]
 	}

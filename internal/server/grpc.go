@@ -66,7 +66,7 @@ func (s *server) serveGRPC() {
 		grpcServer.GracefulStop()
 		return ctx.Err()
 	})
-	s.serveInBackground(grpc.ErrServerStopped, func() error { return grpcServer.Serve(framedListener{s.clientListener, s.frontend}) })
+	s.serveInBackground(grpc.ErrServerStopped, func() error { return grpcServer.Serve(s.clientListener) })
 }
 
 // startHealthService reports the node as a whole, and the KeyValue service, as
