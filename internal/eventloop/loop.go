@@ -36,10 +36,6 @@ type Loop struct {
 	local      *router
 	remote     Outbox
 	afterFlush []func()
-
-	target actor.Actor
-	// next is a loop that the current batch has claimed.
-	next *Loop
 }
 
 var _ actor.Env = (*Loop)(nil)
@@ -50,9 +46,6 @@ func newLoop(r *Runtime, id actor.ID) *Loop {
 
 func (l *Loop) run(target actor.Actor) {
 	var events []event
-	l.mailbox.mutex.Lock()
-	l.target = target
-	l.mailbox.mutex.Unlock()
 	for {
 		var tickDue, open bool
 		if events, tickDue, open = l.mailbox.take(events[:0]); !open {
@@ -66,7 +59,6 @@ func (l *Loop) run(target actor.Actor) {
 		l.runBatch(target, remaining, tickDue)
 		clear(events)
 		l.waitForNextBatch()
-		runInline(l.release())
 	}
 }
 
@@ -102,9 +94,6 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 func (l *Loop) sendOutput() {
 	if l.remote != nil {
 		l.remote.Flush()
-	}
-	if l.next == nil {
-		l.next = l.local.claimLoop()
 	}
 	l.local.flush(acceptOverflow)
 	for _, callback := range l.afterFlush {

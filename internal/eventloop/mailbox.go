@@ -41,8 +41,6 @@ type mailbox struct {
 	byteCount int
 	tickDue   bool
 	closed    bool
-	// isClaimed means that a goroutine is running the actor.
-	isClaimed bool
 }
 
 func newMailbox() *mailbox {
@@ -65,7 +63,7 @@ func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
 		m.mutex.Unlock()
 		return
 	}
-	wasEmpty := len(m.events) == 0 && !m.isClaimed
+	wasEmpty := len(m.events) == 0
 	m.events = append(m.events, events...)
 	m.byteCount += byteCount
 	m.mutex.Unlock()
@@ -86,10 +84,9 @@ func (m *mailbox) putTick() {
 func (m *mailbox) take(empty []event) (events []event, tickDue, open bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for (m.isClaimed || len(m.events) == 0 && !m.tickDue) && !m.closed {
+	for len(m.events) == 0 && !m.tickDue && !m.closed {
 		m.notEmpty.Wait()
 	}
-	m.isClaimed = true
 	events, tickDue = m.events, m.tickDue
 	m.events, m.byteCount, m.tickDue = empty, 0, false
 	m.notFull.Broadcast()

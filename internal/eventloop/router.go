@@ -51,7 +51,6 @@ func (r *Runtime) NewReceiver() transport.Receiver {
 		for index, message := range delivery.Messages {
 			router.add(delivery.From, message, delivery.Sizes[index])
 		}
-		defer runInline(router.claimLoop())
 		if delivery.Lane == wire.ControlLane {
 			router.flush(dropOnOverflow)
 		} else {

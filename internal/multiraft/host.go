@@ -209,11 +209,7 @@ func (h *Host) writeBatch() {
 			r.completeWrite()
 		}
 	}
-	post := h.env.Post
-	if inline, ok := h.env.(interface{ PostInline(posted func()) }); ok {
-		post = inline.PostInline
-	}
-	h.log.Append(batch, func() { post(complete) })
+	h.log.Append(batch, func() { h.env.Post(complete) })
 }
 
 // CloseReplica stops replica. Its log stays on disk.

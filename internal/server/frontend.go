@@ -86,7 +86,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 		return err
 	}
 	f.runtime.CountRequests(len(calls))
-	f.loop.PostInline(func() {
+	f.loop.Post(func() {
 		for _, call := range calls {
 			f.gateway.Submit(call)
 		}
