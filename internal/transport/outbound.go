@@ -51,10 +51,6 @@ type outbound struct {
 
 	mutex sync.Mutex
 	queue frameQueue
-
-	// writeMutex is held while frames are written, and guards idleStream.
-	writeMutex sync.Mutex
-	idleStream io.Writer
 }
 
 // session is a socket after its handshake.
@@ -102,9 +98,6 @@ func (c *outbound) enqueue(frame []byte, isUrgent bool) {
 		return
 	}
 	finishFrame(frame)
-	if c.tryDirectWrite(frame) {
-		return
-	}
 	c.mutex.Lock()
 	queuedBytes, wasUrgent := c.queue.byteCount, c.queue.isUrgent
 	c.queue.isUrgent = wasUrgent || isUrgent
@@ -268,10 +261,6 @@ func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 // sendFrames writes a whole chunk with one call, so writes grow with the load.
 func (c *outbound) sendFrames(current *session) error {
 	var frames frameQueue
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	c.idleStream = current.stream
-	defer func() { c.idleStream = nil }()
 	for {
 		if shared := c.shared.Load(); shared != nil && shared != current {
 			return errMoved
@@ -284,12 +273,9 @@ func (c *outbound) sendFrames(current *session) error {
 		if cap(frames.last) > maxRetainedBufferBytes {
 			frames.last = nil
 		}
-		c.writeMutex.Unlock()
 		select {
 		case <-c.queueFilled:
-			c.writeMutex.Lock()
 		case <-current.ended.Done():
-			c.writeMutex.Lock()
 			return context.Cause(current.ended)
 		}
 	}
