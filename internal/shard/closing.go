@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"os"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -52,9 +51,6 @@ func (w *Worker) maybeRequestEpoch() {
 	now, interval := w.env.Now(), idleCloseInterval
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
-		if d, err := time.ParseDuration(os.Getenv("PLIMSOLL_CLOSE_INTERVAL")); err == nil {
-			interval = d
-		}
 	} else if w.isSiteIdle {
 		interval = idleSiteCloseInterval
 	}
