@@ -7,9 +7,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// sheddingPercent is the load from which a node hands leaderships to less loaded
-// followers. Clients follow the leaders, so the gateway's work moves too. See journal/hot-shard.md.
-const sheddingPercent = 80
+const (
+	// sheddingPercent is the load from which a node hands leaderships to less loaded
+	// followers. Clients follow the leaders, so the gateway's work moves too. See journal/hot-shard.md.
+	sheddingPercent = 80
+	// The hottest shard may saturate any other node as well. It moves only if it
+	// alone takes its worker to saturationPercent, in case a follower's machine is faster.
+	saturationPercent = 95
+)
 
 // receiveLoad sheds at most one leadership.
 func (w *Worker) receiveLoad(load *wire.Load) {
@@ -27,9 +32,11 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 	if load.Percent < sheddingPercent {
 		return
 	}
-	for rank, r := range leading {
-		// The hottest shard stays, because it would saturate any other node as well.
-		if isHottest := rank == 0 && load.IsBusiestWorker; !isHottest && r.raft.ShedLeadership() {
+	if load.IsBusiestWorker && (len(leading) > 1 || len(leading) == 1 && load.Percent < saturationPercent) {
+		leading = leading[1:]
+	}
+	for _, r := range leading {
+		if r.raft.ShedLeadership() {
 			return
 		}
 	}

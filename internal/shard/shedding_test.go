@@ -39,7 +39,7 @@ func TestSaturatedNodeKeepsOnlyItsHottestShardUntilItsLoadFalls(t *testing.T) {
 	c.reportLoads(3*time.Second, 95, 80, 80)
 	c.requireLeaderCounts([3]int64{3, 0, 0})
 
-	c.reportLoads(time.Second, 95, 50, 30)
+	c.reportLoads(time.Second, 94, 50, 30)
 	c.requireLeaderCounts([3]int64{1, 0, 2})
 	if leader := c.waitForLeader(c.primary); leader.id != 1 {
 		t.Fatalf("node %d leads the hottest shard, expected node 1", leader.id)
@@ -49,4 +49,12 @@ func TestSaturatedNodeKeepsOnlyItsHottestShardUntilItsLoadFalls(t *testing.T) {
 
 	c.reportLoads(time.Second, 55, 65, 50)
 	c.requireLeaderCounts([3]int64{3, 0, 0})
+}
+
+func TestShardThatSaturatesItsWorkerAloneMoves(t *testing.T) {
+	c := newCluster(t, 1)
+	c.reportLoads(3*time.Second, 94, 30, 50)
+	c.requireLeaderCounts([3]int64{1, 0, 0})
+	c.reportLoads(time.Second, 95, 30, 50)
+	c.requireLeaderCounts([3]int64{0, 1, 0})
 }
