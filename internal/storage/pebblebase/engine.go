@@ -29,6 +29,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/fsutil"
@@ -73,7 +74,9 @@ type Engine struct {
 	options   Options
 	cache     *pebble.Cache
 	fileCache *pebble.FileCache
-	scheduler *compactionScheduler
+	// directDescriptors and directMemory are the budgets of all directTables.
+	directDescriptors, directMemory *semaphore.Weighted
+	scheduler                       *compactionScheduler
 	// compactionLimiter has a token for each byte that compactions may write.
 	compactionLimiter *rate.Limiter
 	// writtenBytes counts the bytes of batches and compactions.
@@ -91,6 +94,7 @@ type Engine struct {
 // Open returns the engine whose shards are subdirectories of directory.
 func Open(directory string, options Options) (*Engine, error) {
 	options.CacheBytes = cmp.Or(options.CacheBytes, defaultCacheBytes)
+	options.MaxOpenTableCount = cmp.Or(options.MaxOpenTableCount, defaultOpenTableCount)
 	options.DiffBudgetBytes = cmp.Or(options.DiffBudgetBytes, defaultDiffBudgetBytes)
 	options.CompactionConcurrency = cmp.Or(options.CompactionConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
 	options.Logger = cmp.Or(options.Logger, slog.Default())
@@ -103,14 +107,17 @@ func Open(directory string, options Options) (*Engine, error) {
 	if err := prepareEngineDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("open storage directory %s: %w", directory, err)
 	}
+	directTableCount := options.MaxOpenTableCount / 4
 	engine := &Engine{
 		directory: directory,
 		options:   options,
 		cache:     pebble.NewCache(options.CacheBytes),
-		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), cmp.Or(options.MaxOpenTableCount, defaultOpenTableCount)),
+		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), options.MaxOpenTableCount-directTableCount),
 		scheduler: newCompactionScheduler(options.CompactionConcurrency),
 		bases:     map[kv.ShardID]*base{},
 
+		directDescriptors: semaphore.NewWeighted(int64(directTableCount)),
+		directMemory:      semaphore.NewWeighted(options.CacheBytes / 2),
 		compactionLimiter: rate.NewLimiter(minCompactionRate, 4*writeBufferBytes),
 	}
 	engine.options.FS = &bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, engine}

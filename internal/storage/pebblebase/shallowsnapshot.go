@@ -1,6 +1,8 @@
 package pebblebase
 
 import (
+	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -46,6 +48,7 @@ type lookupState struct {
 	keyCount atomic.Int64
 	// lastBatchRowCount needs commitMutex.
 	lastBatchRowCount int
+	directReader      directReader
 }
 
 // renewShallowSnapshot returns the snapshot to which a new batch must add its keys, or nil.
@@ -61,10 +64,11 @@ func (b *base) renewShallowSnapshot() (*shallowSnapshot, error) {
 	if current != nil && current.compactionCount == compactionCount && !current.changedKeys.IsOverfull() {
 		return current, nil
 	}
-	if b.dropShallowSnapshot(); !isWorthwhile {
+	if !isWorthwhile {
+		b.dropShallowSnapshot()
 		return nil, nil
 	}
-	origin, err := b.db.NewIter(b.getIteratorOptions())
+	origin, levels, err := b.pinTables()
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +82,29 @@ func (b *base) renewShallowSnapshot() (*shallowSnapshot, error) {
 		iterators:       iteratorPool{open: func() (*pebble.Iterator, error) { return origin.Clone(pebble.CloneOptions{}) }},
 		releaseCache:    b.engine.cache.Reserve(changedKeys.GetBytes()),
 	}
-	b.lookups.snapshot.Store(created)
+	b.replaceShallowSnapshot(created, levels)
 	return created, nil
+}
+
+// pinTables returns an iterator and its tables. levels is nil if their indexes would not
+// fit in memory, or if a compaction ended meanwhile.
+func (b *base) pinTables() (origin *pebble.Iterator, levels [][]pebble.SSTableInfo, err error) {
+	if b.tableBytes.Load()/tableBytesPerIndexByte <= b.engine.getShare(b.engine.options.CacheBytes) {
+		if levels, err = b.db.SSTables(); err != nil {
+			return nil, nil, err
+		}
+	}
+	if origin, err = b.db.NewIter(b.getIteratorOptions()); err != nil || levels == nil {
+		return origin, nil, err
+	}
+	laterLevels, err := b.db.SSTables()
+	if err != nil {
+		return nil, nil, errors.Join(err, origin.Close())
+	}
+	if !slices.EqualFunc(slices.Concat(levels...), slices.Concat(laterLevels...), func(left, right pebble.SSTableInfo) bool { return left.FileNum == right.FileNum }) {
+		levels = nil
+	}
+	return origin, levels, nil
 }
 
 // recordBatchForLookups is called under commitMutex, before any view includes written.
@@ -93,8 +118,16 @@ func (b *base) recordBatchForLookups(written *batch) {
 	}
 }
 
-func (b *base) dropShallowSnapshot() {
-	if dropped := b.lookups.snapshot.Swap(nil); dropped != nil {
+func (b *base) dropShallowSnapshot() { b.replaceShallowSnapshot(nil, nil) }
+
+// replaceShallowSnapshot installs next, whose tables are levels. Both may be nil.
+func (b *base) replaceShallowSnapshot(next *shallowSnapshot, levels [][]pebble.SSTableInfo) {
+	if levels == nil {
+		b.setDirectTables(nil, nil)
+	} else {
+		b.setDirectTables(next, levels)
+	}
+	if dropped := b.lookups.snapshot.Swap(next); dropped != nil {
 		dropped.iterators.close()
 		_ = dropped.origin.Close() // It has not read, so it has no error.
 		dropped.releaseCache()

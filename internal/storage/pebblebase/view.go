@@ -9,7 +9,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/keybloom"
 )
 
 // view implements storage.View.
@@ -76,7 +75,7 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	return v.withSnapshot(func() error {
 		if shallow := v.base.lookups.snapshot.Load(); shallow != nil && shallow.rowsSequence <= v.state.RowsSequence {
 			err := shallow.iterators.withIterator(func(iterator *pebble.Iterator) error {
-				return v.seekKeys(iterator, shallow.changedKeys, keys, visit)
+				return v.seekKeys(iterator, shallow, keys, visit)
 			})
 			// A batch may have dropped the shallow snapshot in the meantime.
 			if !errors.Is(err, storage.ErrClosed) {
@@ -87,19 +86,21 @@ func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	})
 }
 
-// seekKeys reads keys from iterator, except those in changedKeys, which may be nil.
-func (v *view) seekKeys(iterator *pebble.Iterator, changedKeys *keybloom.Filter, keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+// seekKeys reads keys with an iterator of shallow, or of the view if shallow is nil.
+func (v *view) seekKeys(iterator *pebble.Iterator, shallow *shallowSnapshot, keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	rowKey := make([]byte, 0, 64)
 	for keyIndex, key := range keys {
 		var err error
 		rowKey = appendRowKey(rowKey[:0], key)
+		visitRow := func(row kv.Row) { visit(keyIndex, row) }
 		switch {
-		case changedKeys != nil && changedKeys.MayContain(key):
-			err = v.readNewestRow(rowKey, func(row kv.Row) { visit(keyIndex, row) })
+		case shallow != nil && shallow.changedKeys.MayContain(key):
+			err = v.readNewestRow(rowKey, visitRow)
+		case shallow != nil && v.base.lookUpDirectly(shallow, rowKey, visitRow):
 		case iterator.SeekPrefixGE(rowKey):
 			var row kv.Row
 			if row, err = readRow(iterator); err == nil {
-				visit(keyIndex, row)
+				visitRow(row)
 			}
 		default:
 			err = iterator.Error()
