@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"pgregory.net/rapid"
@@ -254,4 +255,24 @@ func TestRestoredCopyIsReportedUntilAcknowledged(t *testing.T) {
 	log = reopenLog(restored, true)
 	requireNoError(t, errors.Join(log.AcknowledgeRestore(), log.Close()))
 	checkRange(t, reopenLog(restored, false), 1, 10, twoBlockEntrySize)
+}
+
+func TestZerosAfterLastFrameAreNoCorruption(t *testing.T) {
+	t.Parallel()
+	const zeroAheadBytes, slowInterval = 256 << 10, 50 * time.Millisecond
+	fs := vfs.NewMem()
+	log := openLog(t, fs, "wal", wal.Options{})
+	// This frame leaves its sectors in the write buffer, where the zeros go later.
+	appendRange(t, log, 1, 1, 2*zeroAheadBytes)
+	last := uint64(1)
+	// An in-memory file ends with its last write, so only zeros make it longer than its frames.
+	for uint64(len(readFile(t, fs, formatSegmentPath(1)))) == log.GetStats().BytesWritten {
+		if last++; last > 8 {
+			t.Fatalf("no zeros follow %d slow writes", last-1)
+		}
+		time.Sleep(slowInterval)
+		appendRange(t, log, last, last, zeroAheadBytes/4)
+	}
+	requireNoError(t, log.Close())
+	checkRange(t, openLog(t, fs, "wal", wal.Options{}), 2, last, zeroAheadBytes/4)
 }
