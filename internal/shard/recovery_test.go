@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -361,5 +362,33 @@ func TestFullCopyContinuesAfterCrash(t *testing.T) {
 		if byteCount := n.stats.CatchUpBytes.Load(); byteCount > rowCount*rowBytes/2 {
 			t.Fatalf("node %d fetched %d bytes after its restart, expected less than half of %d", n.id, byteCount, rowCount*rowBytes)
 		}
+	}
+}
+
+// A new standby shard has time for a checkpoint between two attempts, which must not delete the copied rows.
+func TestFirstCopyOfStandbyContinuesAfterLongInterruption(t *testing.T) {
+	const rowCount = 10_000
+	c := newCluster(t, 1)
+	target := c.getNode(4)
+	c.wipe(target)
+	target.log.Append(shard.Bootstrap(target.id, c.standby.state), nil)
+	target.log.Sync()
+	c.liftLimit()
+	c.writeRows(0, rowCount)
+	c.advance(6 * time.Minute)
+	hasHalf := func() bool { return target.stats.CatchUpBytes.Load() > rowCount*rowBytes/2 }
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isDiff := message.(*wire.DiffResponse)
+		return isDiff && hasHalf()
+	}
+	c.start(target)
+	c.waitUntil("half of the rows have arrived", time.Minute, hasHalf)
+	c.advance(2 * time.Minute)
+	bytesBefore := target.stats.CatchUpBytes.Load()
+	c.drops = nil
+	c.advance(30 * time.Second)
+	c.requireEqualReplicas(rowCount, 1, target.id)
+	if byteCount := target.stats.CatchUpBytes.Load() - bytesBefore; byteCount > rowCount*rowBytes/2 {
+		t.Fatalf("the standby fetched %d bytes after the interruption, expected less than half of %d", byteCount, rowCount*rowBytes)
 	}
 }

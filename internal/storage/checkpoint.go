@@ -55,7 +55,8 @@ func (c *Checkpoint) Run() error {
 }
 
 func (c *Checkpoint) write() error {
-	if c.delta.after == 0 {
+	// A checkpoint at timestamp zero has no rows, and must not undo an interrupted copy.
+	if c.delta.after == 0 && c.delta.upTo > 0 {
 		if err := deletePartialCopy(c.base); err != nil {
 			return err
 		}
@@ -83,6 +84,10 @@ func (c *Checkpoint) write() error {
 		return err
 	}
 	if c.view, err = c.base.NewView(); err != nil {
+		return err
+	}
+	if isPartial, err := isPartialCopy(c.view); isPartial || err != nil {
+		c.view = emptyView{c.view}
 		return err
 	}
 	return c.filter.rebuildIfNeeded(c.view)

@@ -66,7 +66,6 @@ type Import struct {
 	progress   ImportProgress
 	// committedBytes is the part of progress.RowBytes that is in a partial copy.
 	committedBytes uint64
-	hasPartialCopy bool
 	// installed is the base after Install.
 	installed View
 }
@@ -250,11 +249,7 @@ func (i *Import) readUnchangedMeta() ([]Meta, error) {
 	if current.Timestamp() != i.own.Timestamp() {
 		return nil, fmt.Errorf("%w: from %v to %v", ErrBaseChanged, i.own.Timestamp(), current.Timestamp())
 	}
-	meta, err := current.ReadMeta()
-	if err == nil && i.hasPartialCopy && !slices.ContainsFunc(meta, isPartialCopyMarker) {
-		return nil, fmt.Errorf("%w: a checkpoint has deleted the partial copy", ErrBaseChanged)
-	}
-	return meta, err
+	return current.ReadMeta()
 }
 
 // Abort discards the staged rows that are in no partial copy. It does nothing after a successful Install.

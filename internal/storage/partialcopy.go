@@ -56,7 +56,7 @@ func (i *Import) adoptPartialCopy() error {
 	if err != nil {
 		return err
 	}
-	if i.hasPartialCopy, err = isPartialCopy(view); !i.hasPartialCopy {
+	if isPartial, err := isPartialCopy(view); !isPartial {
 		view.Close()
 		return err
 	}
@@ -77,7 +77,7 @@ func (i *Import) maybeCommitPiece() error {
 	if err := i.batch.Commit(0, []Meta{{Key: partialCopyKey, Value: []byte{1}}}); err != nil {
 		return fmt.Errorf("%w: %w", ErrPieceNotCommitted, err)
 	}
-	i.committedBytes, i.hasPartialCopy = i.progress.RowBytes, true
+	i.committedBytes = i.progress.RowBytes
 	var err error
 	i.batch, err = i.base.NewBatch(false)
 	return err

@@ -64,6 +64,9 @@ func TestPartialCopyIsNeverVisible(t *testing.T) {
 					requireNoError(t, target.Close())
 					target, meta = openStore(t, engine, 0)
 				}
+				if rapid.Bool().Draw(t, "checkpoints") {
+					runCheckpoint(t, target, 0)
+				}
 				requireEqual(t, "metadata count", len(meta)+len(readMeta(t, target)), 0)
 				requireEqual(t, "row count", len(scanAll(t, target, kv.MaxTimestamp)), 0)
 				_, _, result := target.Get([]byte("1"), kv.MaxTimestamp, runLoad(t, target, []byte("1")))
@@ -93,7 +96,7 @@ func TestImportRejectsDeletedPartialCopy(t *testing.T) {
 		target, _ := openStore(t, newEngine(t, false), 0)
 		fillReplicas(t, 10, source)
 		importer := startCopy(t, source, target, 1000, 100)
-		runCheckpoint(t, target, 0)
+		runCheckpoint(t, target, 1)
 		if err := importer.Install(nil); !errors.Is(err, storage.ErrBaseChanged) {
 			t.Fatalf("Install returned %v, expected ErrBaseChanged", err)
 		}
