@@ -73,12 +73,45 @@ Checkpoints and scans also yield their processor every 256 rows now, since Go pr
 timed by itself. With it and batches 0.5 ms apart, three runs on `a7c1423` had a p99 of 76, 89 and 218 ms at 134-139 µs, on
 a machine whose CPUs waited 11 to 49 s for their host. That is no better than C, whose two quiet runs waited 2 and 4 s, and it
 costs 12 µs more, which includes other changes of the same hour. So the pacer removed the episodes of seconds and their
-refusals, but not the miss. The next step would be to write each value once, with the log as the value store. That
-would save up to a third of the bytes, and was not tried.
+refusals, but not the miss. Writing each value once has [an entry of its own](value-log.md).
+
+## A shorter log
+
+With a sample of the disk's counters every second, the episodes turned out to start 35 s apart. That is the period
+with which Linux writes back a file's dirty pages. My explanation, which a guest cannot check, is that the host caches
+the virtual disk, and slows the writer once too many distinct blocks are dirty. Blocks that are overwritten within
+the period then count only once, and a local cluster retained 2 GiB of log, so it recycled a segment after 33 s.
+
+Runs of 60 s without the verifier, in rotation. The first two rows had one machine, the others a second.
+
+| Variant | p99 of each run | CPU per commit |
+|---|---|---|
+| 2 GiB of log | 59, 45, 42 ms | 127, 128, 134 µs |
+| No file is ever deleted, so there are no discards | 35, 614 ms | 131, 131 µs |
+| 2 GiB of log | 39, 416, 741 ms | 129, 124, 130 µs |
+| **1 GiB, the default of a node**, built with a CPU profile (`-pgo`) | 37, 34, 82 ms | 130, 129, 128 µs |
+| 256 MiB, so only the unreleased 20 s | 34, 34, 1,139 ms | 130, 129, 133 µs |
+
+Discards are not the cause. The shorter log is better in every round, and local clusters now use it. It does not remove
+the episodes: in the last round all three variants had them. Profile-guided optimization gained at most 1%, since
+the time goes to cache misses and system calls, and was dropped.
+
+## Where the disk's limit is
+
+Single verified runs with 1 GiB of log. Stalls begin at about 450-500 MB/s, although the disk takes 900 MB/s for a few seconds.
+
+| Offered | Duration | Disk | p99 | Misses |
+|---|---|---|---|---|
+| 170,000 | 60 s | 500 MB/s | 1.7 s | 0.03% |
+| 190,000 | 60 s | 535 MB/s | over 5 s | 2.3% |
+| 110,000 | 300 s | 340 MB/s, and about 490 once compactions run | 257 ms; 25-40 ms in the seconds before them | 0.002% |
+| 130,000 | 300 s | 400 MB/s, and 550 or more with compactions | over 5 s | 2.0% |
+
+The runs at 170,000, 190,000 and 110,000 came after 80 GB of the machine's memory had been touched once, to rule out that the
+host backs new page cache too slowly. The stalls remained.
 
 ## What the CPU profile leaves
 
 Of the primary nodes' time, the event loops take 51%, checkpoints 13%, the audit's scans 5%, and reads of the base 4%.
 System calls and futexes are 13% of the samples, cache misses in maps and hash indexes 8%, compression 6% and copying
-memory 7%. No function of ours is above 3%. A purpose-built outcome table would save about 2%, and was not built,
-because the disk binds first.
+memory 7%. No function of ours is above 3%.

@@ -75,6 +75,18 @@ the episodes began 26, 49, 49, 54 and 61 s after the nodes started, they ended w
 run had none. They came 71 to 113 s apart across separate runs, which suggests the host, but that is not shown. What
 came of that is in [disk-priority.md](disk-priority.md).
 
+## What three early choices gain
+
+These were in the design from the start, so a temporary build switched each off. Three verified runs each, in rotation on one
+machine, of `plimsoll bench --rate 100000 --warm-up 10s --duration 12s`. The window includes the bulk load's checkpoints.
+
+| Variant | CPU per commit | Bytes to disk | p50 | p99 |
+|---|---|---|---|---|
+| As it is | 169-176 µs | 4,090-4,150 | 12.4-13.1 ms | 24-27 ms |
+| One record per Raft entry | 219-225 µs | 4,790-5,020 | 14.9-16.0 ms | 38-47 ms |
+| The leader does not compress entries | 166-174 µs | 4,810-4,930 | 13.0-13.7 ms | 52-75 ms |
+| A decision is sent at once and starts an entry, instead of joining other traffic | 187-198 µs | 4,210-4,310 | 11.8-12.7 ms | 26-27 ms |
+
 ## 48 machines
 
 36 primary and 12 standby machines, 288 shards, 10 generators. The rate is ten times one generator's.

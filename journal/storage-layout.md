@@ -19,7 +19,7 @@ CPU figures only within one table. Byte counts repeat. Most rows are single runs
 | The hash index is built at the first read | Always maintained | Three of four copies never read by key. The price is 25-65 ms per shard when a follower takes over. |
 | Jobs sort segments and cache the result | An ordered index on the event loop | Writes pay nothing. Scans and the next checkpoint share the sort. |
 | `Add`s reach Pebble as merge operands | Reading the base in each checkpoint | No reads. A scan of hot counters pays instead: 60% of its time is Pebble folding one operand per table. |
-| One Pebble per shard | One per node | Not built. A shard's recovery, deletion and snapshots stay independent, and its levels are sized by its own data. It costs 250 KiB and 6-10 ms to open, and needed one compaction scheduler for the node. |
+| One Pebble per shard | One per node | [Compacts half as many bytes again](#databases-and-checkpoint-interval). A shard's recovery, deletion and snapshots stay independent, and its levels are sized by its own data. It costs 250 KiB and 6-10 ms to open, and needed one compaction scheduler for the node. |
 | Ingested tables | Sorted batches | Earlier measurement on 10 million random keys: 6.8 against 8.6 µs, write amplification 2.9 against 4.2. |
 | Metadata and key lists in side files | Inside Pebble | A tombstone for an old 500 KB blob and a new blob in one table overlap every blob between them, so compactions would rewrite them all. An idle checkpoint does not touch Pebble. |
 
@@ -69,6 +69,26 @@ ingested values mostly stay inline. It is off. For shards of tens of GB it deser
 The choice is row tables, 8 KiB blocks and 14 to 20 tables by shard number. This has a side effect on
 benchmarks: a run of 60 s on a new cluster sees no compaction. The sustained cost is 5.0 µs and 358 bytes, against
 3.2 µs and 157 bytes before the first one. Uncompressed tables were not measured; they would double the bytes.
+
+## Databases and checkpoint interval
+
+Commit `b8faf42` ingests the same 60 checkpoints of 16 shards into one database each, and into one for all. Single runs:
+
+| Databases | Compacted bytes per row | CPU per row |
+|---|---|---|
+| One per shard (kept) | 215 | 4.1 µs |
+| One per node | 325 | 5.0 µs |
+
+`BenchmarkFreight` with `-freight.interval`, 600 simulated seconds, side by side:
+
+| Checkpoint interval | CPU | Bytes | Commits in the delta, at most |
+|---|---|---|---|
+| 5 s | 8.5 | 553 | 10 s |
+| 10 s (kept) | 6.0 | 358 | 15 s |
+| 20 s | 4.7 | 231, with 15 tables still to compact | 25 s |
+
+The longer interval is cheaper, but at the peak its deltas would take the memory that lets checkpoints wait for a
+[slow disk](disk-priority.md), and a restart would replay two thirds more.
 
 ## The read path
 
