@@ -92,7 +92,7 @@ Runs of 60 s without the verifier, in rotation. The first two rows had one machi
 | **1 GiB, the default of a node**, built with a CPU profile (`-pgo`) | 37, 34, 82 ms | 130, 129, 128 µs |
 | 256 MiB, so only the unreleased 20 s | 34, 34, 1,139 ms | 130, 129, 133 µs |
 
-Discards are not the cause. The shorter log is better in every round, and local clusters now use it. It does not remove
+Discards are not the cause. 1 GiB is better than 2 GiB in every round, and local clusters now use it. It does not remove
 the episodes: in the last round all three variants had them. Profile-guided optimization gained at most 1%, since
 the time goes to cache misses and system calls, and was dropped.
 
