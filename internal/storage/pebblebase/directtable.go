@@ -81,9 +81,13 @@ func (table *directTable) readLayout() (*sstable.Layout, error) {
 	}
 	table.checksumType = reader.BlockReader().ChecksumType()
 	layout, err := reader.Layout()
+	switch {
+	case err != nil:
 	// Later formats encode keys and values differently.
-	if err == nil && (layout.Format != sstable.TableFormatPebblev2 || readable.Size() > math.MaxUint32) {
+	case layout.Format != sstable.TableFormatPebblev2 || readable.Size() > math.MaxUint32:
 		err = fmt.Errorf("the table has format %s and %d bytes, expected %s and under 4 GiB", layout.Format, readable.Size(), sstable.TableFormatPebblev2)
+	case layout.RangeDel.Length > 0:
+		err = errors.New("the table has range deletions")
 	}
 	return layout, errors.Join(err, reader.Close())
 }
