@@ -39,6 +39,7 @@ type deploymentStatus struct {
 type siteStatus struct {
 	Site, Role    string
 	Timeline      history.TimelineID `json:",string"`
+	Watermark     history.Timestamp  `json:",string"`
 	ReplicaCount  int                `json:"replica_count"`
 	UnmergedCount int                `json:"unmerged_lost_batch_count,string"`
 	Procedure     procedure          `json:"site_procedure"`

@@ -73,6 +73,10 @@ var randomFaults = []struct {
 	{"failover-both-sites", 1, (*run).promoteBothSites},
 	{"failover-during-refill", 1, (*run).failOverDuringRefill},
 	{"failover-damaged-standby", 1, (*run).promoteDamagedStandby},
+	{"failover-then-disk", 1, (*run).loseDiskAfterPromotion},
+	{"long-outage", 1, (*run).outlastCloseRecords},
+	{"reform-standby", 1, (*run).restoreDiskBetweenReforms},
+	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},
 }
 
 // listSelectedFaults repeats each fault that -faults matches by its weight.

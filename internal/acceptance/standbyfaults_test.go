@@ -1,0 +1,117 @@
+package acceptance
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/acceptance/history"
+)
+
+// outlastCloseRecords cuts the link until the primary has paused its close records,
+// and then reads a new snapshot. The standby returns, is suspended or is promoted.
+func (r *run) outlastCloseRecords() {
+	const standstillTime = 2 * time.Second
+	r.logStep("cutting the link until the watermark stands still")
+	r.changeLink("--cut")
+	r.observeStandbyOutage()
+	// The workload's snapshots raise the watermark. Between them, only close records would.
+	r.waitUntil("the watermark stands still", func() error {
+		before := r.fetchWatermark()
+		time.Sleep(standstillTime)
+		if after := r.fetchWatermark(); after != before {
+			return fmt.Errorf("the watermark rose from %d to %d within %v", before, after, standstillTime)
+		}
+		return nil
+	})
+	r.probeSnapshot("pausing the close records")
+	switch r.random.IntN(3) {
+	case 0:
+		r.changeLink("--reset")
+	case 1:
+		r.repeatCommand(nil, "standby", "suspend", "--site", r.primary)
+		r.waitForCommits()
+		r.changeLink("--reset")
+		r.repeatCommand(nil, "standby", "resume", "--site", r.primary)
+	default:
+		r.promoteStandby(false)
+		r.setReplicaCount(r.primary, 3)
+		r.changeLink("--reset")
+		r.rejoinStandby(false)
+	}
+}
+
+func (r *run) fetchWatermark() history.Timestamp {
+	status, err := r.fetchSiteStatus(r.primary)
+	r.requireNoError(err)
+	return status.Watermark
+}
+
+// probeSnapshot records how long it takes to open a snapshot of the primary.
+func (r *run) probeSnapshot(cause string) {
+	start := r.getTime()
+	snapshot, err := r.database.OpenSnapshot(r.t.Context(), client.SnapshotOptions{})
+	r.requireNoError(err)
+	snapshot.Close()
+	r.history.Probes = append(r.history.Probes, history.Probe{Interval: history.Interval{Start: start, End: r.getTime()}, Cause: cause})
+}
+
+// reformStandby empties all but intactCount of the standby's disks, and crashes a node during the copies.
+func (r *run) reformStandby(intactCount int) {
+	nodes := r.shuffleNodes(r.standby)[intactCount:]
+	r.requireNoError(r.cluster.Kill(nodes...))
+	for _, node := range nodes {
+		r.emptyDisk(node)
+	}
+	r.startNodes(nodes...)
+	r.hold()
+	r.runDuringCrash(r.standby, func() {})
+	r.waitForStandby()
+}
+
+// restoreDiskBetweenReforms returns a disk of the standby's previous formation.
+func (r *run) restoreDiskBetweenReforms() {
+	// A site without any disk restarts from the configuration file, which still lists the removed nodes.
+	reform := func() {
+		r.reformStandby(max(r.random.IntN(2), min(len(r.removedNodes), 1)))
+		r.waitForRecovery()
+	}
+	reform()
+	node := r.shuffleNodes(r.standby)[0]
+	r.requireNoError(r.cluster.SaveDisk(node))
+	reform()
+	r.requireNoError(r.cluster.Kill(node))
+	r.restoreOldDisk(node)
+	r.startNodes(node)
+}
+
+// loseDiskAfterPromotion promotes a standby whose followers may still lack a base. The
+// commits that it then acknowledges must survive the loss of a disk (P1).
+func (r *run) loseDiskAfterPromotion() {
+	r.setReplicaCount(r.standby, 3)
+	r.reformStandby(1)
+	oldNodes := r.listNodes(r.primary)
+	r.requireNoError(r.cluster.Kill(oldNodes...))
+	r.promoteStandby(false)
+	r.waitForCommits()
+	node := r.shuffleNodes(r.primary)[0]
+	r.requireNoError(r.cluster.Kill(node))
+	r.emptyDisk(node)
+	r.startNodes(append(oldNodes, node)...)
+	r.rejoinStandby(false)
+}
+
+// switchOverDuringOutage requires that a single command waits for the end of a short outage of the link.
+func (r *run) switchOverDuringOutage() {
+	const outageBefore, outageAfter = 1200 * time.Millisecond, 500 * time.Millisecond
+	r.setReplicaCount(r.standby, 3)
+	r.waitForRecovery()
+	r.logStep("switching over while the link is cut for %v", outageBefore+outageAfter)
+	r.changeLink("--cut")
+	time.Sleep(outageBefore)
+	restored := make(chan error, 1)
+	time.AfterFunc(outageAfter, func() { restored <- r.runCommand(nil, "local", "link", "--reset") })
+	err := r.tryChangingPrimary(r.getTime(), "switchover", "--site", r.primary)
+	r.requireNoError(<-restored)
+	r.requireNoError(err)
+}
