@@ -39,6 +39,9 @@ says that its worker is full. Outcomes now count against the worker's budget. At
 are refused too, since failed conditions and empty commits also leave outcomes. `Resolve` is never refused (C5),
 but a client sends one only for a reply that it lost.
 
+With two of five nodes killed and 24 clients retrying writes, a node's log grew by 3.3 MB a second before the change.
+After it, the log grew by 0.1 MB in the 21 s after the deltas had filled, and the outcomes stayed at 0.65 MB.
+
 I checked the other state that waits for a checkpoint or the horizon:
 
 | State | Bound |
@@ -76,11 +79,16 @@ memory and live heap, subtracts what the workers account for, and shrinks their 
 | Shrink by the Go runtime's own figures | 785 to 844 | 3,000 |
 | Also scale the log cache and the requests in flight with the budget | 836 to 888 | 4,500 |
 | Measure resident memory instead, and follow peaks more than troughs (55 s) | 767 to 779 | 3,500 |
+| Today, with the borrowing described below (55 s) | 770 to 811 | 3,800 |
 
 These are single runs on a busy machine. The second step freed memory for the deltas, and showed that I had taken the
 block cache's nominal size for its real one. The rate falls because this load is bound by the delta's budget: it used
 to run on memory that the node did not have. `GOMEMLIMIT` was no option, since it cannot free live data and only makes
 the collector run continuously.
+
+My first division took the shortage from the row cache's budget before the deltas', whatever those used. On machines with
+2 GiB and 22 GB of data, the cache then stayed at its minimum of 90 MB, with 1.6 GB resident and 250 MB of deltas. It now borrows what
+the deltas leave. That was checked in a unit test, and not on those machines.
 
 Not bounded by this: the workers keep a minimum, and gRPC buffers up to 16 MiB of unread requests per connection.
 
@@ -95,7 +103,8 @@ A copy into an empty base was staged in temporary files. A restart of either nod
 | Commit pieces to the base itself, and hide them | Chosen |
 
 A marker in the base's metadata makes the store see it as empty. The next import compares range digests as for any
-base, so nothing has to be known about where the pieces came from. A checkpoint deletes them first.
+base, so nothing has to be known about where the pieces came from. A checkpoint deletes them first, unless it is at timestamp zero. My first version missed that
+exception, so a new standby shard, which checkpoints its metadata every minute, still started over.
 
 With two shards and `SIGKILL` after 306 MiB, a primary node fetched 45 MiB more, and a standby node the same after 301 MiB.
 `verify` found all replicas equal. 1,200 simulator seeds pass with pieces of one byte.

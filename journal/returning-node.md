@@ -39,9 +39,11 @@ once, so a quiet site balances as fast as before. Elections and draining ignore 
 
 ## Result
 
-One 32-core machine, old and new alternately. The figures are the worst of the seconds in which the leaderships returned.
+One 32-core machine, three verified runs each, old and new alternately. The first three figures cover the 5 s from the first handover.
 
-| Version | Longest stall | Worst p99 of a second | Retries | All 21 leaderships back after |
+| Version | Longest stall | Worst p99 of a second | Retries | From the first handover to the 21st |
 |---|---|---|---|---|
-| Old | 575 ms | 2,089 ms | 62,000 | 0.6 s |
-| New | 53 ms | 97 ms | 1,300 | 2.8 s |
+| Old | 575, 522, 474 ms | 2,089, 1,303, 852 ms | 64,000, 30,000, 23,000 | 0.6, 0.5, 2.7 s |
+| New | 53, 50, 106 ms | 97, 111, 161 ms | 1,500, 2,000, 3,400 | 2.8, 3.2, 3.2 s |
+
+The longest stall of a whole new run was 133 to 204 ms. I did not measure the background index and the pacing separately.

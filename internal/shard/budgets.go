@@ -50,7 +50,8 @@ func (b *budgets) divide() {
 	b.deltaBytes = min(b.totalBytes*3/5, available-b.totalBytes/10)
 	// The row caches share the backlog's budget, which a primary does not need.
 	b.backlogBytes = available - b.deltaBytes
-	b.rowCacheBytes = b.backlogBytes
+	// A cache can shrink at once, so up to its usual size it may borrow what the deltas do not need yet.
+	b.rowCacheBytes = max(b.backlogBytes, min(b.totalBytes*2/5, available-b.usedDeltaBytes/4*5))
 }
 
 // getRetentionLimit is above the deltas' budget, so that a fork or a pin can take all of them.

@@ -269,3 +269,29 @@ func TestSmallDeltaOfLargeBaseIsCheckpointedLessOften(t *testing.T) {
 		t.Fatalf("a small base had %d checkpoints and a large one %d, expected at least one and at most half as many", smallCount, largeCount)
 	}
 }
+
+func TestRowCacheUsesWhatDeltasLeaveDuringShortage(t *testing.T) {
+	const memoryBytes, rowCount = 8 << 20, 4000
+	c := newCluster(t, 1)
+	c.writeRows(0, rowCount)
+	c.truncateLogs()
+	for _, n := range c.primary.nodes {
+		c.restartWithMemory(n, memoryBytes)
+	}
+	c.memoryLimit = memoryBytes / 2
+	c.advance(5 * time.Second)
+	leader := c.waitForLeader(c.primary)
+	for index := range rowCount {
+		c.send(leader, c.newRead(fmt.Sprintf("row/%05d", index), c.issueTimestamp()))
+	}
+	c.inbox = nil
+	c.advance(time.Second)
+	if byteCount := leader.stats.RowCacheBytes.Load(); byteCount < c.memoryLimit/2 {
+		t.Fatalf("the row cache has %d bytes beside an empty delta, expected most of the limit %d", byteCount, c.memoryLimit)
+	}
+	c.writeRows(0, 2500)
+	c.advance(time.Second)
+	if byteCount := leader.stats.GetUsedBytes(); byteCount > c.memoryLimit {
+		t.Fatalf("the worker uses %d bytes with a limit of %d", byteCount, c.memoryLimit)
+	}
+}

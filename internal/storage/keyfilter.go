@@ -60,12 +60,13 @@ func (filter *keyFilter) update(changes []Change) {
 	filter.bloom.Add(hashes)
 }
 
-// rebuildIfNeeded replaces a filter that is missing, full or over its budget.
+// rebuildIfNeeded replaces a filter that is missing, full or well over its budget.
 func (filter *keyFilter) rebuildIfNeeded(view View) error {
 	// Half of the budget is left for growth.
 	keyLimit := filter.maxKeyCount / 2
 	if filter.bloom != nil {
-		if !filter.bloom.IsOverfull() && filter.bloom.GetCapacity() <= filter.maxKeyCount {
+		// The budget varies with the node's other memory, and each small drop must not cost a scan.
+		if !filter.bloom.IsOverfull() && filter.bloom.GetCapacity() <= filter.maxKeyCount/2*3 {
 			return nil
 		}
 	} else {
