@@ -179,6 +179,10 @@ reported 85 violations in 127 million rows. The five that it printed were insert
 other 80, and had no time for another load. The last row's large run checked every value that it read, and its audits. A fully verified
 local run with four shards of 130 MB and the final code had no violation.
 
+A later review narrowed that down. The verifier prints the first five violations of each kind, so all 85 were phantom values, and none
+preceded the next run. A stale or missed lookup would show as a lost write, a partial transaction or a wrong balance, and there was none.
+The count fits too: the scan was still reading for 4 s, in which the next run made about 15,000 commits on 64 shards.
+
 For 70%, a node's process would have to take about 71 µs per commit instead of 97. The system call of a disk read costs 11 µs per commit on
 these machines (about 48 µs per read), and compactions 6 more than in memory. That leaves nothing for the rest of a lookup.
 
