@@ -37,12 +37,13 @@ survivor knows, and its operator must keep the lost disks away.
   (`TestRestoredSoleVoterSkipsTermOfItsLearner`). A private script that wiped, saved and restored standby disks at
   random found it in 1 of 400 runs. The ordinary seeds restore no disk while another is being repaired.
 
-The same script found three stalls in about 800 further runs:
+The same script found four stalls in about 1,900 further runs:
 
 | Effect | Cause | Fix and test |
 |---|---|---|
 | A restored control replica never caught up. | Its log from before the re-forming was longer than the leader's, and an idle leader sends no append that could contradict it. | The startup check also compares terms with a log that the leader counts as acknowledged. `TestOldDiskFromBeforeReformIsRebuiltInIdleGroup` |
 | A standby's control group had no leader, and was not re-formed. | Two restored voters were a majority, but voted for nobody behind a learner's log. The learner took them for electable. | Their reports say that they are behind. `TestLearnerReformsGroupWhoseVotersAreBehindIt` |
 | A standby's cut stayed at zero. | A restored control group led with an older state than its own node had adopted, so no record matched. | The leader of a standby replicates the newer state. `TestRestoredControlGroupAdoptsStateOfRestartedStandby` |
+| A standby shard was never re-formed. | Its leader had proposed a refill when the followers lost their disks, and a replica with a row diff was never asked. | The refill is cancelled. `TestLeaderReformsWhileItsRefillIsProposed` |
 
 The first version of the first test passed without the fix: its harness told the leader of the crash, and a leader probes a follower that was down.

@@ -196,3 +196,6 @@ family of seeds, `TestRejoinWithDestroyedShards`, with the same workload and che
 A private build that drew site faults more often failed 1 of 8,000 seeds: a replica refused the final snapshot for 40 s. The first guess was that the
 checker's own attempts had reached the limit of 32 snapshots. It was one snapshot of a stopped client, with 100 s to live, that filled a
 2 MiB worker. That refusal is documented, so the simulator now releases abandoned snapshots once an attempt has failed.
+
+Seeds 200,001 to 221,000 all pass on commit `75fada6`, and 2,500 seeds with destroyed shards on `df652be`. The bugs of
+[re-formed groups](reforming.md) needed a script with several overlapping disk losses, which the ordinary seeds defer.

@@ -169,7 +169,12 @@ func (w *Worker) deleteRemovedReplicas() {
 func (w *Worker) reformLostGroups() {
 	isStandby := w.site.GetMode().GetRole().IsStandby()
 	for _, r := range w.replicas {
-		if r.catchUp != nil || !r.raft.ShouldReform(isStandby) {
+		if r.catchUp != nil && !r.isInstallingRefill() || !r.raft.ShouldReform(isStandby) {
+			continue
+		}
+		if r.catchUp != nil {
+			// The refill's record cannot commit without a majority.
+			r.cancelCatchUp(errRefillAbandoned)
 			continue
 		}
 		var firstEntry []byte

@@ -111,3 +111,31 @@ func TestLearnerReformsGroupWhoseVotersAreBehindIt(t *testing.T) {
 	c.waitForVoters(c.standby, 4, 5, 6)
 	c.requireEqualReplicas(10, 1, 4, 5, 6)
 }
+
+// The refill record can never commit, and must not keep the leader from re-forming the group.
+func TestLeaderReformsWhileItsRefillIsProposed(t *testing.T) {
+	c := newCluster(t, 3)
+	c.commit(newPut("key", "1"))
+	for _, n := range c.standby.nodes {
+		c.crash(n)
+	}
+	c.liftLimit()
+	c.writeRows(0, 10)
+	c.advance(7 * time.Minute)
+	c.isRefillHeld, c.refillTimestamp = true, c.issueTimestamp()
+	for _, n := range c.standby.nodes {
+		c.start(n)
+	}
+	leader := c.getNode(4)
+	c.waitUntil("the refill is staged", 10*time.Second, func() bool { return leader.report.GetRefill() == wire.Refill_REFILL_STAGED })
+	for _, id := range []kv.NodeID{5, 6} {
+		// The leader does not learn of the restart, which would end its refill.
+		leader.isIsolated = true
+		c.wipe(c.getNode(id))
+		leader.isIsolated = false
+		c.start(c.getNode(id))
+	}
+	c.isRefillHeld = false
+	c.advance(3 * time.Second)
+	c.waitForVoters(c.standby, 4, 5, 6)
+}
