@@ -4,21 +4,26 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// copyInterval adds to what a new leader sends a second time.
-const copyInterval = 200 * time.Millisecond
+const (
+	// copyInterval adds to what a new leader sends a second time.
+	copyInterval = 200 * time.Millisecond
+	// probeInterval bounds how long a follower may lack a connection to the subscriber.
+	probeInterval = 10 * time.Second
+)
 
 // Subscription is the last acknowledgment that a primary replica has seen, from
 // the standby or as a copy from its leader. With it a new leader resumes the stream
 // at once. Waiting for the receiver to find it would add searchTimeout and a round
 // trip to the lag of the whole site. The zero value is empty.
 type Subscription struct {
-	subscriber           kv.NodeID
-	ack                  *wire.StreamAck
-	receivedAt, nextCopy time.Duration
+	subscriber                      kv.NodeID
+	ack                             *wire.StreamAck
+	receivedAt, nextCopy, nextProbe time.Duration
 }
 
 // Record remembers ack, which arrived from node from.
@@ -34,6 +39,15 @@ func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
 	copied := s.ack.CloneVT()
 	copied.Subscriber, s.nextCopy = uint32(s.subscriber), now+copyInterval
 	return copied
+}
+
+// MaybeSendProbe opens a follower's connection to the subscriber, which takes three round
+// trips that a leader change would add to the lag. A receiver ignores a batch without a timeline.
+func (s *Subscription) MaybeSendProbe(env actor.Env) {
+	if now := env.Now(); now >= s.nextProbe {
+		s.nextProbe = now.Truncate(probeInterval) + probeInterval
+		env.Send(s.subscriber, &wire.ChangeBatch{Shard: s.ack.Shard})
+	}
 }
 
 // Resume starts sender from the recorded acknowledgment, if that is recent.

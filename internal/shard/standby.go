@@ -92,7 +92,11 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	w := r.worker
 	r.subscription.Record(from, ack, w.env.Now())
 	r.updateRefillPin(ack)
-	if ack.Subscriber != 0 || r.leader == nil || r.leader.sender == nil {
+	if ack.Subscriber != 0 {
+		r.subscription.MaybeSendProbe(w.env)
+		return
+	}
+	if r.leader == nil || r.leader.sender == nil {
 		return
 	}
 	r.leader.sender.ReceiveAck(from, ack)
