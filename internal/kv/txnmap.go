@@ -8,8 +8,8 @@ import (
 // txnMapSeeds are random so that clients cannot choose colliding IDs. No result depends on them.
 var txnMapSeeds = [2]uint64{rand.Uint64(), rand.Uint64()}
 
-// TxnMap is a hash table with linear probing, keyed by transaction ID. A lookup touches one place
-// in memory, where the built-in map follows three pointers. The zero value is an empty map.
+// TxnMap is a hash table with linear probing, keyed by transaction ID. A lookup reads adjacent
+// slots, where the built-in map follows three pointers. The zero value is an empty map.
 type TxnMap[Value any] struct {
 	// The length of slots is zero or a power of two. A slot with the zero ID is empty.
 	slots []txnSlot[Value]
