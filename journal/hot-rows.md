@@ -149,7 +149,7 @@ The record of an owner for whose lock others are queued now starts an entry at o
 message and 20 blind writers on the same shard (load average 260, both versions at the same time), one row took 46, 46
 and 43 turns/s before, and 89, 86 and 80 after. Other transactions still share entries.
 
-## Result
+## Result of sections 1 to 5
 
 On an idle 32-core machine, with `go test ./client -run '^$' -bench 'HotRow|HotCounter' -benchtime 3s -count 3`:
 
@@ -170,4 +170,56 @@ The default misses the goal of 2,000, because every turn must wait for a replica
 | 16,000 | 12,582 | 32,594 | 9.1 ms |
 | 64,000 | 29,473 | 363,636 | the timeout |
 
-At 64,000 the goodput is below the one-shard share of the load, so those transactions miss too. The cause was not examined.
+At 64,000 the goodput is below the one-shard share of the load, so those transactions miss too.
+
+## 6. Waiting transactions stop the other rows
+
+The progress lines of that run named the first cause: "not started in time: too many operations in flight". About 23,000
+transactions a second exceed their rows' capacity. The client retried each until its deadline, 4 to 5 s later, so about 100,000
+waited at a time, against the generator's limit of 65,536. Any application with a bounded pool would stop in the same way.
+
+The obvious fix, `--max-in-flight 400000`, made it worse: 11,309 and 20,044 commits/s. Over half of the client's CPU went to the
+garbage collector, which scans the stack of every waiting goroutine. Stream windows and the retry budget were not the cause,
+although the hot rows did spend the budget that other rows need after a node failure.
+
+| Option | Verdict |
+|---|---|
+| Never retry a full queue | Rejected on paper: 50 writers whose functions take 100 ms would fail, although all can finish in 5 s. |
+| Give up when the queue has been full for longer than the caller has left | Rejected on paper: with a timeout of 30 s, the callers still pile up for 10 s. |
+| Let the leader count the refused callers as a virtual queue | Rejected on paper: the bound is the rows' capacity times the timeout, which is still tens of thousands. |
+| **At most 1,024 such retries wait per client, outside the retry budget** (`61717bf`) | Chosen. The bound depends on neither the rate nor the timeout. |
+
+The same command at 64,000 offered, alternating, all verified. The new build also had the day's other changes; with this
+one alone, a single run of 5 s gave 39,642. In the third pair the machine's host was slow.
+
+| Version | Commits/s | p50 of one-shard transactions | p50 of `file_customs`, which takes no lock | Missed reads |
+|---|---|---|---|---|
+| Before | 24,370, 28,149, 20,160 | 2.2, 2.0, over 4 s | 2.0, 1.9, over 4 s | 55,000-82,000 |
+| After | 38,745, 39,730, 33,920 | 22, 16, 163 ms | 14, 10, 68 ms | 0 |
+
+The goodput is still a little below the one-shard share of 41,600, because the hottest shipments are overloaded too.
+
+With `--timeout 15s` the new version also had 40,719 commits/s. The cost is that a burst on one row of more than 1,024
+transactions beyond the 2 s of its queue now partly fails with `ErrThrottled`, where a long timeout used to absorb it.
+
+Not fixed: a transaction that locks several overloaded rows leaves the earlier ones idle while it queues for the next. When the
+load of that 15 s run ended, the transactions that remained finished at only 100 to 600 a second, and about half of them timed out.
+
+## 7. Can a default turn be shorter?
+
+A function that sees only committed data cannot start before its predecessor's replicated sync, so a turn is that sync
+and four crossings between processes. Sending the value ahead does not help, because the notice of the commit is a crossing
+too. Running the queued functions of one client back to back shows them uncommitted data again.
+
+`BenchmarkHotRow` with the [latency prototypes](latency.md#polling-another-protocol-and-fewer-hand-offs), alternating, 1.5 s
+each, on an otherwise idle machine that was slower than for the result above:
+
+| Version | Updates/s |
+|---|---|
+| Unchanged | 566, 547, 706 |
+| Zeroed log segments | 615, 557, 565 |
+| Without the limit on response messages | 501, 412, 533 |
+| All prototypes, with polling | 1,037, 686, 1,112 |
+| Unchanged, with the data on tmpfs, which is not durable | 943, 1,231, 982 |
+
+Neither a free sync nor all prototypes double the rate, and the goal needs a factor of 2.2 even on the faster machine.

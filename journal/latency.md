@@ -41,9 +41,8 @@ through gRPC. The other cost is the sync, which is far slower than the 160 µs o
 | Zeroed space, as in a recycled segment | 261 µs | 323 µs |
 | Zeroed, with `O_DSYNC` | 232 µs | 390 µs |
 
-Zeroing ahead would save 4% of a commit and double the log's writes, so it was not built. Crossings and the sync alone
-take 0.98 ms of a one-shot commit, and about 1.25 ms of an interactive one. The targets would need polling threads that
-keep cores busy, or a client protocol other than gRPC. Neither was tried.
+Crossings and the sync alone take 0.98 ms of a one-shot commit, and about 1.25 ms of an interactive one.
+[The last section](#polling-another-protocol-and-fewer-hand-offs) has the attempts to shorten both.
 
 ## Close records
 
@@ -86,7 +85,7 @@ an overflow. That error describes the latest committed value, but is not ordered
 record, a new leader could not tell which one had been acknowledged. If the leader guessed it, the commit would be durable
 before the guess proved too low.
 
-## Result
+## Result of those changes
 
 `plimsoll bench --rate 200 --duration 8s --warm-up 2s --scale 0.01` on the idle machine, p50 in ms, three runs, before
 the overlapping fetches. The targets are missed. The starting figures had provisional reads, which saved a round trip.
@@ -97,3 +96,50 @@ the overlapping fetches. The targets are missed. The starting figures had provis
 | Across shards, from 3.1 | 2.40, 2.42, 2.21 | 2.26, 2.30, 2.06 | about 2.6 |
 
 At 150,000 commits/s the same build had an unchanged CPU cost, and a p50 of 23 ms against 20 with provisional reads.
+
+## Polling, another protocol and fewer hand-offs
+
+**Method.** The virtual machine was slower by then: with nothing else running, one build had a one-shard p50 between 2.5
+and 3.0 ms from run to run, which hid every small gain. A temporary build therefore held all prototypes, and every process
+switched between them by the wall clock every 500 ms. The generator discarded the first 130 ms of each period. The rate
+was 197 and not 200, at which the starts keep a fixed phase to the close rounds. Each figure is the median of about 420
+one-shard or 230 cross-shard commits in one of three runs of a minute, in ms. Differences below 0.15 ms are noise.
+
+The slower figures are no regression. In runs without steal time, the build of the result above had 2.21 ms, the build before
+these prototypes 2.24 and the final one 2.18. With 1 to 5 cores of steal time, all three had 3.7 to 6.7 ms.
+
+| Change, by itself | Commit | One shard | Across shards | Kept |
+|---|---|---|---|---|
+| None | | 2.97, 2.74, 2.76 | 3.19, 2.85, 3.07 | |
+| **Zero new log space ahead** | `8a55b45` | 2.81, 2.56, 2.61 | 2.86, 2.54, 2.79 | Yes |
+| That, and `RWF_DSYNC` in place of `fdatasync` | `be686b2` | 2.53, 2.68 | 2.69, 2.86 | No gain |
+| Close every 80 ms instead of 20 | `5f20eb6` | 2.88, 2.76, 2.68 | 2.90, 3.11, 3.00 | No gain, and 40 ms more lag |
+| The actor writes to the peer's socket itself | `f852089` | 2.87, 2.72, 2.75 | 2.99, 2.98, 3.29 | No gain |
+| The socket's reader or the log's writer runs the idle actor | `6a9036b` | 2.87, 2.82, 2.83 | 3.13, 3.08, 3.36 | No gain |
+| Plain frames instead of gRPC, written without a sending goroutine | `d423d92` | 2.52, 2.47, 2.49 | 2.79, 2.63, 2.82 | No |
+| Only those direct writes, on gRPC | The same, without its check of the stream type | 2.74, 2.77 | 2.99, 3.15 | No gain |
+| A reader polls its socket for 1 ms after each message | `9234ebd` | 2.55, 2.97 | 2.69, 3.56 | No clear gain |
+| One idle thread per process polls for 0.5 ms | `112ffd5` | 2.50, 2.63, 2.72 | 2.79, 2.75, 2.98 | No |
+| Two idle threads per process poll all the time | `112ffd5` | 2.12, 1.91, 2.62 | 2.59, 2.24, 3.90 | No |
+| Together: zeros, 80 ms, both hand-offs, plain frames, two polling threads | | 1.69, 1.52, 1.95 | 1.92, 1.70, 2.71 | No |
+
+**Everything together saves 29 to 45% on one shard, and still misses both targets.** The same share of the earlier
+1.9 ms would leave 1.05 to 1.35 ms. A read alone fell from 1.0 to 0.44 ms. What remains is mostly the replicated sync: with
+the data on tmpfs and no prototype, a single run had 1.78 ms against 2.48.
+
+- **Polling** needs a patched Go scheduler, because a goroutine cannot poll the runtime's sockets or keep a hand-off from
+  waking a thread. Constant polling took 16 cores in place of 3 to 5, and lost its gain in the third run. The bounded form
+  cost 1.2 cores in the client and the primary for 1 to 16%. Polling in the reader needs no patch, but the goroutine that
+  it wakes still has to wait for another thread.
+- **Plain frames** save 10 to 15%, or 0.13 to 0.22 ms per round trip. gRPC has to stay for other languages and for proxies, so
+  that would be a second public protocol with its own TLS, authentication, limits and shutdown. The prototype has none of them.
+- **Hand-offs.** The guess was 40 µs per crossing. Removing them gained nothing measurable, and would let a full socket block
+  an actor, or a slow batch block the heartbeats.
+- **Waking a halted CPU** was the next guess. Threads of idle priority that kept all 32 CPUs busy gave 2.22 ms against 2.48 in
+  single runs, which is within the spread. So did `--node-cores 2`, `--node-workers 1` and a warm-up of 10 s.
+- **Zeroing** was rejected earlier for doubling the log's writes. It now happens only below 10 MB/s, in pieces of 256 KiB that
+  go with a frame. Zeroing a whole segment at once (`be686b2`) would occupy the disk for 64 MiB. The gain is 5 to 7% on one shard and
+  9 to 11% across shards, and only until the log has filled its retention budget: recycled segments always had it.
+- **Skipping the epoch fetch** was not built. It would not move the one-shard median, because 85% of those transactions are
+  interactive, and their fetch already runs beside the leader's confirmation. A one-shot commit has no proof of a current
+  epoch without a clock: see the cycle in [bound reads](bound-reads.md).
