@@ -104,7 +104,7 @@ consecutive stages of one unverified run.
 At 700,000 the overload stayed local: a window refused 170,000 attempts a second, and the lag's p99 stayed at 1.3 s. No worker
 was above 73% then, so almost nothing was shed. One machine was losing 35 to 40% of its time to its host, which also delays its network, and the load does not measure that.
 
-The verified run is at the limit. For 40 s the median node's busiest worker was at 45-68%, and up to 23 leaderships moved per
+The verified run is at the limit. For 40 s the median node's busiest worker was mostly at 50-68%, and up to 23 leaderships moved per
 second. The lag stayed above a second, so admission slowed many shards, and 2 s had half the rate. It recovered without a drop in the load.
 Whether fewer moves would have done better is not known.
 

@@ -47,7 +47,29 @@ Even 10,000 commits/s have a median of 17 ms and a p99 of 43 ms there. So the ta
 network, and no constant fixes it. The profile is flat: system calls are 12%, and no function of ours is above 2%.
 
 With one primary down, the last round's 90 s run had a p99 of 80 ms, and this round's two runs of 5 minutes had 172
-and 179. They include compactions, and reads now cost a round trip more, but the machines also differ. I did not separate these.
+and 179. They include compactions, and reads now cost a round trip more, but the machines also differ.
+
+A later comparison ran that round's `18a44bf` and `0d0db98` alternately on one set of machines, all up. The figures
+are medians of about 23 per-second values:
+
+| Version | p50 | p99 |
+|---|---|---|
+| `18a44bf` | 43, 32, 33 ms | 79, 81, 83 ms |
+| `0d0db98` | 36, 32, 33 ms | 109, 95, 97 ms |
+
+So the tail did regress, by about a fifth and not by half. The machines explain more: the same figure was 65 ms on the next set.
+I did not find the cause. There, three suspects were switched every 4 s within one run, and none helped:
+
+| Setting | Median p99 of about 20 seconds |
+|---|---|
+| Default | 77 ms |
+| The nodes' ticks and close records out of phase | 83 ms |
+| Reads of pending writes, as in `18a44bf` | 90 ms |
+| No write limits | 84 ms |
+
+No round trip was removed. An interactive transaction needs the client's two, a leadership confirmation and a replication.
+The one candidate, reporting a conflict before its refusal is replicated, would weaken C3 for part of the 0.3-0.5% of
+transactions that retry, and was not built. The final runs of 5 minutes had a p99 of 75 ms with all machines up, and 186 ms with one down.
 
 The hottest shipment is rewritten 69 times a second. At these latencies a locked row takes about 40, so its queue
 causes the few hundred misses a minute of an otherwise healthy run.
@@ -94,11 +116,5 @@ but the rate did not visibly rise. The rest is flat: map lookups, and growing sl
 The collapse feeds itself. A prepare is resent after 200 ms and queried after 300 ms, which adds to the slow shard's
 work. Its undecided prepares hold the watermark back, so admission slows every shard. The mean rate then stays near half of the offered one.
 
-What would lift the limit, none of it built:
-
-| Idea | Effect |
-|---|---|
-| One record and one lock for all `Add`s to a key in a batch | Less work per prepare, but each still needs its own outcome |
-| The application splits a hot account into several keys | Removes the limit, but changes the workload |
-| Resend and query timeouts that follow a shard's latency | An overload would stay local instead of collapsing |
-| No shards on the control nodes of a large site | Their packets would no longer delay commits |
+[A later entry](hot-shard.md) ends the collapse, and reaches 997,500 commits/s. An application can also split a hot
+account into several keys, but that changes the workload.
