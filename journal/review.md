@@ -79,3 +79,32 @@ was real, but was found and fixed independently before the review got to it.
 - No protocol package imports a package of the process or of the commands, except `control`, which reads the
   configuration for the initial state. No file exceeds 500 lines.
 - An execution trace of 26 MB had been committed by accident, and was removed.
+
+## Second review
+
+Another reviewer, also a model that had written none of the code, read every change from `afd58d2` to `8cdd46d`: granted terms, the
+wait for a majority after a promotion, paused close records, prepare windows, leader shedding, the hash tables and locks, the memory
+limit, partial copies, and the lookups that bypass Pebble. It found no wrong answer and no loss.
+
+**One bug.** A full copy was meant to resume after an interruption, but a standby's first copy did not. Its shard checkpoints
+metadata at timestamp zero once a minute, and not during a copy. After a long copy, such a checkpoint was therefore due as soon
+as the copy was interrupted, and it deleted the pieces. The existing test used a wiped node, whose stale base never checkpoints, and so did the first
+attempt at a reproduction. An empty checkpoint now keeps the pieces (`TestFirstCopyOfStandbyContinuesAfterLongInterruption`).
+
+| Suspicion | Why it does not happen |
+|---|---|
+| All leaders pause their close records, and nothing moves the cut again. | A paused shard has closed 128 timestamps above the cut, so the standby's return moves it. |
+| A rollback overwrites the segments that a background index build reads. | It replaces them by copies. |
+| Zeroing ahead ends at an unaligned capacity, and direct I/O fails. | The default segment size is rounded to blocks, and nothing else sets it. |
+| A direct lookup picks the wrong block or L0 table. | Separators are below the next block's first key, and L0's sublevels follow its listed order. A temporary test agreed with a model in 2.5 million lookups of binary keys, with deletes, compactions and open views. |
+| A shallow snapshot misses the keys of a concurrent batch. | That batch drops the snapshot before any view includes it. |
+
+Left as it is:
+
+- A partial copy did not raise the format version. An earlier binary would read its hidden rows, but none was released.
+- During a change of members, the wait after a promotion counts a shard's present voters, not the site's replica count.
+  That is what lets `site set-replicas` end the wait.
+
+Two changes to the simulator's own steps got their second reading. It waits for unanswered operator requests before a deferred disk
+loss, and that wait fails after the usual timeout. It releases the clients' abandoned snapshots after a refused final snapshot; a pin
+that a node has leaked is not among them, and unequal replicas still fail at once. The relaxed checks for `rejoin --lost` apply only when a shard was destroyed.
