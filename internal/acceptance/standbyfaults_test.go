@@ -85,15 +85,31 @@ func (r *run) restoreDiskBetweenReforms() {
 	r.startNodes(node)
 }
 
-// loseDiskAfterPromotion promotes a standby whose followers may still lack a base. The
-// commits that it then acknowledges must survive the loss of a disk (P1).
+// loseDiskAfterPromotion promotes a standby whose followers may still lack a base. No shard may
+// then have a single voter (P1). It can lose a disk and stay available once it has all three.
 func (r *run) loseDiskAfterPromotion() {
 	r.setReplicaCount(r.standby, 3)
 	r.reformStandby(1)
 	oldNodes := r.listNodes(r.primary)
 	r.requireNoError(r.cluster.Kill(oldNodes...))
 	r.promoteStandby(false)
+	promoted, err := r.fetchSiteStatus(r.primary)
+	r.requireNoError(err)
+	for index, shard := range promoted.Shards {
+		if len(shard.Voters) == 1 {
+			r.t.Errorf("P1: after the promotion, shard %d has the replicas %+v, expected at least 2 voters", index, shard)
+		}
+	}
 	r.waitForCommits()
+	r.waitUntil("every shard has three current voters", func() error {
+		status, err := r.fetchSiteStatus(r.primary)
+		for _, shard := range status.Shards {
+			if len(shard.Synchronized) != 3 || len(shard.Voters) != 3 || len(shard.Learners) > 0 {
+				return fmt.Errorf("a shard has the replicas %+v", shard)
+			}
+		}
+		return err
+	})
 	node := r.shuffleNodes(r.primary)[0]
 	r.requireNoError(r.cluster.Kill(node))
 	r.emptyDisk(node)

@@ -288,3 +288,16 @@ func TestIsInHistory(t *testing.T) {
 		}
 	}
 }
+
+// The shard cannot re-form without the primary, so the promotion would never end.
+func TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable(t *testing.T) {
+	east, west := newSites(t)
+	east.dropsInbound, west.dropsInbound, west.isShardStalled = true, true, true
+	east.runBoth(LinkTimeout)
+	west.start(promote)
+	east.runBoth(roleChangeTimeout - time.Second)
+	west.requireRole(wire.Role_ROLE_FENCED_STANDBY)
+	east.runBoth(2 * time.Second)
+	west.requireResult(pb.Procedure_FAILED)
+	west.requireRole(standbyRole)
+}

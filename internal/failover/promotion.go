@@ -19,6 +19,9 @@ const (
 	// wallTimeMargin widens the start of a loss window, because the clocks of
 	// the primary's nodes differ.
 	wallTimeMargin = 250 * time.Millisecond
+	// roleChangeTimeout bounds the wait for a standby shard that may have lost its majority.
+	// Without the primary it cannot re-form, and the fenced standby serves nothing.
+	roleChangeTimeout = 30 * time.Second
 )
 
 func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
@@ -95,6 +98,10 @@ func (t *transition) advancePromotion() {
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
 		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.Complete >= t.Shards.LastCommit) {
 			t.completePromotion()
+		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= roleChangeTimeout {
+			t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
+				t.Shards.PendingCount, t.state.Site, roleChangeTimeout, t.Shards.FirstPending)
+			t.setRole(wire.Role_ROLE_STANDBY)
 		}
 	}
 }
