@@ -199,3 +199,4 @@ checker's own attempts had reached the limit of 32 snapshots. It was one snapsho
 
 Seeds 200,001 to 221,000 all pass on commit `75fada6`, and 2,500 seeds with destroyed shards on `df652be`. The bugs of
 [re-formed groups](reforming.md) needed a script with several overlapping disk losses, which the ordinary seeds defer.
+On commit `e6b368e`, seeds 1 to 20,000 and 300,001 to 304,000 all pass.
