@@ -84,7 +84,8 @@ was real, but was found and fixed independently before the review got to it.
 
 Another reviewer, also a model that had written none of the code, read every change from `afd58d2` to `8cdd46d`: granted terms, the
 wait for a majority after a promotion, paused close records, prepare windows, leader shedding, the hash tables and locks, the memory
-limit, partial copies, and the lookups that bypass Pebble. It found no wrong answer and no loss.
+limit, partial copies, and the lookups that bypass Pebble. It found no wrong answer and no loss. It missed that a promotion could
+hang once re-forming needed the primary, which the [long runs](acceptance-test.md#second-check) then showed.
 
 **One bug.** A full copy was meant to resume after an interruption, but a standby's first copy did not. Its shard checkpoints
 metadata at timestamp zero once a minute, and not during a copy. After a long copy, such a checkpoint was therefore due as soon
