@@ -95,10 +95,15 @@ A second reviewer, also a model, added four faults for the newer promises: `long
 |---|---|---|
 | **`promote --force` never returned**, and the fenced standby served nothing (`failover-damaged-standby`, 1 run). | A shard with two replicas had lost one, so its leader could not commit the new role. It used to re-form, which failed the promotion. Re-forming now needs the primary, and the link was cut. | The promotion fails after 30 s. `TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable` covers that; no later long run reached the timeout. |
 | A promoted shard had no leader after a disk loss (`failover-then-disk`, 8 runs). | The new fault was wrong. The promotion ends at two current voters of three, and losing one of those is the loss of a majority. | The guarantees now say so. The fault checks that no shard has a single voter, and empties the disk once there are three. |
-| A rejoin moved more than P9's check allows (seed 4004: 16 shards, TLS). | Not established. The old primary was alive behind a cut link, and most missed bytes were lost commits, which cross the link in both directions. | **Open.** The limit is unchanged. |
+| A rejoin moved more than P9's check allows (seed 4004: 16 shards, TLS). | Overhead that does not follow the missed bytes; see below. | **Open.** The limit is unchanged. |
 
 The last is no regression. Ten such failovers with that seed's deployment moved 0.63 to 1.08 times the limit on `afd58d2`, and 0.62 to 1.07
 times on `8cdd46d`. The worst rejoin of the long runs moved 1.17 MB for 0.30 MB missed, 1.27 times the limit. A copy would be 12 MB.
+
+A temporary build then logged every message that crossed the link in seven such rejoins of 0.8 to 1.7 MB. The new primary's change
+batches and the fetched lost commits were only 34-45% of the link's bytes. Another 0.3-0.8 MB were not message bodies at all, so
+they are framing, TLS and reconnections. Where the old primary had stayed alive behind the cut, the restored link also delivered what had been
+queued: 130-260 KB of its obsolete change batches, and over 100 KB more of beacons and acknowledgments than elsewhere. Neither is reduced yet.
 
 On `554805c`, 39 of the 40 runs of `-run RandomFaults -parallel 14 -seeds 40 -first-seed 4000` passed, at load averages of up to 210 on 32 cores.
 Seed 4004 failed that byte limit again, and nothing else. Simulator seeds 1 to 1,000 passed. `scripts/break-rules.sh` caught 26 of 26 on `8cdd46d`.

@@ -107,6 +107,9 @@ Single verified runs with 1 GiB of log. Stalls begin at about 450-500 MB/s, alth
 | 110,000 | 300 s | 340 MB/s, and about 490 once compactions run | 257 ms; 25-40 ms in the seconds before them | 0.002% |
 | 130,000 | 300 s | 400 MB/s, and 550 or more with compactions | over 5 s | 2.0% |
 
+The final code met 100,000 for 300 s with a p99 of 30 ms, and 150,000 for 60 s in two of three runs. In the third, a stall
+outlasted the pacer's 12 s, the device then took 15-50 ms per write at 360-500 MB/s, and 2% of the transactions missed.
+
 The runs at 170,000, 190,000 and 110,000 came after 80 GB of the machine's memory had been touched once, to rule out that the
 host backs new page cache too slowly. The stalls remained.
 
