@@ -101,7 +101,7 @@ The last is no regression. Ten such failovers with that seed's deployment moved 
 times on `8cdd46d`. The worst rejoin of the long runs moved 1.17 MB for 0.30 MB missed, 1.27 times the limit. A copy would be 12 MB.
 
 A temporary build then logged every message that crossed the link in seven such rejoins of 0.8 to 1.7 MB. The new primary's change
-batches and the fetched lost commits were only 34-45% of the link's bytes. Another 0.3-0.8 MB were not message bodies at all, so
+batches and the fetched lost commits were only 34-44% of the link's bytes. Another 0.3-0.8 MB were not message bodies at all, so
 they are framing, TLS and reconnections. Where the old primary had stayed alive behind the cut, the restored link also delivered what had been
 queued: 130-260 KB of its obsolete change batches, and over 100 KB more of beacons and acknowledgments than elsewhere. Neither is reduced yet.
 
