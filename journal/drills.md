@@ -170,3 +170,10 @@ repeated a refused `switchover`, one of them also `verify`. Both made a test eas
 form each passed 6 of 6 runs on an otherwise idle machine. A machine that stalls for seconds can still fail them: the
 promotion then ends after the old primary has stopped writing, or the lag is above the 1 s that a switchover allows.
 A switchover that waits out a brief lag is not built.
+
+## The watermark as a measure of P3
+
+The drills take a watermark above a fresh timestamp as proof that no earlier transaction is in doubt. Since leaders
+[pause unused close records](memory-and-disk-bounds.md), the watermark also stops some seconds after the link is cut. `switchover-broken-link`
+measures 7 s after the cut, now that a switchover waits before it refuses, and hung in one of five runs of the suite. The
+measurement now opens a snapshot after 1 s, which asks for a close record. That second counts against the unchanged limit of 5 s.

@@ -1,10 +1,12 @@
 package drill
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bench"
 	"github.com/jinhai-freight/plimsoll/internal/checker"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -15,6 +17,8 @@ const (
 	valueCompressionRatio = 2
 	// maxTransferRatio is the target for transferred_bytes over missed_bytes.
 	maxTransferRatio = 2
+	// closeRequestInterval is longer than most resolutions, so that those run undisturbed.
+	closeRequestInterval = time.Second
 )
 
 // recordCatchUp records a catch-up that has just ended. It began when
@@ -38,11 +42,31 @@ func (t *trial) recordCatchUp(bytesBefore int64, share float64, transferredBytes
 // observer reports it, passes a timestamp only when no earlier vote is in doubt.
 func (t *trial) measureResolution(start time.Duration, observer kv.NodeID) {
 	timestamp := uint64(t.fetchTimestamp())
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	go requestCloseRecords(ctx, t.database)
 	t.waitForStatus(observer, "the watermark to pass the prepared transactions", func(status *pb.SiteStatus) bool { return status.Watermark >= timestamp })
 	resolution := checker.Interval{Start: start, End: t.getTime()}
 	t.resolutions = append(t.resolutions, resolution)
 	raiseFigure(&t.report.InDoubtResolutionMs, new(toMilliseconds(resolution.End-start)))
 	t.logf("no earlier transaction is in doubt after %v", (resolution.End - start).Round(time.Millisecond))
+}
+
+// requestCloseRecords opens snapshots until one succeeds or ctx ends. While the standby's cut stands
+// still, leaders close timestamps only on request, and the watermark would stop with nothing in doubt.
+// A close record cannot raise the watermark past an undecided vote.
+func requestCloseRecords(ctx context.Context, database *client.Client) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(closeRequestInterval):
+		}
+		if snapshot, err := database.OpenSnapshot(ctx, client.SnapshotOptions{}); err == nil {
+			_ = snapshot.Close() // A snapshot that is not released expires.
+			return
+		}
+	}
 }
 
 // recordRecovery records how long after faultOffset, a time of t.load, the commit
