@@ -186,6 +186,16 @@ The count fits too: the scan was still reading for 4 s, in which the next run ma
 For 70%, a node's process would have to take about 71 µs per commit instead of 97. The system call of a disk read costs 11 µs per commit on
 these machines (about 48 µs per read), and compactions 6 more than in memory. That leaves nothing for the rest of a lookup.
 
+## A fully verified repeat
+
+Commit e6b368e, on new machines and with a fresh deployment for each run, committed 26,425 a second in memory and 15,000 with 20 GB per node,
+or 57%. The verifier read all 125 million rows undisturbed and found no violation. The 57% is no gain over the 52%: the warm-up
+was 560 s instead of 20 minutes, so compactions wrote 950 B per commit instead of 1,360 B, and their debt was still growing.
+The rate was about 21,000 in the first 200 s, then 16,000 to 17,000, and 9,300 in the last 30 s of the window. In those 30 s, table writes
+and disk reads fell too, and one primary stayed saturated while the other two were over 20% idle. I took no profile, and do not know the cause.
+
+The profiles behind the 52% row gave, in memory and large, 54 and 97 µs per commit. Lookups in the base took 7 and 32 µs of that, and compactions 5 and 11 µs.
+
 ## Other things that depended on the size
 
 | What | Effect at 94 GB | Change |
