@@ -51,9 +51,9 @@ run of the new code had 463. One `pause-node` and one `partition-node` had 557 a
 ## 2. Less work per prepare
 
 `go test ./internal/shard -run '^$' -bench HotAccount -benchtime 1000x` times three replicas and the standby together.
-The profile was cache misses. Each row adds to the one above, in two sessions of three alternating runs on an idle machine:
+The profile was cache misses. Each row adds to the one above, in two series of three alternating runs on an idle machine:
 
-| Change | µs per `Add` | In the second session |
+| Change | µs per `Add` | In the second series |
 |---|---|---|
 | Before | 9.9, 9.0, 9.5 | 11.5, 11.6, 10.6 |
 | A holder keeps its linked holds, so a release needs no lookup or search | 9.0, 8.7, 9.3 | |
