@@ -94,7 +94,7 @@ A second reviewer, also a model, added four faults for the newer promises: `long
 | Observation | Cause | Action |
 |---|---|---|
 | **`promote --force` never returned**, and the fenced standby served nothing (`failover-damaged-standby`, 1 run). | A shard with two replicas had lost one, so its leader could not commit the new role. It used to re-form, which failed the promotion. Re-forming now needs the primary, and the link was cut. | The promotion fails after 30 s. `TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable` covers that; no later long run reached the timeout. |
-| A promoted shard had no leader after a disk loss (`failover-then-disk`, 8 runs). | The new fault was wrong. The promotion ends at two current voters of three, and losing one of those is the loss of a majority. | The guarantees now say so. The fault checks that no shard has a single voter, and empties the disk once there are three. |
+| A promoted shard had no leader after a disk loss (`failover-then-disk`, 8 runs). | The promotion ends at two current voters of three, and losing one of those is the loss of a majority. | The guarantees now say so. The fault checks that no shard has a single voter, and empties the disk once there are three. |
 | A rejoin moved more than P9's check allows (seed 4004: 16 shards, TLS). | Overhead that does not follow the missed bytes; see below. | **Open.** The limit is unchanged. |
 
 The last is no regression. Ten such failovers with that seed's deployment moved 0.63 to 1.08 times the limit on `afd58d2`, and 0.62 to 1.07
@@ -107,3 +107,6 @@ queued: 130-260 KB of its obsolete change batches, and over 100 KB more of beaco
 
 On `554805c`, 39 of the 40 runs of `-run RandomFaults -parallel 14 -seeds 40 -first-seed 4000` passed, at load averages of up to 210 on 32 cores.
 Seed 4004 failed that byte limit again, and nothing else. Simulator seeds 1 to 1,000 passed. `scripts/break-rules.sh` caught 26 of 26 on `8cdd46d`.
+
+Those 40 runs had the form of `failover-then-disk` that waits for the third voter. That avoids the failure instead of fixing it,
+so the wait is removed again. The fault can hang until a promoted site waits for its third voter, or does not need it.

@@ -86,7 +86,7 @@ func (r *run) restoreDiskBetweenReforms() {
 }
 
 // loseDiskAfterPromotion promotes a standby whose followers may still lack a base. No shard may
-// then have a single voter (P1). It can lose a disk and stay available once it has all three.
+// then have a single voter, and the site must survive the loss of a disk as soon as it commits (P1).
 func (r *run) loseDiskAfterPromotion() {
 	r.setReplicaCount(r.standby, 3)
 	r.reformStandby(1)
@@ -101,15 +101,6 @@ func (r *run) loseDiskAfterPromotion() {
 		}
 	}
 	r.waitForCommits()
-	r.waitUntil("every shard has three current voters", func() error {
-		status, err := r.fetchSiteStatus(r.primary)
-		for _, shard := range status.Shards {
-			if len(shard.Synchronized) != 3 || len(shard.Voters) != 3 || len(shard.Learners) > 0 {
-				return fmt.Errorf("a shard has the replicas %+v", shard)
-			}
-		}
-		return err
-	})
 	node := r.shuffleNodes(r.primary)[0]
 	r.requireNoError(r.cluster.Kill(node))
 	r.emptyDisk(node)
