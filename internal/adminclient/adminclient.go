@@ -76,9 +76,13 @@ func FetchStatus(ctx context.Context, config client.Config, endpoint string) Rep
 		return Reply{Endpoint: endpoint, Err: err}
 	}
 	defer connection.Close()
+	return connection.fetchStatus(ctx, endpoint)
+}
+
+func (c *Connection) fetchStatus(ctx context.Context, endpoint string) Reply {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	siteStatus, err := connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
+	siteStatus, err := c.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
 	if err != nil {
 		err = errors.New(summarizeError(err))
 	}
@@ -136,17 +140,32 @@ func (s SiteSelector) String() string {
 
 // ConnectToSite connects to a node of the selected site. It takes the first
 // available node that replies, so unreachable nodes add no delay; if there is
-// none, it takes the node with the best RankStatus.
+// none, it takes the node with the best RankStatus. It returns the connection that
+// carried the reply, because another would cost three round trips with TLS.
 func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelector) (*Connection, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	replies := make(chan Reply, len(config.Endpoints))
+	unused := make(map[string]*Connection)
+	defer func() {
+		for _, connection := range unused {
+			_ = connection.Close()
+		}
+	}()
 	for _, endpoint := range config.Endpoints {
-		go func() { replies <- FetchStatus(ctx, config, endpoint) }()
+		if unused[endpoint] != nil {
+			continue
+		}
+		connection, err := Dial(config, endpoint)
+		if err != nil {
+			return nil, err
+		}
+		unused[endpoint] = connection
+		go func() { replies <- connection.fetchStatus(ctx, endpoint) }()
 	}
 	var best Reply
 	var rejections []error
-	for range config.Endpoints {
+	for range len(unused) {
 		switch reply := <-replies; {
 		case reply.Err != nil:
 			rejections = append(rejections, fmt.Errorf("  %s: %w", reply.Endpoint, reply.Err))
@@ -163,9 +182,8 @@ func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelec
 	if best.Status == nil {
 		return nil, fmt.Errorf("no node of a %v replied:\n%w", selector, errors.Join(rejections...))
 	}
-	connection, err := Dial(config, best.Endpoint)
-	if err == nil {
-		connection.Status = best.Status
-	}
-	return connection, err
+	connection := unused[best.Endpoint]
+	delete(unused, best.Endpoint)
+	connection.Status = best.Status
+	return connection, nil
 }

@@ -41,6 +41,13 @@ func DescribeNodes(nodes []config.Node) []*plimsollv1.NodeDescription {
 func RunProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
 	onProgress func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
+	return RunProcedureVia(ctx, config, nil, site, request, onProgress)
+}
+
+// RunProcedureVia is like RunProcedure, but first tries connection, unless that is nil, and closes it.
+func RunProcedureVia(ctx context.Context, config client.Config, connection *Connection, site string,
+	request *plimsollv1.ProcedureRequest, onProgress func(*plimsollv1.Procedure),
+) (*plimsollv1.Procedure, error) {
 	if request.RequestId == 0 {
 		request = request.CloneVT()
 		request.RequestId = rand.Uint64() | 1
@@ -53,7 +60,16 @@ func RunProcedure(ctx context.Context, config client.Config, site string, reques
 		lastReport, lastMessage = time.Now(), procedure.Message
 	}
 	for {
-		procedure, err := followProcedure(ctx, config, site, request, report)
+		var procedure *plimsollv1.Procedure
+		var err error
+		if connection == nil {
+			connection, err = ConnectToSite(ctx, config, SiteSelector{Name: site})
+		}
+		if err == nil {
+			procedure, err = connection.followProcedure(ctx, request, report)
+			_ = connection.Close()
+			connection = nil
+		}
 		switch code := status.Code(err); {
 		case err == nil && procedure.State == plimsollv1.Procedure_FAILED:
 			return procedure, errors.New(procedure.Message)
@@ -68,20 +84,15 @@ func RunProcedure(ctx context.Context, config client.Config, site string, reques
 	}
 }
 
-// followProcedure sends request to one node, and reads its reports until the procedure has finished.
-func followProcedure(ctx context.Context, config client.Config, site string, request *plimsollv1.ProcedureRequest,
+// followProcedure sends request, and reads the node's reports until the procedure has finished.
+func (c *Connection) followProcedure(ctx context.Context, request *plimsollv1.ProcedureRequest,
 	report func(*plimsollv1.Procedure),
 ) (*plimsollv1.Procedure, error) {
-	connection, err := ConnectToSite(ctx, config, SiteSelector{Name: site})
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	watchdog := time.AfterFunc(reportTimeout, cancel)
 	defer watchdog.Stop()
-	stream, err := connection.RunProcedure(ctx, request)
+	stream, err := c.RunProcedure(ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,8 @@ func findSiteToPromote(ctx context.Context, p *procedureCommand, _ []string) (st
 	if p.site == "" {
 		// Unlike findSite, this does not wait for the nodes of a silent primary.
 		if connection, err := p.connectToSite(ctx, adminclient.SiteSelector{Role: pb.SiteRole_STANDBY}); err == nil {
-			return connection.Status.Site, connection.Close()
+			p.connection = connection
+			return connection.Status.Site, nil
 		}
 	}
 	isPromoted := func(site *pb.SiteStatus) bool {

@@ -26,6 +26,8 @@ type procedureCommand struct {
 	request *pb.ProcedureRequest
 	// site is the value of --site, if the command has that flag.
 	site string
+	// connection, which may be nil, is the one on which the site was found.
+	connection *adminclient.Connection
 	// onSuccess, which may be nil, reports more after a run that was not dry.
 	onSuccess func(context.Context)
 }
@@ -53,7 +55,7 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 		return err
 	}
 	var lastProgress time.Time
-	procedure, err := adminclient.RunProcedure(ctx, clientConfig, site, p.request, func(procedure *pb.Procedure) {
+	procedure, err := adminclient.RunProcedureVia(ctx, clientConfig, p.connection, site, p.request, func(procedure *pb.Procedure) {
 		if time.Since(lastProgress) >= progressInterval {
 			lastProgress = time.Now()
 			p.reportProgress("%s", procedure.Message)
