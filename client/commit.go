@@ -114,7 +114,7 @@ func (c *Client) findCoordinatorShard(request *pb.CommitRequest) int {
 // the reason in loss. It returns the commit timestamp, ErrUnavailable if the
 // attempt will never commit, or ErrOutcomeUnknown.
 func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *connection, loss *Error) (Timestamp, *Error) {
-	request := &pb.Request{Resolve: &pb.ResolveRequest{Request: stripValues(commit)}}
+	request := &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}
 	retries := retrier{client: c, unlimited: true, lastFailure: loss}
 	target := destination{shard: c.findCoordinatorShard(commit), excluded: failed}
 	for {
@@ -136,21 +136,4 @@ func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *
 			return 0, &Error{Kind: ErrOutcomeUnknown, Message: failure.Message, Cause: ctx.Err(), TransactionID: TransactionID(commit.TransactionId)}
 		}
 	}
-}
-
-// stripValues returns a copy of request with what identifies its participants.
-func stripValues(request *pb.CommitRequest) *pb.CommitRequest {
-	stripped := &pb.CommitRequest{
-		TransactionId: request.TransactionId,
-		ReadPoint:     request.ReadPoint,
-		ReadKeys:      request.ReadKeys,
-		ReadRanges:    request.ReadRanges,
-	}
-	for _, condition := range request.Conditions {
-		stripped.Conditions = append(stripped.Conditions, &pb.Condition{Kind: condition.Kind, Key: condition.Key})
-	}
-	for _, mutation := range request.Mutations {
-		stripped.Mutations = append(stripped.Mutations, &pb.Mutation{Kind: mutation.Kind, Key: mutation.Key})
-	}
-	return stripped
 }

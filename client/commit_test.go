@@ -102,8 +102,7 @@ func TestLostReplyIsResolvedAndNeverResent(t *testing.T) {
 			requireEqual(t, "commit count", len(commits), 1)
 			resolve := cluster.listRequests(isResolve)[0]
 			requireEqual(t, "resolving node ID", resolve.node.topology.NodeId, 2)
-			requireEqual(t, "resolved ID", resolve.Resolve.Request.TransactionId, commits[0].Commit.TransactionId)
-			requireEqual(t, "resolved key", resolve.Resolve.Request.Mutations[0].Key, findKeyOfShard(0))
+			requireEqual(t, "resolved request", resolve.Resolve.Request.String(), commits[0].Commit.String())
 		})
 	}
 }

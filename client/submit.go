@@ -34,10 +34,8 @@ type Handler interface {
 func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
 	s := &submission{client: c, handler: handler, call: call{ctx: ctx}}
 	s.call.submission = s
-	s.keys = s.keyStorage[:0]
 	if key != nil {
-		s.keys = append(s.keys, key...)
-		s.readKey = s.keys
+		s.readKey = append(s.keyStorage[:0], key...)
 	}
 	switch {
 	case ctx.Err() != nil || key != nil && checkKey(key) != nil:
@@ -63,11 +61,10 @@ type submission struct {
 	isCommitting bool
 	// binding belongs to the read's timestamp, unless it is nil.
 	binding *pb.LeaderBinding
-	// keys holds readKey and then, each with a length prefix, the keys of
-	// conditionCount conditions and of the mutations. Resolution needs them.
-	keys           []byte
-	conditionCount int
-	keyStorage     [160]byte
+	// encodedCommit is the request that was sent, which resolution repeats.
+	encodedCommit []byte
+	// keyStorage saves the allocation of a short readKey.
+	keyStorage [64]byte
 }
 
 // requestScratch is the memory in which a submission builds a request. Sharing
@@ -125,9 +122,9 @@ func (s *submission) sendCommit(value Value) {
 		return
 	}
 	s.isCommitting, s.result.Timeline, s.result.TransactionID = true, idPoint.Timeline, newTransactionID(idPoint.Timestamp)
-	s.retainKeys(writes)
 	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline), Binding: s.binding}
 	scratch.commit.TransactionId, scratch.commit.Priority = s.result.TransactionID[:], uint64(idPoint.Timestamp)
+	s.encodedCommit, _ = scratch.commit.MarshalVT() // The message has no field that can fail to encode.
 	scratch.request = pb.Request{Commit: &scratch.commit}
 	s.send(selected.conn, &scratch.request)
 }
@@ -182,7 +179,9 @@ func (s *submission) continueBlocking(failure *Error) {
 		// The ID's epoch is that of the attempt's priority.
 		id, _ := kv.DecodeTxnID(s.result.TransactionID[:])
 		state.recordPriority(Timestamp(id.Epoch().Timestamp()))
-		if s.result.CommitTimestamp, failure = state.settleFailure(ctx, s.rebuildRequest(), s.conn, failure); failure == nil {
+		request := &pb.CommitRequest{}
+		_ = request.UnmarshalVTUnsafe(s.encodedCommit) // It decodes what MarshalVT has returned.
+		if s.result.CommitTimestamp, failure = state.settleFailure(ctx, request, s.conn, failure); failure == nil {
 			s.finish(nil)
 			return
 		}
@@ -219,32 +218,4 @@ func (s *submission) listReadKeys() [][]byte {
 		return nil
 	}
 	return [][]byte{s.readKey}
-}
-
-func (s *submission) retainKeys(writes *OneShot) {
-	s.conditionCount = len(writes.conditions)
-	for _, condition := range writes.conditions {
-		s.keys = kv.AppendField(s.keys, condition.Key)
-	}
-	for _, mutation := range writes.mutations {
-		s.keys = kv.AppendField(s.keys, mutation.Key)
-	}
-}
-
-// rebuildRequest returns a request with the ID and the keys of the one that was
-// sent. That identifies the participants; the kinds are arbitrary.
-func (s *submission) rebuildRequest() *pb.CommitRequest {
-	request := &pb.CommitRequest{
-		TransactionId: s.result.TransactionID[:],
-		ReadPoint:     &pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(s.result.Timeline)},
-		ReadKeys:      s.listReadKeys(),
-	}
-	for key, rest, ok := kv.CutField(s.keys[len(s.readKey):]); ok; key, rest, ok = kv.CutField(rest) {
-		if len(request.Conditions) < s.conditionCount {
-			request.Conditions = append(request.Conditions, &pb.Condition{Kind: pb.Condition_ABSENT, Key: key})
-		} else {
-			request.Mutations = append(request.Mutations, &pb.Mutation{Kind: pb.Mutation_DELETE, Key: key})
-		}
-	}
-	return request
 }

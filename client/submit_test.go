@@ -62,7 +62,7 @@ func TestSubmitCommitsAtReadPoint(t *testing.T) {
 	}
 }
 
-func TestSubmitResolvesLostReplyWithAllKeys(t *testing.T) {
+func TestSubmitResolvesLostReplyWithWholeRequest(t *testing.T) {
 	for name, lose := range lossModes {
 		for _, key := range [][]byte{nil, []byte("source")} {
 			t.Run(name+"/"+string(key), func(t *testing.T) {
@@ -73,13 +73,7 @@ func TestSubmitResolvesLostReplyWithAllKeys(t *testing.T) {
 				requireEqual(t, "CommitTimestamp", result.CommitTimestamp, 77)
 				commits := cluster.listRequests(isCommit)
 				requireEqual(t, "commit count", len(commits), 1)
-				sent, resolved := commits[0].Commit, cluster.listRequests(isResolve)[0].Resolve.Request
-				requireEqual(t, "resolved ID", resolved.TransactionId, sent.TransactionId)
-				requireEqual(t, "resolved timeline", resolved.ReadPoint.Timeline, sent.ReadPoint.Timeline)
-				requireEqual(t, "resolved read keys", resolved.ReadKeys, sent.ReadKeys)
-				requireEqual(t, "other resolved keys",
-					[][]byte{resolved.Conditions[0].Key, resolved.Mutations[0].Key, resolved.Mutations[1].Key},
-					[][]byte{sent.Conditions[0].Key, sent.Mutations[0].Key, sent.Mutations[1].Key})
+				requireEqual(t, "resolved request", cluster.listRequests(isResolve)[0].Resolve.Request.String(), commits[0].Commit.String())
 			})
 		}
 	}

@@ -200,7 +200,8 @@ const (
 	Error_SNAPSHOT_EXPIRED Error_Code = 4
 	Error_LIMIT_EXCEEDED   Error_Code = 5
 	Error_OUTCOME_UNKNOWN  Error_Code = 6
-	// A malformed request, or an ADD on a non-integer or with an overflow.
+	// A malformed request, a transaction_id that a different request has used,
+	// or an ADD on a non-integer or with an overflow.
 	Error_INVALID_ARGUMENT Error_Code = 7
 	// No leader or no quorum for now. Retry, possibly on another node.
 	Error_UNAVAILABLE Error_Code = 8
@@ -1178,7 +1179,8 @@ type CommitRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 bytes, new for every attempt: the big-endian 48-bit epoch of a recent
 	// timestamp (timestamp >> 16), then 80 unique bits. If empty, the server
-	// assigns one, and a lost reply cannot be resolved.
+	// assigns one, and a lost reply cannot be resolved. A different request with
+	// the same ID is another transaction, and fails if the two share a shard.
 	TransactionId []byte `protobuf:"bytes,1,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The read point of read_keys and read_ranges. A one-shot transaction leaves
 	// the timestamp zero.
@@ -1329,8 +1331,8 @@ func (x *CommitResponse) GetCommitTimestamp() uint64 {
 
 type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The request whose reply was lost. Only transaction_id, the timeline, keys
-	// and ranges are used, so values may be omitted.
+	// The request whose reply was lost, exactly as it was sent, values included.
+	// INVALID_ARGUMENT reports that a different request holds its transaction_id.
 	Request       *CommitRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

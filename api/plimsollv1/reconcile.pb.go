@@ -77,7 +77,8 @@ func (LostTransaction_State) EnumDescriptor() ([]byte, []int) {
 // committed on an abandoned timeline and is not part of the current one.
 type LostTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The commit timestamp in decimal, a hyphen, and the transaction ID in hexadecimal.
+	// The commit timestamp in decimal, then the transaction ID and a hash of its
+	// request in hexadecimal, separated by hyphens.
 	Id              string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	TransactionId   []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Timeline        uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`

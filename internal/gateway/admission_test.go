@@ -19,12 +19,12 @@ func (h *harness) confirmNewestEpoch() {
 func TestCommitThatIgnoresLagIsAdmittedAndAcknowledged(t *testing.T) {
 	h := newHarness(t, withStandbySite)
 	h.advance(2 * firstMeasurementTimeout)
-	id, request := h.newCommit(0)
+	key, request := h.newCommit(0)
 	var response *pb.Response
 	h.gateway.Submit(h.gateway.NewCall(request, SinkFunc(func(reply *pb.Response) { response = reply }), CallOptions{IgnoresLag: true}))
 	h.env.Flush(h.gateway)
 	h.answerEpochFetch()
-	h.deliverVote(id, 0, committed, uint64(h.epoch.Timestamp())+1)
+	h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp())+1)
 	requireEqual(t, "acknowledged", response.GetCommit() != nil, true)
 }
 
@@ -38,7 +38,7 @@ func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 
 	h.confirmNewestEpoch()
 	h.advance(7500 * time.Millisecond)
-	id, request := h.newCommit(0)
+	key, request := h.newCommit(0)
 	admitted := h.submit(request)
 	h.advance(time.Second)
 	_, refused := h.newCommit(0)
@@ -47,7 +47,7 @@ func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 
 	h.advance(1600 * time.Millisecond)
 	resolved := h.submit(newResolve(request))
-	h.deliverVote(id, 0, committed, uint64(h.epoch.Timestamp())+1)
+	h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp())+1)
 	h.requirePending(admitted)
 	h.requirePending(resolved)
 	h.confirmNewestEpoch()
@@ -56,19 +56,19 @@ func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 
 func TestCommitWaitsForFirstMeasurement(t *testing.T) {
 	h := newHarness(t, withStandbySite)
-	id, request := h.newCommit(0)
+	key, request := h.newCommit(0)
 	result := h.submit(request)
 	h.advance(firstMeasurementTimeout / 2)
 	h.confirmNewestEpoch()
-	h.deliverVote(id, 0, committed, 9)
+	h.deliverVote(key, 0, committed, 9)
 	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
 }
 
 func TestLiftedLimitAdmitsWithoutMeasurement(t *testing.T) {
 	h := newHarness(t, withStandbySite, func(_ *Config, site *wire.SiteState) { site.LimitLiftedReason = "suspended" })
-	id, request := h.newCommit(0)
+	key, request := h.newCommit(0)
 	result := h.submit(request)
-	h.deliverVote(id, 0, committed, 9)
+	h.deliverVote(key, 0, committed, 9)
 	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)
 }
 
@@ -89,7 +89,7 @@ func TestSlowShardIsThrottledAlone(t *testing.T) {
 		}
 		for _, prepare := range actortest.Take[*wire.Prepare](h.env) {
 			admittedCounts[prepare.Message.Shard]++
-			h.deliverVote(prepare.Message.TxnID(), prepare.Message.Shard, committed, prepare.Message.StartTimestamp+1)
+			h.deliverVote(getTransactionKey(prepare.Message), prepare.Message.Shard, committed, prepare.Message.StartTimestamp+1)
 			if prepare.Message.Shard == 0 {
 				backlog = append(backlog, prepare.Message.StartTimestamp)
 			}
@@ -113,7 +113,7 @@ func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 	const capacityPerTick, tickCount = 100, 400
 	h := newHarness(t)
 	var queue []*wire.Prepare
-	seen := map[kv.TxnID]bool{}
+	seen := map[transactionKey]bool{}
 	for range tickCount {
 		for range 3 * capacityPerTick {
 			_, request := h.newCommit(0)
@@ -122,12 +122,12 @@ func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 		h.answerEpochFetch()
 		h.advance(actor.TickInterval)
 		for _, prepare := range actortest.Take[*wire.Prepare](h.env) {
-			if id := prepare.Message.TxnID(); !seen[id] {
-				seen[id], queue = true, append(queue, prepare.Message)
+			if key := getTransactionKey(prepare.Message); !seen[key] {
+				seen[key], queue = true, append(queue, prepare.Message)
 			}
 		}
 		for count := 0; count < capacityPerTick && len(queue) > 0; count, queue = count+1, queue[1:] {
-			h.deliverVote(queue[0].TxnID(), 0, committed, 1)
+			h.deliverVote(getTransactionKey(queue[0]), 0, committed, 1)
 		}
 	}
 	commitCount := h.gateway.stats.OneShardCommitCount.Load()
@@ -140,8 +140,8 @@ func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 func TestSlowDisksDoNotCollapseCallLimit(t *testing.T) {
 	const commitsPerTick, healthyTickCount, slowTickCount, delayTickCount = 400, 200, 300, 15
 	h := newHarness(t)
-	dueVotes := map[int][]kv.TxnID{}
-	seen := map[kv.TxnID]bool{}
+	dueVotes := map[int][]transactionKey{}
+	seen := map[transactionKey]bool{}
 	for tick := range healthyTickCount + slowTickCount {
 		for range commitsPerTick {
 			_, request := h.newCommit(0)
@@ -154,12 +154,12 @@ func TestSlowDisksDoNotCollapseCallLimit(t *testing.T) {
 			if tick >= healthyTickCount {
 				dueTick += delayTickCount/2 + (tick+index)%delayTickCount
 			}
-			if id := prepare.Message.TxnID(); !seen[id] {
-				seen[id], dueVotes[dueTick] = true, append(dueVotes[dueTick], id)
+			if key := getTransactionKey(prepare.Message); !seen[key] {
+				seen[key], dueVotes[dueTick] = true, append(dueVotes[dueTick], key)
 			}
 		}
-		for _, id := range dueVotes[tick] {
-			h.deliverVote(id, 0, committed, 1)
+		for _, key := range dueVotes[tick] {
+			h.deliverVote(key, 0, committed, 1)
 		}
 	}
 	slowCommitCount := h.gateway.stats.OneShardCommitCount.Load() - commitsPerTick*healthyTickCount

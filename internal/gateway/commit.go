@@ -48,15 +48,13 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	if !commit.hasID {
 		t.id = g.newTxnID(call.timestamp.Epoch())
 	}
-	switch running := g.transactions[t.id]; {
+	switch running := g.transactions[t.transactionKey]; {
 	case t.id.Epoch() > call.timestamp.Epoch():
 		g.finishCall(call, newError(pb.Error_SNAPSHOT_EXPIRED, "this timeline has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case len(t.participants) == 0:
 		commit.result.CommitTimestamp = uint64(call.timestamp)
 		call.response.Commit = &commit.result
 		g.finishCall(call, nil)
-	case running != nil && !running.hasSameParticipants(t):
-		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "transaction_id %v is in use by a transaction with other keys", t.id))
 	case running != nil:
 		running.addWaiter(call)
 	case commit.hasID && t.id.Epoch() < g.epochs.expired:
@@ -99,13 +97,13 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 			g.heldCalls.schedule(&call.timeoutLink, call, g.env.Now())
 		}
 	}
-	t.timeline, t.mayDecide, t.prepareTime = g.getTimeline(), true, g.env.Now()
+	t.timeline, t.prepareTime = g.getTimeline(), g.env.Now()
 	t.addWaiter(call)
-	g.transactions[t.id] = t
+	g.transactions[t.transactionKey] = t
 	g.preparing.schedule(&t.link, t, g.env.Now())
 	for index := range commit.prepares {
 		prepare := &commit.prepares[index]
-		prepare.IdHigh, prepare.IdLow, prepare.Timeline = t.id.High, t.id.Low, t.timeline
+		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint, prepare.Timeline = t.id.High, t.id.Low, uint64(t.fingerprint), t.timeline
 		prepare.StartTimestamp, prepare.Participants, prepare.Hold = uint64(call.timestamp), participants, t.isHeld
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
 		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
@@ -164,7 +162,7 @@ func (resolve *resolveOperation) start(g *Gateway, call *Call) {
 
 func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
 	t := &resolve.transaction
-	switch running := g.transactions[t.id]; {
+	switch running := g.transactions[t.transactionKey]; {
 	case resolve.commitTimestamp != 0:
 		resolve.acknowledge(g, call)
 	case t.id.Epoch() > g.epochs.newest && g.mayHaveLostCommits(call.readPoint.Timeline):
@@ -174,10 +172,8 @@ func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
 	case running == nil:
 		t.addWaiter(call)
 		g.startResolution(t, g.getTimeline())
-	case running.mayDecide || running.hasSameParticipants(t):
-		running.addWaiter(call)
 	default:
-		g.finishCall(call, newError(pb.Error_UNAVAILABLE, "transaction %v is being resolved with other keys", t.id))
+		running.addWaiter(call)
 	}
 }
 
@@ -190,6 +186,9 @@ func (resolve *resolveOperation) handleOutcome(g *Gateway, call *Call, result ou
 		g.finishCall(call, result.err)
 	case g.mayHaveLostCommits(call.readPoint.Timeline):
 		g.finishCall(call, newLostInFailoverError(call))
+	case result.isIDInUse:
+		// "Not committed" would mislead a caller that has altered the request that it sent.
+		g.finishCall(call, result.err)
 	default:
 		call.response.Resolve = &pb.ResolveResponse{}
 		g.finishCall(call, nil)

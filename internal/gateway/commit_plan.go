@@ -40,6 +40,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards))}
 	commit.transaction.setParticipants(shards)
 	commit.transaction.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
+	commit.transaction.fingerprint = computeFingerprint(request)
 	for index, shard := range shards {
 		prepare := &commit.prepares[index]
 		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
@@ -208,7 +209,7 @@ func (p planner) planResolve(call *Call, resolve *pb.ResolveRequest) *pb.Error {
 		return newError(pb.Error_INVALID_ARGUMENT, "the request to resolve has no keys or ranges")
 	}
 	operation := &resolveOperation{}
-	operation.transaction.id = id
+	operation.transaction.transactionKey = transactionKey{id, computeFingerprint(request)}
 	operation.transaction.setParticipants(shards)
 	call.operation, call.priority = operation, recoveryWork
 	call.readPoint = &pb.ReadPoint{Timeline: request.ReadPoint.GetTimeline()}

@@ -50,10 +50,10 @@ func TestNoEarlyPrepareWhileSequencerIsSilent(t *testing.T) {
 
 func TestAbortedCommitSendsNoLatePrepare(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(0, 1)
+	key, request := h.newCommit(0, 1)
 	result := h.submitWithoutEpoch(request)
 	takeMessages[*wire.Prepare](h, 1)
-	h.deliverVote(id, 1, aborted, 0)
+	h.deliverVote(key, 1, aborted, 0)
 	h.answerEpochFetch()
 	takeMessages[*wire.Prepare](h, 0)
 	h.requireError(result, pb.Error_CONFLICT, "")

@@ -37,6 +37,9 @@ func convertFailure(failure wire.Failure, key []byte) *pb.Error {
 		code, message = pb.Error_INVALID_ARGUMENT, "ADD on a value that is not a decimal 64-bit integer"
 	case wire.Failure_FAILURE_OVERFLOW:
 		code, message = pb.Error_INVALID_ARGUMENT, "ADD overflows a 64-bit integer"
+	case wire.Failure_FAILURE_ID_IN_USE:
+		code, message = pb.Error_INVALID_ARGUMENT,
+			"transaction_id is in use by a different request; use a new ID for every attempt, and pass Resolve the request exactly as it was sent"
 	case wire.Failure_FAILURE_EXPIRED:
 		code, message = pb.Error_SNAPSHOT_EXPIRED, "the read point or transaction ID is too old"
 	case wire.Failure_FAILURE_OVERLOADED:

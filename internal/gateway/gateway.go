@@ -87,7 +87,7 @@ type Gateway struct {
 	requests      map[uint64]*shardRequest
 	nextRequestID uint64
 
-	transactions map[kv.TxnID]*transaction
+	transactions map[transactionKey]*transaction
 	// Every element of transactions is in one of these queues.
 	preparing, querying timeoutQueue[transaction]
 	holdCount           int
@@ -116,7 +116,7 @@ func New(env actor.Env, config Config) *Gateway {
 		preparing:    timeoutQueue[transaction]{timeout: prepareTimeout},
 		querying:     timeoutQueue[transaction]{timeout: queryTimeout},
 		requests:     make(map[uint64]*shardRequest),
-		transactions: make(map[kv.TxnID]*transaction),
+		transactions: make(map[transactionKey]*transaction),
 		// Random starting values keep answers to an earlier process from matching.
 		nextRequestID: env.Random(),
 	}

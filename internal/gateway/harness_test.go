@@ -143,22 +143,38 @@ func findKey(shard kv.ShardID) []byte {
 	}
 }
 
-// newCommit returns an ID and a one-shot commit that puts one key on each of shards.
-func (h *harness) newCommit(shards ...kv.ShardID) (kv.TxnID, *pb.Request) {
+// newCommit returns a one-shot commit that puts one key on each of shards.
+func (h *harness) newCommit(shards ...kv.ShardID) (transactionKey, *pb.Request) {
 	id := kv.NewTxnID(h.epoch, 0, h.env.Random())
 	commit := &pb.CommitRequest{TransactionId: id.Append(nil), ReadPoint: &pb.ReadPoint{Timeline: h.site.Mode.Timeline}}
 	for _, shard := range shards {
 		commit.Mutations = append(commit.Mutations, &pb.Mutation{Kind: pb.Mutation_PUT, Key: findKey(shard), Value: make([]byte, 256)})
 	}
-	return id, &pb.Request{Commit: commit}
+	return transactionKey{id, computeFingerprint(commit)}, &pb.Request{Commit: commit}
 }
 
 func newResolve(commit *pb.Request) *pb.Request {
 	return &pb.Request{Resolve: &pb.ResolveRequest{Request: commit.Commit}}
 }
 
-func (h *harness) deliverVote(id kv.TxnID, shard uint32, state wire.TxnState, timestamp uint64) {
-	h.deliver(2, &wire.Vote{Shard: shard, IdHigh: id.High, IdLow: id.Low, State: state, Timestamp: timestamp})
+func getTransactionKey(prepare *wire.Prepare) transactionKey {
+	return transactionKey{prepare.TxnID(), kv.Fingerprint(prepare.Fingerprint)}
+}
+
+func newVote(key transactionKey, shard uint32, state wire.TxnState, timestamp uint64) *wire.Vote {
+	return &wire.Vote{
+		Shard: shard, IdHigh: key.id.High, IdLow: key.id.Low, Fingerprint: uint64(key.fingerprint), Timeline: testTimeline, State: state, Timestamp: timestamp,
+	}
+}
+
+func (h *harness) deliverVote(key transactionKey, shard uint32, state wire.TxnState, timestamp uint64) {
+	h.deliver(2, newVote(key, shard, state, timestamp))
+}
+
+func (h *harness) deliverRefusal(key transactionKey, shard uint32, failure wire.Failure, failedKey []byte) {
+	vote := newVote(key, shard, aborted, 0)
+	vote.Failure, vote.Key = failure, failedKey
+	h.deliver(2, vote)
 }
 
 const (

@@ -19,13 +19,19 @@ const (
 	resolutionLatencyFactor = 3
 )
 
-// transaction collects the votes for one ID. Coordinating and resolving differ
+// transactionKey identifies a commit request (C7). Equal keys imply equal participants.
+type transactionKey struct {
+	id          kv.TxnID
+	fingerprint kv.Fingerprint
+}
+
+// transaction collects the votes for one request. Coordinating and resolving differ
 // only in the message that asks for a vote: a Prepare or a Query. Both are
 // idempotent, and a vote is a replicated fact, so any number of gateways reach
 // the same decision.
 type transaction struct {
+	transactionKey
 	link         link[transaction]
-	id           kv.TxnID
 	timeline     uint64
 	participants []participant
 	// prepareTime is when this gateway sent the prepares, if it did.
@@ -33,11 +39,7 @@ type transaction struct {
 	// waiters are the calls that get the outcome.
 	waiters list[Call]
 
-	// mayDecide is false if the participant list came from a client's Resolve. A
-	// decision derived from a wrong list would break atomicity, so such an entry
-	// only reports, and leaves the decision to the participants' wire.InDoubt.
-	mayDecide bool
-	isHeld    bool
+	isHeld bool
 	// defaultFailure is reported for an abort whose vote names no reason.
 	defaultFailure wire.Failure
 }
@@ -56,6 +58,8 @@ type participant struct {
 type outcome struct {
 	commitTimestamp kv.Timestamp
 	err             *pb.Error
+	// isIDInUse means that a participant has given its vote for the ID to a different request.
+	isIDInUse bool
 }
 
 func (t *transaction) setParticipants(shards []kv.ShardID) {
@@ -63,10 +67,6 @@ func (t *transaction) setParticipants(shards []kv.ShardID) {
 	for index, shard := range shards {
 		t.participants[index].shard = shard
 	}
-}
-
-func (t *transaction) hasSameParticipants(other *transaction) bool {
-	return slices.EqualFunc(t.participants, other.participants, func(a, b participant) bool { return a.shard == b.shard })
 }
 
 func (t *transaction) findParticipant(shard kv.ShardID) *participant {
@@ -94,7 +94,7 @@ func (t *transaction) summarizeVotes() (highestVote kv.Timestamp, counts [wire.T
 
 func (g *Gateway) startResolution(t *transaction, timeline uint64) {
 	t.timeline = timeline
-	g.transactions[t.id] = t
+	g.transactions[t.transactionKey] = t
 	g.sendQueries(t)
 }
 
@@ -103,22 +103,20 @@ func (g *Gateway) sendQueries(t *transaction) {
 	g.querying.schedule(&t.link, t, g.env.Now())
 	for index := range t.participants {
 		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_UNKNOWN {
-			g.router.startExchange(&p.exchange, &wire.Query{Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Timeline: t.timeline})
+			g.router.startExchange(&p.exchange, &wire.Query{
+				Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: t.timeline,
+			})
 		}
 	}
 }
 
 func (g *Gateway) handleInDoubt(inDoubt *wire.InDoubt) {
-	running := g.transactions[inDoubt.TxnID()]
-	if running != nil && running.mayDecide || g.isExplainedByBacklog(inDoubt) {
+	key := transactionKey{inDoubt.TxnID(), kv.Fingerprint(inDoubt.Fingerprint)}
+	if g.transactions[key] != nil || g.isExplainedByBacklog(inDoubt) {
 		return
 	}
-	t := &transaction{id: inDoubt.TxnID(), mayDecide: true}
+	t := &transaction{transactionKey: key}
 	t.setParticipants(slices.Collect(kv.ShardList(inDoubt.Participants).All()))
-	if running != nil {
-		running.waiters.drain(t.addWaiter)
-		g.removeTransaction(running)
-	}
 	g.startResolution(t, inDoubt.Timeline)
 }
 
@@ -137,8 +135,8 @@ func (g *Gateway) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
 }
 
 func (g *Gateway) handleVote(from kv.NodeID, vote *wire.Vote) {
-	t := g.transactions[vote.TxnID()]
-	if t == nil {
+	t := g.transactions[transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)}]
+	if t == nil || t.timeline != vote.Timeline {
 		return
 	}
 	p := t.findParticipant(kv.ShardID(vote.Shard))
@@ -151,7 +149,8 @@ func (g *Gateway) handleVote(from kv.NodeID, vote *wire.Vote) {
 		g.decide(t, outcome{commitTimestamp: kv.Timestamp(vote.Timestamp)})
 	case wire.TxnState_TXN_STATE_ABORTED:
 		p.state = vote.State
-		g.decide(t, outcome{err: convertFailure(cmp.Or(vote.Failure, t.defaultFailure), vote.Key)})
+		failure := cmp.Or(vote.Failure, t.defaultFailure)
+		g.decide(t, outcome{err: convertFailure(failure, vote.Key), isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
 	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
 		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
 		g.stopParticipant(t, p)
@@ -188,12 +187,12 @@ func (g *Gateway) maybeReportUnresolvable(t *transaction) {
 	mayAnswer := func(p participant) bool {
 		return p.state == wire.TxnState_TXN_STATE_UNKNOWN && !g.site.IsDestroyed(p.shard)
 	}
-	if !t.mayDecide || slices.ContainsFunc(t.participants, mayAnswer) {
+	if slices.ContainsFunc(t.participants, mayAnswer) {
 		return
 	}
 	for index := range t.participants {
 		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_PREPARED {
-			g.router.sendToLeader(p.shard, &wire.Decide{Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Unresolvable: true})
+			g.sendDecision(t, p.shard, &wire.Decide{Unresolvable: true})
 		}
 	}
 	g.reportOutcome(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "a shard of the transaction has been destroyed")})
@@ -221,18 +220,24 @@ func (g *Gateway) decide(t *transaction, result outcome) {
 	} else {
 		g.windowSchedule.recordLatency(g.env.Now() - t.prepareTime)
 	}
-	if t.mayDecide && len(t.participants) > 1 {
+	if len(t.participants) > 1 {
 		decisions := make([]wire.Decide, len(t.participants))
 		for index := range t.participants {
 			p, decision := &t.participants[index], &decisions[index]
 			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.state == wire.TxnState_TXN_STATE_PREPARED {
-				decision.Shard, decision.IdHigh, decision.IdLow = uint32(p.shard), t.id.High, t.id.Low
 				decision.CommitTimestamp = uint64(result.commitTimestamp)
-				g.router.sendToLeader(p.shard, decision)
+				g.sendDecision(t, p.shard, decision)
 			}
 		}
 	}
 	g.reportOutcome(t, result)
+}
+
+// sendDecision completes decision with the identity of t and sends it.
+func (g *Gateway) sendDecision(t *transaction, shard kv.ShardID, decision *wire.Decide) {
+	decision.Shard, decision.IdHigh, decision.IdLow = uint32(shard), t.id.High, t.id.Low
+	decision.Fingerprint, decision.Timeline = uint64(t.fingerprint), t.timeline
+	g.router.sendToLeader(shard, decision)
 }
 
 func (g *Gateway) reportOutcome(t *transaction, result outcome) {
@@ -249,7 +254,7 @@ func (g *Gateway) removeTransaction(t *transaction) {
 	for index := range t.participants {
 		g.stopParticipant(t, &t.participants[index])
 	}
-	delete(g.transactions, t.id)
+	delete(g.transactions, t.transactionKey)
 }
 
 // expireTransactions never decides (C1). Prepared participants report a

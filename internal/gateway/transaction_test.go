@@ -10,23 +10,25 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-func newInDoubt(id kv.TxnID) *wire.InDoubt {
-	return &wire.InDoubt{IdHigh: id.High, IdLow: id.Low, Participants: kv.ShardList{}.Append(0).Append(1), Timeline: testTimeline}
+func newInDoubt(key transactionKey) *wire.InDoubt {
+	return &wire.InDoubt{
+		IdHigh: key.id.High, IdLow: key.id.Low, Fingerprint: uint64(key.fingerprint), Timeline: testTimeline, Participants: kv.ShardList{}.Append(0).Append(1),
+	}
 }
 
 func TestCommitUsesHighestVote(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(2, 0)
+	key, request := h.newCommit(2, 0)
 	result := h.submit(request)
 	prepares := takeMessages[*wire.Prepare](h, 2)
 	for _, prepare := range prepares {
 		requireEqual(t, "participants", string(prepare.Message.Participants), string(kv.ShardList{}.Append(0).Append(2)))
 	}
 	requireEqual(t, "start timestamp of the late prepare", prepares[1].Message.StartTimestamp, uint64(h.epoch.Timestamp()))
-	h.deliverVote(id, 0, prepared, 9)
-	h.deliverVote(id, 0, prepared, 9)
+	h.deliverVote(key, 0, prepared, 9)
+	h.deliverVote(key, 0, prepared, 9)
 	h.requirePending(result)
-	h.deliverVote(id, 2, prepared, 7)
+	h.deliverVote(key, 2, prepared, 7)
 	requireEqual(t, "commit timestamp", result.Commit.CommitTimestamp, 9)
 	for _, decision := range takeMessages[*wire.Decide](h, 2) {
 		requireEqual(t, "decided timestamp", decision.Message.CommitTimestamp, 9)
@@ -36,10 +38,10 @@ func TestCommitUsesHighestVote(t *testing.T) {
 
 func TestAbortReachesParticipantsThatHaveNotVoted(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(0, 1, 2)
+	key, request := h.newCommit(0, 1, 2)
 	result := h.submit(request)
-	h.deliverVote(id, 0, prepared, 9)
-	h.deliver(2, &wire.Vote{Shard: 1, IdHigh: id.High, IdLow: id.Low, State: aborted, Failure: wire.Failure_FAILURE_CONDITION, Key: []byte("k")})
+	h.deliverVote(key, 0, prepared, 9)
+	h.deliverRefusal(key, 1, wire.Failure_FAILURE_CONDITION, []byte("k"))
 	h.requireError(result, pb.Error_CONDITION_FAILED, "")
 	requireEqual(t, "key", string(result.Error.Key), "k")
 	for _, decision := range takeMessages[*wire.Decide](h, 2) {
@@ -49,9 +51,9 @@ func TestAbortReachesParticipantsThatHaveNotVoted(t *testing.T) {
 
 func TestTimeoutQueriesAndNeverAborts(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(0, 1)
+	key, request := h.newCommit(0, 1)
 	result := h.submit(request)
-	h.deliverVote(id, 0, prepared, 9)
+	h.deliverVote(key, 0, prepared, 9)
 	h.advance(prepareTimeout)
 	requireEqual(t, "queried shard", takeMessages[*wire.Query](h, 1)[0].Message.Shard, 1)
 	h.advance(queryTimeout)
@@ -91,9 +93,9 @@ func TestCommitWaitsForAllLeadersBeforePreparing(t *testing.T) {
 
 func TestInDoubtDoesNotRefuseCoordinatedTransaction(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(0, 1)
+	key, request := h.newCommit(0, 1)
 	h.submit(request)
-	h.deliver(1, newInDoubt(id))
+	h.deliver(1, newInDoubt(key))
 	takeMessages[*wire.Query](h, 0)
 }
 
@@ -104,12 +106,12 @@ func TestInDoubtResolution(t *testing.T) {
 		expectedTimestamp uint64
 	}{{prepared, 2, 12}, {committed, 1, 12}, {aborted, 1, 0}, {forgotten, 1, 0}} {
 		h := newHarness(t, withStandbySite)
-		id := kv.NewTxnID(5000, 0, 1)
-		h.deliver(1, newInDoubt(id))
-		h.deliver(1, newInDoubt(id))
+		key := transactionKey{kv.NewTxnID(5000, 0, 1), 7}
+		h.deliver(1, newInDoubt(key))
+		h.deliver(1, newInDoubt(key))
 		takeMessages[*wire.Query](h, 2)
-		h.deliverVote(id, 0, prepared, 9)
-		h.deliverVote(id, 1, test.second, 12)
+		h.deliverVote(key, 0, prepared, 9)
+		h.deliverVote(key, 1, test.second, 12)
 		requireEqual(t, test.second.String(), takeMessages[*wire.Decide](h, test.decisionCount)[0].Message.CommitTimestamp, test.expectedTimestamp)
 	}
 }
@@ -120,27 +122,29 @@ func TestDestroyedShardLeavesTransactionUnresolvableUnlessSurvivorKnows(t *testi
 		site := h.gateway.site.CloneVT()
 		site.DestroyedShards = []uint32{2}
 		h.deliver(1, site)
-		id := kv.NewTxnID(5000, 0, 1)
-		inDoubt := newInDoubt(id)
+		key := transactionKey{kv.NewTxnID(5000, 0, 1), 7}
+		inDoubt := newInDoubt(key)
 		inDoubt.Participants = kv.ShardList(inDoubt.Participants).Append(2)
 		h.deliver(1, inDoubt)
-		h.deliverVote(id, 0, prepared, 9)
+		h.deliverVote(key, 0, prepared, 9)
 		takeMessages[*wire.Decide](h, 0)
-		h.deliverVote(id, 1, second, 12)
+		h.deliverVote(key, 1, second, 12)
 		for _, decision := range takeMessages[*wire.Decide](h, 2) {
 			requireEqual(t, "unresolvable after "+second.String(), decision.Message.Unresolvable, second == prepared)
 		}
 	}
 }
 
-func TestResolveWithClientKeysNeverDecides(t *testing.T) {
+func TestResolveDecidesItsRequest(t *testing.T) {
 	h := newHarness(t)
-	id, request := h.newCommit(0, 1, 2)
+	key, request := h.newCommit(0, 1, 2)
 	result := h.submit(newResolve(request))
-	h.deliverVote(id, 0, prepared, 9)
-	h.deliverVote(id, 2, aborted, 0)
+	h.deliverVote(key, 0, prepared, 9)
+	h.deliverVote(key, 2, aborted, 0)
 	requireEqual(t, "aborted", result.Resolve != nil && !result.Resolve.Committed, true)
-	takeMessages[*wire.Decide](h, 0)
+	for _, decision := range takeMessages[*wire.Decide](h, 2) {
+		requireEqual(t, "decided fingerprint", kv.Fingerprint(decision.Message.Fingerprint), key.fingerprint)
+	}
 }
 
 func TestResolveAcrossTimelines(t *testing.T) {
@@ -161,10 +165,10 @@ func TestResolveAcrossTimelines(t *testing.T) {
 		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
 			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
 		})
-		id, request := h.newCommit(0)
+		key, request := h.newCommit(0)
 		request.Commit.ReadPoint.Timeline = test.timeline
 		result := h.submit(newResolve(request))
-		h.deliverVote(id, 0, test.state, 9)
+		h.deliverVote(key, 0, test.state, 9)
 		h.requireError(result, test.code, "")
 		requireEqual(t, "permanent", result.GetError().GetPermanent(), test.code == pb.Error_OUTCOME_UNKNOWN)
 		requireEqual(t, "committed", result.GetResolve().GetCommitted(), test.state == committed)
@@ -173,13 +177,13 @@ func TestResolveAcrossTimelines(t *testing.T) {
 
 func TestOldIDIsResolvedInsteadOfPrepared(t *testing.T) {
 	h := newHarness(t)
-	repeatedID, repeated := h.newCommit(0)
-	unusedID, unused := h.newCommit(0)
+	repeatedKey, repeated := h.newCommit(0)
+	unusedKey, unused := h.newCommit(0)
 	h.advance(transactionIDLifetime + 2*time.Second)
 	repeatedResult, unusedResult := h.submit(repeated), h.submit(unused)
 	takeMessages[*wire.Prepare](h, 0)
-	h.deliverVote(repeatedID, 0, committed, 9)
-	h.deliverVote(unusedID, 0, aborted, 0)
+	h.deliverVote(repeatedKey, 0, committed, 9)
+	h.deliverVote(unusedKey, 0, aborted, 0)
 	requireEqual(t, "commit timestamp", repeatedResult.Commit.CommitTimestamp, 9)
 	h.requireError(unusedResult, pb.Error_SNAPSHOT_EXPIRED, "too old")
 }
@@ -197,11 +201,11 @@ func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {
 func TestHeldCommitIsNeitherDecidedNorAcknowledged(t *testing.T) {
 	h := newHarness(t)
 	h.gateway.HoldCommits(1)
-	id, request := h.newCommit(0, 1)
+	key, request := h.newCommit(0, 1)
 	result := h.submit(request)
 	requireEqual(t, "hold", takeMessages[*wire.Prepare](h, 2)[0].Message.Hold, true)
-	h.deliverVote(id, 0, prepared, 9)
-	h.deliverVote(id, 1, prepared, 9)
+	h.deliverVote(key, 0, prepared, 9)
+	h.deliverVote(key, 1, prepared, 9)
 	h.advance(callTimeout)
 	h.requirePending(result)
 	takeMessages[*wire.Decide](h, 0)
@@ -225,7 +229,7 @@ func BenchmarkCommit(b *testing.B) {
 			h.answerEpochFetch()
 			for _, sent := range h.env.Sent {
 				prepare := sent.Message.(*wire.Prepare)
-				h.gateway.Receive(2, &wire.Vote{Shard: prepare.Shard, IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, State: prepared, Timestamp: 1})
+				h.gateway.Receive(2, newVote(getTransactionKey(prepare), prepare.Shard, prepared, 1))
 			}
 			h.env.Sent = h.env.Sent[:0]
 		}
@@ -237,11 +241,11 @@ func BenchmarkResolveOrphans(b *testing.B) {
 	h := newHarness(b)
 	for b.Loop() {
 		for number := range uint64(50_000) {
-			h.gateway.Receive(1, newInDoubt(kv.NewTxnID(1, 0, number)))
+			h.gateway.Receive(1, newInDoubt(transactionKey{id: kv.NewTxnID(1, 0, number)}))
 		}
 		for _, sent := range h.env.Sent {
 			query := sent.Message.(*wire.Query)
-			h.gateway.Receive(2, &wire.Vote{Shard: query.Shard, IdHigh: query.IdHigh, IdLow: query.IdLow, State: prepared, Timestamp: 1})
+			h.gateway.Receive(2, newVote(transactionKey{id: query.TxnID()}, query.Shard, prepared, 1))
 		}
 		h.env.Sent = h.env.Sent[:0]
 	}

@@ -16,15 +16,15 @@ import (
 type hotShardModel struct {
 	*harness
 	capacityPerTick int
-	queue           []kv.TxnID
-	seen            map[kv.TxnID]bool
+	queue           []transactionKey
+	seen            map[transactionKey]bool
 	repeatCount     int
 }
 
 const hotCommitsPerTick, otherCommitsPerTick = 20, 100
 
 func newHotShardModel(t *testing.T, capacityPerTick int) *hotShardModel {
-	return &hotShardModel{harness: newHarness(t), capacityPerTick: capacityPerTick, seen: map[kv.TxnID]bool{}}
+	return &hotShardModel{harness: newHarness(t), capacityPerTick: capacityPerTick, seen: map[transactionKey]bool{}}
 }
 
 func (m *hotShardModel) runTicks(tickCount int) {
@@ -47,16 +47,16 @@ func (m *hotShardModel) runTicks(tickCount int) {
 
 func (m *hotShardModel) receivePrepares() {
 	for _, prepare := range actortest.Take[*wire.Prepare](m.env) {
-		switch id := prepare.Message.TxnID(); prepare.Message.Shard {
+		switch key := getTransactionKey(prepare.Message); prepare.Message.Shard {
 		case 0:
-			if m.seen[id] {
+			if m.seen[key] {
 				m.repeatCount++
 			}
-			m.seen[id], m.queue = true, append(m.queue, id)
+			m.seen[key], m.queue = true, append(m.queue, key)
 		case 1:
-			m.deliverVote(id, 1, prepared, 1)
+			m.deliverVote(key, 1, prepared, 1)
 		default:
-			m.deliverVote(id, 2, committed, 1)
+			m.deliverVote(key, 2, committed, 1)
 		}
 	}
 	actortest.Take[*wire.Decide](m.env)
@@ -94,9 +94,9 @@ func TestBacklogPostponesOnlyResolutionWithLiveCoordinator(t *testing.T) {
 	m := newHotShardModel(t, hotCommitsPerTick/2)
 	m.runTicks(100)
 	report := func(age time.Duration) {
-		id, _ := m.newCommit()
+		key, _ := m.newCommit()
 		participants := kv.ShardList(nil).Append(0).Append(1)
-		m.deliver(1, &wire.InDoubt{IdHigh: id.High, IdLow: id.Low, Participants: participants, Timeline: testTimeline, AgeWithLiveCoordinator: int64(age)})
+		m.deliver(1, &wire.InDoubt{IdHigh: key.id.High, IdLow: key.id.Low, Participants: participants, Timeline: testTimeline, AgeWithLiveCoordinator: int64(age)})
 	}
 	report(minWindowInterval)
 	takeMessages[*wire.Query](m.harness, 0)

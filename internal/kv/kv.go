@@ -90,11 +90,16 @@ func (id TxnID) Compare(other TxnID) int {
 
 func (id TxnID) String() string { return fmt.Sprintf("%016x%016x", id.High, id.Low) }
 
+// Fingerprint is a hash of a whole commit request. It distinguishes the requests
+// of a caller that reuses a TxnID (C7).
+type Fingerprint uint64
+
 // Commit is one shard's part of a committed transaction. The commit order is
 // (Timestamp, ID).
 type Commit struct {
-	Timestamp Timestamp
-	ID        TxnID
+	Timestamp   Timestamp
+	ID          TxnID
+	Fingerprint Fingerprint
 	// Participants is empty for a one-shard transaction.
 	Participants ShardList
 	// Mutations is empty if the transaction only read from this shard.

@@ -110,3 +110,18 @@ func TestNewerFormatIsRefused(t *testing.T) {
 		t.Fatalf("got error %v, expected one that names the format version", err)
 	}
 }
+
+func TestRequestsWithOneIDAndTimestampAreSeparateEntries(t *testing.T) {
+	store := testStore{}
+	first, second := newCommit(101, []byte("first")), newCommit(101, []byte("second"))
+	first.Fingerprint, second.Fingerprint = 1, 2
+	store.merge(t, 0, 1, 100, first)
+	store.merge(t, 1, 1, 100, second)
+	entries, err := store.decode()
+	if err != nil || len(entries) != 2 {
+		t.Fatalf("got %d entries and error %v, expected two entries", len(entries), err)
+	}
+	if id, err := parseEntryID(entries[1].Id); err != nil || id != (entryID{second.Timestamp, second.ID, second.Fingerprint}) {
+		t.Fatalf("the ID %q of the second entry parses as %v with error %v", entries[1].Id, id, err)
+	}
+}

@@ -6,8 +6,8 @@
 // entries there.
 //
 // Invariants:
-//   - A row's key depends only on the commit timestamp, the transaction ID and the
-//     shard, so merging a commit again, or the other site's copy of it, changes nothing.
+//   - A row's key depends only on the commit timestamp, the transaction's ID and fingerprint,
+//     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
 //   - A commit that the current timeline contains is never merged.
 //   - A shard discards a lost batch only after both sites hold its rows. It replaces
 //     a base with lost rows only by one that makes its site's next cut include them.
@@ -36,7 +36,7 @@ import (
 // a shard and a chunk index. So entries are in commit order, and each is on one shard.
 const (
 	keyPrefix = kv.SystemKeyPrefix + "lost/{"
-	tagBytes  = 8 + kv.TxnIDBytes
+	tagBytes  = 8 + kv.TxnIDBytes + 8
 	// entryPrefixBytes is the length of the part of a key that an entry's rows share.
 	entryPrefixBytes = len(keyPrefix) + 2*tagBytes + 1
 	keyBytes         = entryPrefixBytes + 4
@@ -72,27 +72,33 @@ func IsOwnTransaction(id kv.TxnID) bool {
 type entryID struct {
 	timestamp   kv.Timestamp
 	transaction kv.TxnID
+	// fingerprint separates the requests that have used one transaction ID (C7).
+	fingerprint kv.Fingerprint
 }
 
-func (id entryID) String() string { return fmt.Sprintf("%d-%v", uint64(id.timestamp), id.transaction) }
+func (id entryID) String() string {
+	return fmt.Sprintf("%d-%v-%016x", uint64(id.timestamp), id.transaction, uint64(id.fingerprint))
+}
 
 func parseEntryID(text string) (entryID, error) {
-	timestampText, transactionText, _ := strings.Cut(text, "-")
+	timestampText, rest, _ := strings.Cut(text, "-")
+	transactionText, fingerprintText, _ := strings.Cut(rest, "-")
+	fingerprint, fingerprintErr := strconv.ParseUint(fingerprintText, 16, 64)
 	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)
 	encoded, encodingErr := hex.DecodeString(transactionText)
 	transaction, isValid := kv.DecodeTxnID(encoded)
-	if timestampErr != nil || encodingErr != nil || !isValid {
-		return entryID{}, fmt.Errorf("entry ID %q is not a commit timestamp, a hyphen and 32 hexadecimal digits", text)
+	if timestampErr != nil || encodingErr != nil || fingerprintErr != nil || !isValid {
+		return entryID{}, fmt.Errorf("entry ID %q is not a commit timestamp, 32 hexadecimal digits and 16 more, separated by hyphens", text)
 	}
-	return entryID{kv.Timestamp(timestamp), transaction}, nil
+	return entryID{kv.Timestamp(timestamp), transaction, kv.Fingerprint(fingerprint)}, nil
 }
 
 // getPrefix returns the prefix of the entry's keys.
 func (id entryID) getPrefix() []byte {
-	var tag [tagBytes]byte
+	tag := binary.BigEndian.AppendUint64(make([]byte, 0, tagBytes), uint64(id.timestamp))
+	tag = binary.BigEndian.AppendUint64(id.transaction.Append(tag), uint64(id.fingerprint))
 	key := append(make([]byte, 0, keyBytes), keyPrefix...)
-	key = hex.AppendEncode(key, id.transaction.Append(binary.BigEndian.AppendUint64(tag[:0], uint64(id.timestamp))))
-	return append(key, '}')
+	return append(hex.AppendEncode(key, tag), '}')
 }
 
 func (id entryID) getMarkKey() []byte { return append(id.getPrefix(), markSuffix...) }
@@ -100,8 +106,9 @@ func (id entryID) getMarkKey() []byte { return append(id.getPrefix(), markSuffix
 func decodeKey(key []byte) (entryID, error) {
 	if len(key) == keyBytes {
 		if tag, err := hex.AppendDecode(nil, key[len(keyPrefix):entryPrefixBytes-1]); err == nil {
-			transaction, _ := kv.DecodeTxnID(tag[8:])
-			return entryID{kv.Timestamp(binary.BigEndian.Uint64(tag)), transaction}, nil
+			const fingerprintOffset = 8 + kv.TxnIDBytes
+			transaction, _ := kv.DecodeTxnID(tag[8:fingerprintOffset])
+			return entryID{kv.Timestamp(binary.BigEndian.Uint64(tag)), transaction, kv.Fingerprint(binary.BigEndian.Uint64(tag[fingerprintOffset:]))}, nil
 		}
 	}
 	return entryID{}, fmt.Errorf("key %q of the reconciliation log is malformed", key)
@@ -114,7 +121,7 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit 
 		// The transaction only read from this shard, but the row shows that nothing is missing.
 		chunks = [][]byte{nil}
 	}
-	id := entryID{commit.Timestamp, commit.ID}
+	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
 	if lost.OutcomeUnknown {
 		// Each shard has its own vote, and the parts must share one entry.
 		id.timestamp = kv.Timestamp(lost.ForkTimestamp) + 1

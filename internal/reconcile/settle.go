@@ -148,8 +148,11 @@ func getFailure(err error) *pb.Error {
 }
 
 func (log Log) commitSettlement(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
-	transaction, _ := kv.DecodeTxnID(entry.TransactionId)
-	mark := entryID{kv.Timestamp(entry.CommitTimestamp), transaction}.getMarkKey()
+	id, err := parseEntryID(entry.Id)
+	if err != nil {
+		return err
+	}
+	mark := id.getMarkKey()
 	conditions := []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}}
 	mutations := []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: mark, Value: []byte{byte(request.State)}}}
 	if request.State == pb.LostTransaction_APPLIED {

@@ -40,7 +40,7 @@ func BenchmarkHotAccount(b *testing.B) {
 		for _, message := range c.inbox {
 			vote := message.(*wire.Vote)
 			commitTimestamp := c.requireVote(vote, prepared, noFailure) + kv.Timestamp(rand.N(preparesPerTick))
-			decisions = append(decisions, &wire.Decide{IdHigh: vote.IdHigh, IdLow: vote.IdLow, CommitTimestamp: uint64(commitTimestamp)})
+			decisions = append(decisions, &wire.Decide{IdHigh: vote.IdHigh, IdLow: vote.IdLow, Timeline: vote.Timeline, CommitTimestamp: uint64(commitTimestamp)})
 		}
 		undecided[tick%undecidedTickCount], c.inbox = decisions, c.inbox[:0]
 	}

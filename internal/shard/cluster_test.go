@@ -366,11 +366,13 @@ func (c *testCluster) commit(mutations ...kv.Mutation) kv.Timestamp {
 
 func (c *testCluster) decide(prepare *wire.Prepare, commitTimestamp kv.Timestamp) {
 	c.t.Helper()
-	c.send(c.waitForLeader(c.primary), &wire.Decide{IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, CommitTimestamp: uint64(commitTimestamp)})
+	c.send(c.waitForLeader(c.primary), &wire.Decide{
+		IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, Fingerprint: prepare.Fingerprint, Timeline: prepare.Timeline, CommitTimestamp: uint64(commitTimestamp),
+	})
 }
 
 func newQuery(prepare *wire.Prepare) *wire.Query {
-	return &wire.Query{IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, Timeline: prepare.Timeline}
+	return &wire.Query{IdHigh: prepare.IdHigh, IdLow: prepare.IdLow, Fingerprint: prepare.Fingerprint, Timeline: prepare.Timeline}
 }
 
 func (c *testCluster) newRead(key string, at kv.Timestamp) *wire.Read {

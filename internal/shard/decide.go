@@ -24,22 +24,19 @@ func getResolutionDelay(request *wire.Prepare) time.Duration {
 
 // receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
 func (l *leader) receiveDecide(request *wire.Decide) {
-	if !l.isPrimaryOf(l.mode.Timeline) {
+	if !l.isPrimaryOf(request.Timeline) {
 		return
 	}
-	id, commitTimestamp := request.TxnID(), kv.Timestamp(request.CommitTimestamp)
+	id, fingerprint, commitTimestamp := request.TxnID(), kv.Fingerprint(request.Fingerprint), kv.Timestamp(request.CommitTimestamp)
 	t, _ := l.transactions.Get(id)
 	switch {
+	case t != nil && t.fingerprint != fingerprint:
+		// The decision is about a different request with the same ID (C7).
 	case request.Unresolvable:
 		if t != nil && t.phase == phasePrepared {
 			t.isUnresolvable = true
 		}
 	case t != nil && t.vote != 0 && t.isCrossShard():
-		if commitTimestamp < t.vote {
-			// Only a client that reuses a committed ID with other keys causes a commit
-			// below the vote. It would change what has been read, shipped or checkpointed.
-			commitTimestamp = 0
-		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)
@@ -49,7 +46,7 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 			}
 		}
 	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN && !l.isLogSaturated():
-		l.forceVote(id)
+		l.forceVote(id, fingerprint)
 	}
 }
 
@@ -59,22 +56,22 @@ func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
 		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
-	id := request.TxnID()
+	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.newVote(id, status))
+		l.env.Send(from, l.newVote(id, fingerprint, status))
 		return
 	}
 	if !l.isLogSaturated() {
-		l.forceVote(id).addInquirer(from)
+		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
 }
 
-// forceVote refuses a transaction that has no applied record, unless its vote is
+// forceVote refuses an ID that has no applied record, unless its vote is
 // already on its way through the log.
-func (l *leader) forceVote(id kv.TxnID) *transaction {
+func (l *leader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
-		t = &transaction{id: id}
+		t = &transaction{id: id, fingerprint: fingerprint}
 		l.transactions.Put(id, t)
 	}
 	if t.phase == phaseWaiting {
@@ -94,7 +91,9 @@ func (l *leader) sweepInDoubt() {
 			continue
 		}
 		t.reportCount, t.resolveAt = t.reportCount+1, now+resolutionDelay
-		report := &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Participants: prepare.Participants, Timeline: l.replica.state.Mode().Timeline}
+		report := &wire.InDoubt{
+			IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.replica.state.Mode().Timeline, Participants: prepare.Participants,
+		}
 		if t.coordinator != 0 && !w.host.IsDead(t.coordinator) {
 			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(resolutionDelay)
 		}

@@ -27,8 +27,9 @@ const (
 
 // transaction is the leader's view of one attempt. It implements locks.Holder.
 type transaction struct {
-	id    kv.TxnID
-	phase phase
+	id          kv.TxnID
+	fingerprint kv.Fingerprint
+	phase       phase
 	// request is nil if an earlier leader voted, or if there is only a refusal.
 	request *wire.Prepare
 	claim   locks.Claim
@@ -68,15 +69,16 @@ func (t *transaction) isCrossShard() bool {
 	return t.request == nil || len(t.request.Participants) > 0
 }
 
-func (t *transaction) addInquirer(node kv.NodeID) {
-	if node != t.coordinator && !slices.Contains(t.inquirers, node) {
+// addInquirer ignores a different request with t's ID. Its retransmission finds t's applied state.
+func (t *transaction) addInquirer(node kv.NodeID, fingerprint kv.Fingerprint) {
+	if fingerprint == t.fingerprint && node != t.coordinator && !slices.Contains(t.inquirers, node) {
 		t.inquirers = append(t.inquirers, node)
 	}
 }
 
 // recoverPrepare takes the locks of a prepare that an earlier leader replicated.
 func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
-	t := &transaction{id: prepare.ID, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
+	t := &transaction{id: prepare.ID, fingerprint: prepare.Fingerprint, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
 	l.transactions.Put(t.id, t)
 	t.grant = l.locks.Acquire(t)
 	l.maxTimestamp = max(l.maxTimestamp, t.vote)
@@ -90,7 +92,7 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 		return
 	}
 	if t.phase == phaseVoting || len(t.inquirers) > 0 {
-		vote := l.newVote(id, status)
+		vote := l.newVote(id, t.fingerprint, status)
 		vote.Failure, vote.Key = t.failure, t.failedKey
 		if t.coordinator != 0 {
 			l.env.Send(t.coordinator, vote)
@@ -107,8 +109,17 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 	}
 }
 
-func (l *leader) newVote(id kv.TxnID, status shardstate.Status) *wire.Vote {
-	return &wire.Vote{Shard: uint32(l.replica.shard), IdHigh: id.High, IdLow: id.Low, State: status.State, Timestamp: uint64(status.Timestamp)}
+// newVote returns what the status of id means for the request with fingerprint (C7).
+func (l *leader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
+	vote := &wire.Vote{
+		Shard: uint32(l.replica.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: l.replica.state.Mode().Timeline,
+	}
+	if status.BelongsToOtherRequest(fingerprint) {
+		vote.State, vote.Failure = wire.TxnState_TXN_STATE_ABORTED, wire.Failure_FAILURE_ID_IN_USE
+	} else {
+		vote.State, vote.Timestamp = status.State, uint64(status.Timestamp)
+	}
+	return vote
 }
 
 // finish releases the locks of a transaction whose outcome is applied.

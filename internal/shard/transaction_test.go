@@ -258,14 +258,3 @@ func TestUndecidedPrepareHoldsBackCutAndHorizon(t *testing.T) {
 	c.decide(request, vote)
 	c.requireEqualReplicas(2, 1, 2, 3, 4)
 }
-
-func TestCommitBelowVoteFromReusedIDAborts(t *testing.T) {
-	c := newCluster(t, 1)
-	earlierCommit := c.commit(newPut("other", "1"))
-	c.advance(time.Second)
-	request := c.newCrossShardPrepare(newPut("key", "1"))
-	c.requireVote(c.requestVote(request), prepared, noFailure)
-	c.decide(request, earlierCommit)
-	c.requireValue("key", "")
-	c.requireEqualReplicas(1, 1, 2, 3, 4)
-}

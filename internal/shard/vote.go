@@ -26,19 +26,19 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
-	id := request.TxnID()
+	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
 	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.newVote(id, status))
+		l.env.Send(from, l.newVote(id, fingerprint, status))
 		return
 	}
 	if t, _ := l.transactions.Get(id); t != nil {
-		t.addInquirer(from)
+		t.addInquirer(from, fingerprint)
 		return
 	}
 	if l.isLogSaturated() {
 		return
 	}
-	t := &transaction{id: id, request: request, coordinator: from, claim: newClaim(request)}
+	t := &transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
 		t.claim.Mutations = t.claim.Mutations.WithTombstones()
 	}
@@ -143,11 +143,12 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.grant = l.locks.Acquire(t)
 	l.closing.unusedCount = 0
 	l.expediteTurn(t)
+	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: t.request.Participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
-		l.appendRecords().AddPrepare(t.id, vote, t.request.Participants, &t.claim)
+		l.appendRecords().AddPrepare(commit, &t.claim)
 		return
 	}
-	l.appendRecords().AddCommit(t.id, vote, t.claim.Mutations)
+	l.appendRecords().AddCommit(commit)
 	// A horizon record ahead in the log is all that can override this vote (C4).
 	if t.id.Epoch().Timestamp() > max(l.closing.horizon, l.replica.state.Horizon()) {
 		l.publishPendingWrites(t, vote)

@@ -180,9 +180,13 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 	shard := uint32(wire.GetShard(message))
 	switch request := message.(type) {
 	case *wire.Prepare:
-		w.env.Send(from, &wire.Vote{Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Failure: failure})
+		w.env.Send(from, &wire.Vote{
+			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
+		})
 	case *wire.Query:
-		w.env.Send(from, &wire.Vote{Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Failure: failure})
+		w.env.Send(from, &wire.Vote{
+			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
+		})
 	case *wire.Read:
 		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.Lock:

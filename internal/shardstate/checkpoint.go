@@ -62,7 +62,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 		case meta.Key == stateKey:
 			position, err = s.restoreState(metadata)
 		case strings.HasPrefix(meta.Key, outcomesKeyPrefix):
-			visitJournal(meta.Value, func(_ []byte, id kv.TxnID, commitTimestamp kv.Timestamp) { s.outcomes.insert(id, commitTimestamp) })
+			visitJournal(meta.Value, func(_ []byte, id kv.TxnID, result outcome) { s.outcomes.insert(id, result) })
 			s.persisted.outcomeChunks = append(s.persisted.outcomeChunks, newOutcomeChunk(meta))
 		case strings.HasPrefix(meta.Key, lostKeyPrefix):
 			lost := &wire.LostBatch{}
@@ -121,8 +121,8 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 
 func newOutcomeChunk(meta storage.Meta) outcomeChunk {
 	chunk := outcomeChunk{key: meta.Key}
-	visitJournal(meta.Value, func(_ []byte, id kv.TxnID, commitTimestamp kv.Timestamp) {
-		chunk.highest = max(chunk.highest, getExpiry(id, commitTimestamp))
+	visitJournal(meta.Value, func(_ []byte, id kv.TxnID, result outcome) {
+		chunk.highest = max(chunk.highest, getExpiry(id, result))
 	})
 	return chunk
 }
@@ -163,8 +163,8 @@ func (s *State) sealMarks() {
 // dropMarksAbove removes the marks and journaled commits that a fork invalidates.
 func (s *State) dropMarksAbove(forkTimestamp kv.Timestamp) {
 	var journal []byte
-	keep := func(element []byte, _ kv.TxnID, commitTimestamp kv.Timestamp) {
-		if commitTimestamp <= forkTimestamp {
+	keep := func(element []byte, _ kv.TxnID, result outcome) {
+		if result.commitTimestamp <= forkTimestamp {
 			journal = append(journal, element...)
 		}
 	}

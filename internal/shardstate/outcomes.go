@@ -5,16 +5,30 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
 	// outcomeBucketSize fills a map of 4,096 slots to just under its growth threshold.
 	outcomeBucketSize = 3000
-	// outcomeBytes is the size of a journal element: an ID and a commit timestamp.
-	outcomeBytes = kv.TxnIDBytes + 8
+	// outcomeBytes is the size of a journal element: an ID, a commit timestamp and a fingerprint.
+	outcomeBytes = kv.TxnIDBytes + 8 + 8
 	// tableBytesPerOutcome is an outcome's share of a full bucket.
 	tableBytesPerOutcome = outcomeBytes * 4096 / outcomeBucketSize
 )
+
+// outcome is the decision for one ID. The zero value is an abort, which holds for every request with that ID.
+type outcome struct {
+	commitTimestamp kv.Timestamp
+	fingerprint     kv.Fingerprint
+}
+
+func (o outcome) getStatus() Status {
+	if o.commitTimestamp == 0 {
+		return Status{State: wire.TxnState_TXN_STATE_ABORTED}
+	}
+	return Status{wire.TxnState_TXN_STATE_COMMITTED, o.commitTimestamp, o.fingerprint}
+}
 
 // outcomeTable remembers decided transactions until they pass the horizon. It is
 // partitioned by the epoch of the ID, so a lookup probes one small and usually
@@ -33,9 +47,8 @@ type outcomeTable struct {
 type outcomeBucket struct {
 	firstEpoch kv.Epoch
 	// highest bounds the expiry timestamps of the outcomes.
-	highest kv.Timestamp
-	// outcomes maps an ID to its commit timestamp, or to zero for an abort.
-	outcomes kv.TxnMap[kv.Timestamp]
+	highest  kv.Timestamp
+	outcomes kv.TxnMap[outcome]
 }
 
 // OutcomeBytes returns the memory of the outcomes, and of their journals that no checkpoint has stored yet.
@@ -51,8 +64,8 @@ func (s *State) OutcomeBytes() int {
 }
 
 // getExpiry returns the timestamp that the horizon must pass before an outcome is forgotten.
-func getExpiry(id kv.TxnID, commitTimestamp kv.Timestamp) kv.Timestamp {
-	return max(id.Epoch().Timestamp(), commitTimestamp)
+func getExpiry(id kv.TxnID, result outcome) kv.Timestamp {
+	return max(id.Epoch().Timestamp(), result.commitTimestamp)
 }
 
 func (t *outcomeTable) findBucket(id kv.TxnID) *outcomeBucket {
@@ -63,29 +76,29 @@ func (t *outcomeTable) findBucket(id kv.TxnID) *outcomeBucket {
 	return &t.buckets[index]
 }
 
-func (t *outcomeTable) get(id kv.TxnID) (commitTimestamp kv.Timestamp, found bool) {
+func (t *outcomeTable) get(id kv.TxnID) (result outcome, found bool) {
 	if len(t.buckets) == 0 || id.Epoch() > t.highestEpoch {
-		return 0, false
+		return outcome{}, false
 	}
-	commitTimestamp, found = t.findBucket(id).outcomes.Get(id)
-	return commitTimestamp, found
+	return t.findBucket(id).outcomes.Get(id)
 }
 
-func (t *outcomeTable) add(id kv.TxnID, commitTimestamp kv.Timestamp) {
-	t.insert(id, commitTimestamp)
-	t.journal = binary.BigEndian.AppendUint64(id.Append(t.journal), uint64(commitTimestamp))
+func (t *outcomeTable) add(id kv.TxnID, result outcome) {
+	t.insert(id, result)
+	t.journal = binary.BigEndian.AppendUint64(id.Append(t.journal), uint64(result.commitTimestamp))
+	t.journal = binary.BigEndian.AppendUint64(t.journal, uint64(result.fingerprint))
 }
 
-func (t *outcomeTable) insert(id kv.TxnID, commitTimestamp kv.Timestamp) {
+func (t *outcomeTable) insert(id kv.TxnID, result outcome) {
 	if len(t.buckets) == 0 {
 		t.buckets = []outcomeBucket{{}}
 	} else if id.Epoch() > t.highestEpoch && t.buckets[len(t.buckets)-1].outcomes.Len() >= outcomeBucketSize {
-		t.buckets = append(t.buckets, outcomeBucket{firstEpoch: id.Epoch(), outcomes: kv.NewTxnMap[kv.Timestamp](outcomeBucketSize)})
+		t.buckets = append(t.buckets, outcomeBucket{firstEpoch: id.Epoch(), outcomes: kv.NewTxnMap[outcome](outcomeBucketSize)})
 	}
 	t.highestEpoch = max(t.highestEpoch, id.Epoch())
 	bucket := t.findBucket(id)
-	bucket.outcomes.Put(id, commitTimestamp)
-	bucket.highest = max(bucket.highest, getExpiry(id, commitTimestamp))
+	bucket.outcomes.Put(id, result)
+	bucket.highest = max(bucket.highest, getExpiry(id, result))
 }
 
 // forget drops the buckets that lie wholly below horizon.
@@ -110,9 +123,10 @@ func (t *outcomeTable) takeJournal() []byte {
 }
 
 // visitJournal calls visit for each element of journal.
-func visitJournal(journal []byte, visit func(element []byte, id kv.TxnID, commitTimestamp kv.Timestamp)) {
+func visitJournal(journal []byte, visit func(element []byte, id kv.TxnID, result outcome)) {
 	for ; len(journal) >= outcomeBytes; journal = journal[outcomeBytes:] {
 		id, _ := kv.DecodeTxnID(journal[:kv.TxnIDBytes])
-		visit(journal[:outcomeBytes], id, kv.Timestamp(binary.BigEndian.Uint64(journal[kv.TxnIDBytes:])))
+		commitTimestamp, fingerprint := binary.BigEndian.Uint64(journal[kv.TxnIDBytes:]), binary.BigEndian.Uint64(journal[kv.TxnIDBytes+8:])
+		visit(journal[:outcomeBytes], id, outcome{kv.Timestamp(commitTimestamp), kv.Fingerprint(fingerprint)})
 	}
 }

@@ -44,16 +44,16 @@ type EntryBuilder struct {
 func (b *EntryBuilder) Len() int { return len(b.records) }
 
 // AddCommit adds the record of a one-shard transaction: its vote and decision together.
-func (b *EntryBuilder) AddCommit(id kv.TxnID, timestamp kv.Timestamp, mutations kv.Mutations) {
-	b.records = wire.AppendCommit(append(b.records, recordCommit), kv.Commit{Timestamp: timestamp, ID: id, Mutations: mutations})
+func (b *EntryBuilder) AddCommit(commit kv.Commit) {
+	b.records = wire.AppendCommit(append(b.records, recordCommit), commit)
 	b.isCompressible = true
 }
 
-// AddPrepare adds a yes vote.
-func (b *EntryBuilder) AddPrepare(id kv.TxnID, vote kv.Timestamp, participants kv.ShardList, claim *locks.Claim) {
+// AddPrepare adds a yes vote, which is the timestamp of commit, with the read locks of claim.
+func (b *EntryBuilder) AddPrepare(commit kv.Commit, claim *locks.Claim) {
 	b.records = append(b.records, recordPrepare, 0, 0, 0, 0)
 	start := len(b.records)
-	b.records = wire.AppendCommit(b.records, kv.Commit{Timestamp: vote, ID: id, Participants: participants, Mutations: claim.Mutations})
+	b.records = wire.AppendCommit(b.records, commit)
 	b.records = binary.AppendUvarint(b.records, uint64(len(claim.ReadKeys)))
 	for _, key := range claim.ReadKeys {
 		b.records = kv.AppendField(b.records, key)
@@ -199,6 +199,10 @@ func decodePrepare(body []byte) (*Prepare, error) {
 	prepare := &Prepare{Commit: reader.readCommit(), body: body}
 	prepare.readLocks = reader.rest
 	return prepare, reader.err
+}
+
+func (p *Prepare) getStatus() Status {
+	return Status{wire.TxnState_TXN_STATE_PREPARED, p.Timestamp, p.Fingerprint}
 }
 
 // DecodeClaim returns the locks of the prepare, for a new leader.

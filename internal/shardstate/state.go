@@ -5,7 +5,8 @@
 // checkpoints and, on a standby, when it applies the batches that it has logged.
 //
 // Invariants:
-//   - Per transaction ID, the first vote or refusal in log order wins (C3).
+//   - Per transaction ID, the first vote or refusal in log order wins (C3). A yes
+//     vote keeps the fingerprint of its request, also in a standby's outcomes (C7).
 //   - Votes ascend in log order, and are above the closed timestamp before them.
 //   - Unless it is stale, the store has every commit at or below Applied(), and
 //     Applied() <= Complete().
@@ -25,6 +26,14 @@ import (
 type Status struct {
 	State     wire.TxnState
 	Timestamp kv.Timestamp
+	// Fingerprint identifies the request that is prepared or committed.
+	Fingerprint kv.Fingerprint
+}
+
+// BelongsToOtherRequest reports whether the ID's yes vote went to a request with
+// a different fingerprint. The request with fingerprint then never gets one (C7).
+func (status Status) BelongsToOtherRequest(fingerprint kv.Fingerprint) bool {
+	return status.Timestamp != 0 && status.Fingerprint != fingerprint
 }
 
 // Observer is told the resulting Status after each record about a transaction.
@@ -98,22 +107,15 @@ func (s *State) ListPrepares() iter.Seq[*Prepare] {
 // the transaction can still get a vote.
 func (s *State) GetStatus(id kv.TxnID) Status {
 	if prepare, _ := s.prepares.Get(id); prepare != nil {
-		return Status{wire.TxnState_TXN_STATE_PREPARED, prepare.Timestamp}
+		return prepare.getStatus()
 	}
-	if commitTimestamp, ok := s.outcomes.get(id); ok {
-		return newDecidedStatus(commitTimestamp)
+	if result, ok := s.outcomes.get(id); ok {
+		return result.getStatus()
 	}
 	if id.Epoch().Timestamp() <= s.horizon {
 		return Status{State: wire.TxnState_TXN_STATE_FORGOTTEN}
 	}
 	return Status{}
-}
-
-func newDecidedStatus(commitTimestamp kv.Timestamp) Status {
-	if commitTimestamp == 0 {
-		return Status{State: wire.TxnState_TXN_STATE_ABORTED}
-	}
-	return Status{wire.TxnState_TXN_STATE_COMMITTED, commitTimestamp}
 }
 
 // Apply executes the records of a committed log entry. observe may be nil; it
@@ -195,8 +197,7 @@ func (s *State) applyCommit(commit kv.Commit) Status {
 	if status, ok := s.admitVote(commit.ID); !ok {
 		return status
 	}
-	s.storeCommit(commit)
-	return newDecidedStatus(commit.Timestamp)
+	return s.storeCommit(commit)
 }
 
 func (s *State) applyPrepare(prepare *Prepare) Status {
@@ -204,7 +205,7 @@ func (s *State) applyPrepare(prepare *Prepare) Status {
 		return status
 	}
 	s.addPrepare(prepare)
-	return Status{wire.TxnState_TXN_STATE_PREPARED, prepare.Timestamp}
+	return prepare.getStatus()
 }
 
 func (s *State) addPrepare(prepare *Prepare) {
@@ -225,19 +226,20 @@ func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status 
 		s.prepares.Delete(id)
 	}
 	if commitTimestamp == 0 {
-		s.outcomes.add(id, 0)
-	} else {
-		commit := prepare.Commit
-		commit.Timestamp = commitTimestamp
-		s.storeCommit(commit)
+		s.outcomes.add(id, outcome{})
+		return outcome{}.getStatus()
 	}
-	return newDecidedStatus(commitTimestamp)
+	commit := prepare.Commit
+	commit.Timestamp = commitTimestamp
+	return s.storeCommit(commit)
 }
 
-func (s *State) storeCommit(commit kv.Commit) {
+func (s *State) storeCommit(commit kv.Commit) Status {
+	result := outcome{commit.Timestamp, commit.Fingerprint}
 	s.store.Apply(commit)
-	s.outcomes.add(commit.ID, commit.Timestamp)
+	s.outcomes.add(commit.ID, result)
 	s.lastCommit = max(s.lastCommit, commit.Timestamp)
+	return result.getStatus()
 }
 
 func (s *State) applyClose(closed wallTimeSample) {

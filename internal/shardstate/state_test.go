@@ -49,8 +49,8 @@ func apply(t *testing.T, state *shardstate.State, build func(*shardstate.EntryBu
 func TestFirstRecordOfEachIDWins(t *testing.T) {
 	id, vote := kv.NewTxnID(5, 0, 1), kv.Epoch(5).Timestamp()+1
 	refuse := func(b *shardstate.EntryBuilder) { b.AddDecision(id, 0) }
-	commit := func(b *shardstate.EntryBuilder) { b.AddCommit(id, vote, nil) }
-	prepare := func(b *shardstate.EntryBuilder) { b.AddPrepare(id, vote+1, nil, &locks.Claim{}) }
+	commit := func(b *shardstate.EntryBuilder) { b.AddCommit(kv.Commit{Timestamp: vote, ID: id}) }
+	prepare := func(b *shardstate.EntryBuilder) { b.AddPrepare(kv.Commit{Timestamp: vote + 1, ID: id}, &locks.Claim{}) }
 	raiseHorizon := func(b *shardstate.EntryBuilder) { b.AddHorizon(id.Epoch().Timestamp()) }
 	fence := func(b *shardstate.EntryBuilder) {
 		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_FENCED_PRIMARY, Timeline: 1})
@@ -88,7 +88,7 @@ func TestOutcomesAboveHorizonAreKept(t *testing.T) {
 	}
 	apply(t, state, func(b *shardstate.EntryBuilder) {
 		for epoch := kv.Epoch(2); epoch < count; epoch++ {
-			b.AddCommit(newID(epoch), epoch.Timestamp(), nil)
+			b.AddCommit(kv.Commit{Timestamp: epoch.Timestamp(), ID: newID(epoch)})
 		}
 		b.AddHorizon(kv.Epoch(horizonEpoch).Timestamp())
 	})
@@ -123,7 +123,7 @@ func TestLostCommitBeforeCrashHasTimeBeforeRestart(t *testing.T) {
 	state, fork := openPrimary(t), kv.Epoch(5).Timestamp()
 	apply(t, state, func(b *shardstate.EntryBuilder) {
 		b.AddClose(fork, int64(crashTime), int64(crashTime))
-		b.AddCommit(kv.NewTxnID(5, 0, 1), fork+1, nil)
+		b.AddCommit(kv.Commit{Timestamp: fork + 1, ID: kv.NewTxnID(5, 0, 1)})
 		b.AddClose(kv.Epoch(9).Timestamp(), int64(restartTime), int64(restartTime))
 		b.AddMode(&wire.Mode{Version: 3, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: uint64(fork)})
 	})
@@ -160,8 +160,9 @@ func TestNewerFormatsAreRefused(t *testing.T) {
 func FuzzApply(f *testing.F) {
 	f.Add(buildEntry(func(b *shardstate.EntryBuilder) {
 		mutations := kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte("key"), Payload: []byte("value")})
-		b.AddCommit(kv.NewTxnID(1, 0, 1), 1<<17, mutations)
-		b.AddPrepare(kv.NewTxnID(1, 0, 2), 1<<18, kv.ShardList(nil).Append(1), &locks.Claim{ReadKeys: [][]byte{{1}}, ReadRanges: []kv.Range{{}}})
+		b.AddCommit(kv.Commit{Timestamp: 1 << 17, ID: kv.NewTxnID(1, 0, 1), Mutations: mutations})
+		b.AddPrepare(kv.Commit{Timestamp: 1 << 18, ID: kv.NewTxnID(1, 0, 2), Participants: kv.ShardList(nil).Append(1)},
+			&locks.Claim{ReadKeys: [][]byte{{1}}, ReadRanges: []kv.Range{{}}})
 		b.AddClose(1<<19, 0, 0)
 		b.AddChangeBatch(&wire.ChangeBatch{UpTo: 1})
 	}))
@@ -187,7 +188,9 @@ func TestIdleShardKeepsBoundedWallTimes(t *testing.T) {
 		}
 	}
 	commitAfter := func(epoch kv.Epoch) kv.Timestamp {
-		apply(t, state, func(b *shardstate.EntryBuilder) { b.AddCommit(kv.NewTxnID(epoch, 0, 1), epoch.Timestamp()+1, nil) })
+		apply(t, state, func(b *shardstate.EntryBuilder) {
+			b.AddCommit(kv.Commit{Timestamp: epoch.Timestamp() + 1, ID: kv.NewTxnID(epoch, 0, 1)})
+		})
 		return epoch.Timestamp() + 1
 	}
 	closeEpochs(1, 10)

@@ -17,6 +17,8 @@ const (
 	// clientTimeout is below the gateway's timeouts, so that a Resolve races the original request.
 	clientTimeout      = 700 * time.Millisecond
 	maxLateRequestTime = 2 * time.Second
+	// idReuseChance is the share of commit requests that take the ID of an earlier one.
+	idReuseChance = 0.08
 )
 
 // client sends requests to gateways. It checks nothing: the history sees every call.
@@ -157,10 +159,23 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 }
 
 func (c *client) assignID(request *pb.CommitRequest, epoch kv.Epoch) {
-	id := kv.NewTxnID(epoch, 0, c.sim.random.Uint64())
-	request.TransactionId = id.Append(nil)
-	addMarkers(request, id)
+	request.TransactionId = c.sim.drawTransactionID(epoch).Append(nil)
+	addMarkers(request, len(c.sim.history.assignedIDs))
 	c.commits = append(c.commits, request)
+}
+
+// drawTransactionID returns an ID of at most epoch. It occasionally reuses one of any
+// client: a recent one, which may be undecided, or an old one, which may be forgotten.
+func (s *simulation) drawTransactionID(epoch kv.Epoch) kv.TxnID {
+	id, assigned := kv.NewTxnID(epoch, 0, s.random.Uint64()), s.history.assignedIDs
+	if len(assigned) > 0 && s.drawChance(idReuseChance) {
+		candidateCount := min(len(assigned), drawElement(s, 1, 1, 5, len(assigned)))
+		if used := drawElement(s, assigned[len(assigned)-candidateCount:]...); used.Epoch() <= epoch {
+			id = used
+		}
+	}
+	s.history.assignedIDs = append(assigned, id)
+	return id
 }
 
 func (c *client) resolve(request *pb.CommitRequest) *pb.ResolveResponse {
@@ -171,7 +186,7 @@ func isMarker(key []byte) bool { return bytes.HasPrefix(key, []byte(markerPrefix
 
 // addMarkers makes a transaction put a key that nothing else writes beside each
 // key that it changes. The final state then shows on which shards it committed, and when.
-func addMarkers(request *pb.CommitRequest, id kv.TxnID) {
+func addMarkers(request *pb.CommitRequest, requestNumber int) {
 	var tags []byte
 	for _, mutation := range request.Mutations {
 		if tag := getTag(mutation.Key); !slices.Contains(tags, tag) {
@@ -179,6 +194,6 @@ func addMarkers(request *pb.CommitRequest, id kv.TxnID) {
 		}
 	}
 	for _, tag := range tags {
-		request.Mutations = append(request.Mutations, newPut(fmt.Appendf(nil, "%s{%c}%v", markerPrefix, tag, id), nil))
+		request.Mutations = append(request.Mutations, newPut(fmt.Appendf(nil, "%s{%c}%d", markerPrefix, tag, requestNumber), nil))
 	}
 }

@@ -195,7 +195,7 @@ func (s *simulation) resolveUnknownOutcomes(c *client) error {
 			pendingCount++
 			s.submit(drawElement(s, s.listMembers(primary)...), &pb.Request{Resolve: &pb.ResolveRequest{Request: t.request}}, func(response *pb.Response) {
 				// WRONG_SITE is the answer for a timeline that was abandoned for its sibling.
-				t.isFinal = response.Error == nil || response.Error.Permanent || response.Error.Code == pb.Error_WRONG_SITE
+				t.isFinal = response.Error == nil || isShardVerdict(response) || response.Error.Permanent || response.Error.Code == pb.Error_WRONG_SITE
 				if !t.isFinal {
 					err = fmt.Errorf("transaction %v: %v", t.id, response.Error)
 				}

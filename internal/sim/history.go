@@ -11,7 +11,7 @@ import (
 // history records every call at its gateway. That interval lies inside the
 // client's, so the real-time checks are stricter, and lost replies are checked too.
 type history struct {
-	transactions map[kv.TxnID]*transaction
+	transactions map[*pb.CommitRequest]*transaction
 	// transactionOrder lists the transactions in the order of their first request.
 	transactionOrder []*transaction
 	// reads are the successful Get and Scan calls.
@@ -20,6 +20,10 @@ type history struct {
 	boundReads map[*pb.ReadPoint]*call
 	// pinnedPoints are the snapshots that have been pinned, whether or not they were released.
 	pinnedPoints []*pb.ReadPoint
+	// assignedIDs has the ID of every commit request that a client has built.
+	assignedIDs []kv.TxnID
+	// requestCounts has the number of transactions with each ID.
+	requestCounts map[kv.TxnID]int
 	// isClosed drops the commit requests that are still on their way.
 	isClosed bool
 }
@@ -43,7 +47,7 @@ type timelineProgress struct {
 	isSuperseded bool
 }
 
-// transaction is what is known about one transaction ID.
+// transaction is what is known about one commit request. Several may have the same ID.
 type transaction struct {
 	id       kv.TxnID
 	request  *pb.CommitRequest
@@ -68,7 +72,7 @@ type transaction struct {
 }
 
 func newHistory() history {
-	return history{transactions: map[kv.TxnID]*transaction{}, boundReads: map[*pb.ReadPoint]*call{}}
+	return history{transactions: map[*pb.CommitRequest]*transaction{}, requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{}}
 }
 
 func (c *call) getProgress(t *timeline) timelineProgress {
@@ -89,10 +93,11 @@ func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	if commit == nil {
 		return c
 	}
-	id, _ := kv.DecodeTxnID(commit.TransactionId)
-	if c.transaction = s.history.transactions[id]; c.transaction == nil {
+	if c.transaction = s.history.transactions[commit]; c.transaction == nil {
+		id, _ := kv.DecodeTxnID(commit.TransactionId)
+		s.history.requestCounts[id]++
 		c.transaction = &transaction{id: id, request: commit, timeline: s.monitor.timelines[commit.ReadPoint.Timeline], submitClock: s.getClock()}
-		s.history.transactions[id], s.history.transactionOrder = c.transaction, append(s.history.transactionOrder, c.transaction)
+		s.history.transactions[commit], s.history.transactionOrder = c.transaction, append(s.history.transactionOrder, c.transaction)
 	}
 	if request.Commit != nil {
 		c.transaction.first = cmp.Or(c.transaction.first, c)
@@ -118,6 +123,9 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.counts["error: "+code.String()]++
 	}
 	switch t := c.transaction; {
+	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
+		s.counts["request refused for a reused ID"]++
+		s.recordAbort(t, response)
 	case code == pb.Error_INVALID_ARGUMENT || code == pb.Error_LIMIT_EXCEEDED:
 		s.fail("valid request refused", "request %v got %v", c.request, response)
 	case response.PinSnapshot != nil && c.request.PinSnapshot.ReadPoint == nil:
@@ -209,10 +217,11 @@ func (s *simulation) recordCommit(t *transaction, commitTimestamp kv.Timestamp, 
 	t.commitTimestamp = commitTimestamp
 }
 
-// isShardVerdict reports whether response comes from a replicated refusal, which also binds a repeated request.
+// isShardVerdict reports whether response comes from a replicated refusal, or from
+// the vote for another request with the same ID. Both also bind a repeated request.
 func isShardVerdict(response *pb.Response) bool {
 	code := response.Error.GetCode()
-	return code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED
+	return code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED || code == pb.Error_INVALID_ARGUMENT
 }
 
 // recordRejection records the error of t's only Commit call.
@@ -227,7 +236,7 @@ func (s *simulation) recordAbort(t *transaction, response *pb.Response) {
 	if t.commitTimestamp != 0 {
 		s.fail("P2 outcome", "transaction %v committed at %v, and then got %v", t.id, t.commitTimestamp, response)
 	}
-	if t.abortReason == nil || !isShardVerdict(t.abortReason) && response.Resolve != nil {
+	if t.abortReason == nil || !isShardVerdict(t.abortReason) && (response.Resolve != nil || isShardVerdict(response)) {
 		t.abortReason = response
 	}
 }

@@ -23,7 +23,7 @@ type monitor struct {
 	// timelineOrder lists the timelines in the order of their creation.
 	timelineOrder []*timeline
 	// inDoubtSince has the time of each transaction's first wire.InDoubt.
-	inDoubtSince map[kv.TxnID]time.Duration
+	inDoubtSince map[requestKey]time.Duration
 }
 
 // timeline is what the monitor and the history know about one timeline.
@@ -44,6 +44,11 @@ type timeline struct {
 	wasUnprotected bool
 }
 
+type requestKey struct {
+	id          kv.TxnID
+	fingerprint uint64
+}
+
 type siteVersion struct {
 	site    string
 	version uint64
@@ -58,7 +63,7 @@ func newMonitor() monitor {
 	return monitor{
 		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
 		seenVersions: map[siteVersion]bool{},
-		timelines:    map[uint64]*timeline{}, inDoubtSince: map[kv.TxnID]time.Duration{},
+		timelines:    map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{},
 	}
 }
 
@@ -97,7 +102,7 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
 		}
 	case *wire.InDoubt:
-		s.observeInDoubt(message.TxnID())
+		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
 	case *wire.DiffResponse:
 		if from.settings.Site == to.settings.Site {
 			s.counts["row diff response within a site"]++
@@ -150,13 +155,13 @@ func (s *simulation) observeEpoch(response *wire.EpochResponse) {
 	t.epochs = slices.Insert(t.epochs, count, issuedEpoch{epoch, s.getClock()})
 }
 
-func (s *simulation) observeInDoubt(id kv.TxnID) {
-	since, isKnown := s.monitor.inDoubtSince[id]
+func (s *simulation) observeInDoubt(key requestKey) {
+	since, isKnown := s.monitor.inDoubtSince[key]
 	if !isKnown {
-		s.monitor.inDoubtSince[id] = s.now
+		s.monitor.inDoubtSince[key] = s.now
 		s.counts["transaction in doubt"]++
 	} else if healTime := s.faults.healTime; healTime != 0 && s.now-max(since, healTime) > maxInDoubtTime {
-		s.fail("P3 in doubt", "transaction %v has been in doubt since %v, and all faults were healed at %v", id, since, healTime)
+		s.fail("P3 in doubt", "transaction %v has been in doubt since %v, and all faults were healed at %v", key.id, since, healTime)
 	}
 }
 

@@ -27,7 +27,7 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 	markers := map[string]exportedMarker{}
 	for _, entry := range entries {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
-		isRow := s.history.transactions[id] == nil
+		isRow := s.history.requestCounts[id] == 0
 		if isRow {
 			s.counts["exported row"]++
 		}

@@ -19,7 +19,11 @@ const (
 	segmentShareDivisor = 4
 )
 
-const commitHeaderBytes = 8 + kv.TxnIDBytes
+// A commit in a segment starts with its timestamp, ID and fingerprint.
+const (
+	commitFingerprintOffset = 8 + kv.TxnIDBytes
+	commitHeaderBytes       = commitFingerprintOffset + 8
+)
 
 // location addresses a byte in a sequence of segments. It only increases as data
 // is appended, and is not a pointer, so the garbage collector never scans it.
@@ -62,6 +66,7 @@ func (d *delta) append(commit kv.Commit) location {
 	tail := d.reserve(commitHeaderBytes + 2*binary.MaxVarintLen32 + len(commit.Participants) + len(commit.Mutations))
 	tailNumber, start := d.firstSegmentNumber+len(d.segments)-1, len(tail.data)
 	data := commit.ID.Append(binary.LittleEndian.AppendUint64(tail.data, uint64(commit.Timestamp)))
+	data = binary.LittleEndian.AppendUint64(data, uint64(commit.Fingerprint))
 	tail.data = kv.AppendField(kv.AppendField(data, commit.Participants), commit.Mutations)
 	tail.minTimestamp = min(tail.minTimestamp, commit.Timestamp)
 	tail.maxTimestamp = max(tail.maxTimestamp, commit.Timestamp)
@@ -91,7 +96,7 @@ func (d *delta) findInsertionIndex(commit kv.Commit) int {
 		if reference.timestamp != commit.Timestamp {
 			return reference.timestamp > commit.Timestamp
 		}
-		id, _ := kv.DecodeTxnID(d.bytesAt(reference.location)[8:commitHeaderBytes])
+		id, _ := kv.DecodeTxnID(d.bytesAt(reference.location)[8:commitFingerprintOffset])
 		return id.Compare(commit.ID) > 0
 	}
 	low, high := 0, len(d.commits)
@@ -196,7 +201,8 @@ func readCommits(data []byte, start int) iter.Seq2[kv.Commit, int] {
 // cutCommit decodes the commit at the start of data, which delta.append wrote.
 func cutCommit(data []byte) (commit kv.Commit, rest []byte) {
 	commit.Timestamp = kv.Timestamp(binary.LittleEndian.Uint64(data))
-	commit.ID, _ = kv.DecodeTxnID(data[8:commitHeaderBytes])
+	commit.ID, _ = kv.DecodeTxnID(data[8:commitFingerprintOffset])
+	commit.Fingerprint = kv.Fingerprint(binary.LittleEndian.Uint64(data[commitFingerprintOffset:]))
 	participants, rest, _ := kv.CutField(data[commitHeaderBytes:])
 	mutations, rest, _ := kv.CutField(rest)
 	if len(participants) > 0 {

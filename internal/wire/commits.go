@@ -7,11 +7,16 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-const commitHeaderBytes = 8 + kv.TxnIDBytes
+// An encoded commit starts with its timestamp, ID and fingerprint.
+const (
+	commitFingerprintOffset = 8 + kv.TxnIDBytes
+	commitHeaderBytes       = commitFingerprintOffset + 8
+)
 
 // AppendCommit appends the encoding of commit to buffer.
 func AppendCommit(buffer []byte, commit kv.Commit) []byte {
 	buffer = commit.ID.Append(binary.BigEndian.AppendUint64(buffer, uint64(commit.Timestamp)))
+	buffer = binary.BigEndian.AppendUint64(buffer, uint64(commit.Fingerprint))
 	return kv.AppendField(kv.AppendField(buffer, commit.Participants), commit.Mutations)
 }
 
@@ -21,7 +26,8 @@ func CutCommit(data []byte) (commit kv.Commit, rest []byte, ok bool) {
 		return kv.Commit{}, nil, false
 	}
 	commit.Timestamp = kv.Timestamp(binary.BigEndian.Uint64(data))
-	commit.ID, _ = kv.DecodeTxnID(data[8:commitHeaderBytes])
+	commit.ID, _ = kv.DecodeTxnID(data[8:commitFingerprintOffset])
+	commit.Fingerprint = kv.Fingerprint(binary.BigEndian.Uint64(data[commitFingerprintOffset:]))
 	if commit.Participants, rest, ok = kv.CutField(data[commitHeaderBytes:]); ok {
 		commit.Mutations, rest, ok = kv.CutField(rest)
 	}

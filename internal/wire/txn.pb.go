@@ -40,6 +40,8 @@ const (
 	Failure_FAILURE_OVERLOADED      Failure = 9
 	Failure_FAILURE_LOW_DISK_SPACE  Failure = 10
 	Failure_FAILURE_LOCK_QUEUE_FULL Failure = 11
+	// The shard's vote for the ID has another fingerprint.
+	Failure_FAILURE_ID_IN_USE Failure = 12
 )
 
 // Enum value maps for Failure.
@@ -57,6 +59,7 @@ var (
 		9:  "FAILURE_OVERLOADED",
 		10: "FAILURE_LOW_DISK_SPACE",
 		11: "FAILURE_LOCK_QUEUE_FULL",
+		12: "FAILURE_ID_IN_USE",
 	}
 	Failure_value = map[string]int32{
 		"FAILURE_NONE":            0,
@@ -71,6 +74,7 @@ var (
 		"FAILURE_OVERLOADED":      9,
 		"FAILURE_LOW_DISK_SPACE":  10,
 		"FAILURE_LOCK_QUEUE_FULL": 11,
+		"FAILURE_ID_IN_USE":       12,
 	}
 )
 
@@ -872,6 +876,7 @@ type Prepare struct {
 	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (T5).
 	LeaderToken   uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1009,13 @@ func (x *Prepare) GetLeaderToken() uint64 {
 	return 0
 }
 
+func (x *Prepare) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 // Query asks for a transaction's replicated state. A shard without a record
 // first replicates a refusal. The leader answers with a Vote.
 type Query struct {
@@ -1012,6 +1024,7 @@ type Query struct {
 	IdHigh        uint64                 `protobuf:"fixed64,2,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
 	IdLow         uint64                 `protobuf:"fixed64,3,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	Timeline      uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Fingerprint   uint64                 `protobuf:"fixed64,5,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1074,6 +1087,13 @@ func (x *Query) GetTimeline() uint64 {
 	return 0
 }
 
+func (x *Query) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
 // Vote reports a transaction's applied state on one shard.
 type Vote struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1086,6 +1106,8 @@ type Vote struct {
 	// If aborted: the reason, or FAILURE_NONE if it is no longer known.
 	Failure       Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
 	Key           []byte  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint   uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Timeline      uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1169,6 +1191,20 @@ func (x *Vote) GetKey() []byte {
 	return nil
 }
 
+func (x *Vote) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Vote) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // Decide delivers a decision. It has no reply: a participant that misses it
 // reports the transaction as InDoubt.
 type Decide struct {
@@ -1179,7 +1215,9 @@ type Decide struct {
 	// Zero means abort.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// In place of a decision: every participant is prepared or destroyed.
-	Unresolvable  bool `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
+	Unresolvable  bool   `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
+	Fingerprint   uint64 `protobuf:"fixed64,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Timeline      uint64 `protobuf:"fixed64,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1249,6 +1287,20 @@ func (x *Decide) GetUnresolvable() bool {
 	return false
 }
 
+func (x *Decide) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *Decide) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 // InDoubt asks the local gateway to resolve a prepared transaction. It is
 // repeated until the decision arrives.
 type InDoubt struct {
@@ -1258,7 +1310,8 @@ type InDoubt struct {
 	Participants []byte                 `protobuf:"bytes,3,opt,name=participants,proto3" json:"participants,omitempty"`
 	Timeline     uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// A lower bound of the vote's age in nanoseconds. It is zero if the coordinator is dead or unknown.
-	AgeWithLiveCoordinator int64 `protobuf:"varint,5,opt,name=age_with_live_coordinator,json=ageWithLiveCoordinator,proto3" json:"age_with_live_coordinator,omitempty"`
+	AgeWithLiveCoordinator int64  `protobuf:"varint,5,opt,name=age_with_live_coordinator,json=ageWithLiveCoordinator,proto3" json:"age_with_live_coordinator,omitempty"`
+	Fingerprint            uint64 `protobuf:"fixed64,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1324,6 +1377,13 @@ func (x *InDoubt) GetTimeline() uint64 {
 func (x *InDoubt) GetAgeWithLiveCoordinator() int64 {
 	if x != nil {
 		return x.AgeWithLiveCoordinator
+	}
+	return 0
+}
+
+func (x *InDoubt) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
 	}
 	return 0
 }
@@ -1617,7 +1677,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xd5\x03\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xf7\x03\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1637,12 +1697,14 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"conditions\x12\x1c\n" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
 	"\x04hold\x18\r \x01(\bR\x04hold\x12!\n" +
-	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\"i\n" +
+	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\x12 \n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline\"\xdd\x01\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x9b\x02\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1650,19 +1712,24 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05state\x18\x04 \x01(\x0e2\x17.plimsoll.wire.TxnStateR\x05state\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x04R\ttimestamp\x120\n" +
 	"\afailure\x18\x06 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x10\n" +
-	"\x03key\x18\a \x01(\fR\x03key\"\x9d\x01\n" +
+	"\x03key\x18\a \x01(\fR\x03key\x12 \n" +
+	"\vfingerprint\x18\b \x01(\x06R\vfingerprint\x12\x1a\n" +
+	"\btimeline\x18\t \x01(\x06R\btimeline\"\xdb\x01\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12)\n" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\"\n" +
-	"\funresolvable\x18\x05 \x01(\bR\funresolvable\"\xb4\x01\n" +
+	"\funresolvable\x18\x05 \x01(\bR\funresolvable\x12 \n" +
+	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12\x1a\n" +
+	"\btimeline\x18\a \x01(\x06R\btimeline\"\xd6\x01\n" +
 	"\aInDoubt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
-	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\"\xbb\x01\n" +
+	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\x12 \n" +
+	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\xbb\x01\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12;\n" +
@@ -1679,7 +1746,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12&\n" +
-	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime*\xa8\x02\n" +
+	"\x0ffetch_wall_time\x18\x05 \x01(\x03R\rfetchWallTime*\xbf\x02\n" +
 	"\aFailure\x12\x10\n" +
 	"\fFAILURE_NONE\x10\x00\x12\x16\n" +
 	"\x12FAILURE_NOT_LEADER\x10\x01\x12\x16\n" +
@@ -1693,7 +1760,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x12FAILURE_OVERLOADED\x10\t\x12\x1a\n" +
 	"\x16FAILURE_LOW_DISK_SPACE\x10\n" +
 	"\x12\x1b\n" +
-	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v*\x82\x01\n" +
+	"\x17FAILURE_LOCK_QUEUE_FULL\x10\v\x12\x15\n" +
+	"\x11FAILURE_ID_IN_USE\x10\f*\x82\x01\n" +
 	"\bTxnState\x12\x15\n" +
 	"\x11TXN_STATE_UNKNOWN\x10\x00\x12\x16\n" +
 	"\x12TXN_STATE_PREPARED\x10\x01\x12\x17\n" +
