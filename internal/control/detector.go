@@ -22,6 +22,9 @@ const (
 	unheardTimeout = 200 * time.Millisecond
 	// firstContactTimeout is the time that a new peer gets to connect.
 	firstContactTimeout = time.Second
+	// failureTimeout is how long a peer must be dead or draining until a promotion stops waiting for
+	// its replicas. It outlasts a restart, and the verdict on a disk that a copy has slowed for a moment.
+	failureTimeout = 5 * time.Second
 	// maxTickDelay bounds how far beyond its interval one tick advances the detector's clock.
 	maxTickDelay = 2 * actor.TickInterval
 )
@@ -60,6 +63,8 @@ type peer struct {
 	// aliveUntil is when the peer counts as dead. Only a heartbeat that shows
 	// that both directions work extends it.
 	aliveUntil time.Duration
+	// workingAt is when the peer was last alive and not draining.
+	workingAt time.Duration
 	// last is nil before the first heartbeat.
 	last *wire.Heartbeat
 	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
@@ -81,7 +86,7 @@ func (d *detector) setPeers(nodes []kv.NodeID) {
 		if known := d.findPeer(node); known != nil {
 			peers = append(peers, known)
 		} else if node != d.self {
-			peers = append(peers, &peer{node: node, heardUntil: d.clock + firstContactTimeout, aliveUntil: d.clock + firstContactTimeout})
+			peers = append(peers, &peer{node: node, workingAt: d.clock, heardUntil: d.clock + firstContactTimeout, aliveUntil: d.clock + firstContactTimeout})
 		}
 	}
 	d.peers = peers
@@ -125,6 +130,11 @@ func (d *detector) tick(tickInterval time.Duration) bool {
 		return false
 	}
 	d.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
+	for _, p := range d.peers {
+		if d.canLead(p.node) {
+			p.workingAt = d.clock
+		}
+	}
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
 	d.updateDiskHealth(stats)
@@ -186,6 +196,12 @@ func (d *detector) isDead(node kv.NodeID) bool { return slices.Contains(d.livene
 
 func (d *detector) canLead(node kv.NodeID) bool {
 	return !d.isDead(node) && !slices.Contains(d.liveness.DrainingPeers, uint32(node))
+}
+
+// hasFailed reports whether node is a peer that has been dead or draining for failureTimeout.
+func (d *detector) hasFailed(node kv.NodeID) bool {
+	p := d.findPeer(node)
+	return p != nil && d.clock-p.workingAt >= failureTimeout
 }
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {

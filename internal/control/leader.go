@@ -24,11 +24,12 @@ type leader struct {
 	// termRequests are in the order of their rounds.
 	termRequests []termRequest
 
-	table     shardTable
-	shards    failover.Shards
-	frontiers frontierHistory
-	backlogs  []*wire.ShardBacklog
-	lag       lagProbe
+	table      shardTable
+	shards     failover.Shards
+	redundancy failover.Redundancy
+	frontiers  frontierHistory
+	backlogs   []*wire.ShardBacklog
+	lag        lagProbe
 
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
@@ -100,6 +101,7 @@ func (l *leader) flush() {
 
 func (l *leader) aggregateShards() {
 	l.shards = l.table.aggregate(l.state, l.detector, l.env.Now())
+	l.redundancy = l.assessRedundancy()
 }
 
 func (l *leader) maybeProposeCut() {
@@ -141,10 +143,10 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.shards, Cut: kv.Timestamp(l.progress.Cut),
+		Shards: l.shards, Redundancy: l.redundancy, Cut: kv.Timestamp(l.progress.Cut),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
-		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyShardCount()),
+		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()),
 		Lag:                l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
 		ProcedureTime: now - l.procedureSeenAt,
 		NextEpoch:     l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),

@@ -130,7 +130,7 @@ func (l *leader) maybeSendBeacon() {
 		beacon.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
 		}
-		beacon.UnreadyShardCount = uint32(max(l.shards.PendingCount+l.shards.LaggingMajorityCount, len(l.shards.Leaderless)))
+		beacon.UnreadyGroupCount = uint32(max(l.shards.PendingCount+l.redundancy.DeficientGroupCount, len(l.shards.Leaderless)))
 	} else {
 		beacon.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark}
 	}

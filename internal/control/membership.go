@@ -8,7 +8,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -43,6 +42,7 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest) 
 		return nil, nil, fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first",
 			state.Site, len(nodes), next.ReplicaCount)
 	}
+	target.EffectiveReplicaCount = min(state.GetEffectiveReplicaCount(), next.ReplicaCount)
 	target.Shards = placement.Rebalance(state.Shards, nodes, int(next.ReplicaCount))
 	target.Control = placement.PlaceControlGroup(state.Control, nodes)
 	next.MembershipTarget = target
@@ -118,12 +118,8 @@ func (l *leader) listMoves() []groupMove {
 		entry := &l.table[shard]
 		moves = append(moves, groupMove{kv.ShardID(shard), l.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0})
 	}
-	position := l.group.replica.AppliedPosition()
-	control := groupMove{group: kv.ControlGroup, current: l.state.Control, target: target.Control, hasLearners: len(position.Learners) > 0}
-	for _, voter := range position.Voters {
-		control.voters = append(control.voters, uint32(multiraft.NodeOfReplica(voter)))
-	}
-	return append(moves, control)
+	members := l.group.replica.ListMembers()
+	return append(moves, groupMove{kv.ControlGroup, l.state.Control, target.Control, members.Voters, len(members.Learners) > 0})
 }
 
 // advanceMembership changes one replica in the placement of each group that has

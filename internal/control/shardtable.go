@@ -55,15 +55,14 @@ func (entry *shardEntry) getLeader(d *detector, now time.Duration) kv.NodeID {
 	return entry.leader
 }
 
+func (entry *shardEntry) hasApplied(mode *wire.Mode) bool {
+	return entry.GetModeVersion() == mode.Version && entry.Timeline == mode.Timeline
+}
+
 // aggregate summarizes the reports under the Mode of state.
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
 	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp, CompleteUnlessStaged: kv.MaxTimestamp}
-	// A re-formed shard has fewer voters than the site's replica count. During a membership change, that count is only the target.
-	minVoterCount := 0
-	if state.MembershipTarget == nil {
-		minVoterCount = int(state.ReplicaCount)
-	}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
@@ -72,14 +71,11 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		if state.IsDestroyed(shard) {
 			continue
 		}
-		if entry.GetModeVersion() != mode.Version || entry.Timeline != mode.Timeline {
+		if !entry.hasApplied(mode) {
 			if shards.PendingCount++; shards.PendingCount == 1 {
 				shards.FirstPending = shard
 			}
 			continue
-		}
-		if 2*len(entry.Synchronized) <= max(len(entry.Voters), minVoterCount) {
-			shards.LaggingMajorityCount++
 		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))

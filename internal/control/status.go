@@ -115,7 +115,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
-	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListCurrentVoters())
+	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.table {
 		entry := &l.table[shard]
 		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)

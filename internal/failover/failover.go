@@ -14,7 +14,7 @@
 //   - A standby's fork timestamp is at or above every cut that it has confirmed.
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
-//   - A new primary accepts no write before each shard has had a majority of current replicas.
+//   - A new primary accepts no write before each group has had the redundancy that P1 requires.
 //   - A primary that learns of a descendant or sibling timeline fences itself.
 package failover
 
@@ -43,11 +43,9 @@ type Shards struct {
 	PendingCount int
 	FirstPending kv.ShardID
 	// Leaderless lists the shards without a live leader. No other field covers a destroyed shard.
-	Leaderless []kv.ShardID
-	// LaggingMajorityCount shards have no majority of current replicas, so one lost disk could destroy them.
-	LaggingMajorityCount int
-	InDoubtCount         int
-	LostBatchCount       int
+	Leaderless     []kv.ShardID
+	InDoubtCount   int
+	LostBatchCount int
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
 	// CompleteUnlessStaged is Complete among the shards without a staged diff.
@@ -70,9 +68,19 @@ type Shards struct {
 // HasCut reports whether a standby with the given cut can be promoted.
 func (s Shards) HasCut(cut kv.Timestamp) bool { return cut > 0 && s.Complete >= max(cut, s.Floor) }
 
+// Redundancy describes the Raft groups that one lost disk could destroy or leave without a leader.
+type Redundancy struct {
+	// DeficientGroupCount groups have no majority of current replicas, or lack a voter that a working node will provide.
+	DeficientGroupCount int
+	// AwaitedNodes are the nodes whose replicas those groups need, in ascending order.
+	AwaitedNodes []kv.NodeID
+}
+
 // Observation is what the control leader knows beyond the replicated state.
 type Observation struct {
 	Shards Shards
+	// Redundancy omits the shards that are pending.
+	Redundancy Redundancy
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
 	// IsInstallingRefills means that a standby is moving from one cut to the next.
@@ -81,7 +89,7 @@ type Observation struct {
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration
-	// RemoteUnreadyCount is the number of the standby's shards that could not take over now.
+	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
 	RemoteUnreadyCount int
 	// MayWait means that the request being started is repeated after a TransientError.
 	MayWait bool
@@ -114,7 +122,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
 	t.recordDrainedFence()
-	t.recordCurrentMajority()
+	t.recordRedundancy()
 	if t.state.Remote != nil {
 		t.reactToRemote()
 	}
@@ -173,14 +181,8 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 func Summarize(state *wire.SiteState) *wire.SiteSummary {
 	summary := &wire.SiteSummary{
 		Version: state.SummaryVersion, Role: state.Mode.Role, Timelines: state.Timelines,
-		Control: state.Control, ReplicaCount: state.ReplicaCount, LimitState: state.LimitState,
+		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
-	}
-	if state.MembershipTarget != nil {
-		// A higher replica count is not in effect until every shard has reached it.
-		for _, shard := range state.Shards {
-			summary.ReplicaCount = min(summary.ReplicaCount, uint32(len(shard.Nodes)))
-		}
 	}
 	switch t := (&transition{state: state}); {
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():
@@ -227,7 +229,7 @@ func (t *transition) setRole(role wire.Role) {
 func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, forkTimestamp kv.Timestamp) {
 	t.setRole(role)
 	state := t.edit()
-	state.Timelines, state.AwaitsCurrentMajority = timelines, false
+	state.Timelines, state.AwaitsRedundancy = timelines, false
 	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
 	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
 	state.LostNodes, state.DestroyedShards = nil, nil

@@ -80,16 +80,16 @@ func TestSwitchoverWaitsForTransactionsInDoubt(t *testing.T) {
 	east.requireResult(pb.Procedure_SUCCEEDED)
 }
 
-func TestStandbyWithoutCurrentMajorityDeclinesSwitchover(t *testing.T) {
+func TestStandbyWithoutRedundancyDeclinesSwitchover(t *testing.T) {
 	east, west := newSites(t)
-	west.laggingMajorityCount = 1
+	west.deficientGroupCount = 1
 	east.start(switchover)
 	east.runBoth(switchoverTimeout + time.Second)
 	east.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)
 	west.requireRole(standbyRole)
 
-	west.laggingMajorityCount = 0
+	west.deficientGroupCount = 0
 	east.start(switchover)
 	east.runBoth(time.Second)
 	west.requireRole(primaryRole)

@@ -31,7 +31,7 @@ type testSite struct {
 	isShardStalled                 bool
 	complete, lastCommit, cut      kv.Timestamp
 	inDoubtCount                   int
-	laggingMajorityCount           int
+	deficientGroupCount            int
 	dropsInbound                   bool
 	remote                         *wire.SiteSummary
 	silence, lag, procedureTime    time.Duration
@@ -54,8 +54,9 @@ func newSites(t reporter) (primary, standby *testSite) {
 func (s *testSite) observe() Observation {
 	observation := Observation{
 		Shards: Shards{Complete: s.complete, Applied: s.complete, EarliestWallTime: int64(time.Hour), CompleteWallTime: int64(time.Hour), LastCommit: s.lastCommit,
-			InDoubtCount: s.inDoubtCount, LaggingMajorityCount: s.laggingMajorityCount},
-		Cut: s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
+			InDoubtCount: s.inDoubtCount},
+		Redundancy: Redundancy{DeficientGroupCount: s.deficientGroupCount},
+		Cut:        s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
 		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second),
 		Random:   func() uint64 { s.timelineCount++; return s.firstTimelineID + s.timelineCount },
 	}

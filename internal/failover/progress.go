@@ -38,11 +38,11 @@ func (t *transition) describeStep() string {
 		return "waiting for the other site to take over"
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && t.getRole() == wire.Role_ROLE_STANDBY:
 		return "asking the old primary to fence itself"
-	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Shards.LaggingMajorityCount > 0:
-		return fmt.Sprintf("waiting for a majority of current replicas of %d shards", t.Shards.LaggingMajorityCount)
-	case t.state.AwaitsCurrentMajority:
-		return fmt.Sprintf("serving reads, and refusing writes until %d shards have a majority of current replicas; "+
-			"if nodes are gone, run `plimsoll node remove` or `plimsoll site set-replicas`", t.Shards.LaggingMajorityCount)
+	case t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.getRole().IsStandby() && t.Redundancy.DeficientGroupCount > 0:
+		return fmt.Sprintf("waiting for the replicas of %d groups on nodes %v", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
+	case t.state.AwaitsRedundancy:
+		return fmt.Sprintf("serving reads, and refusing writes until the replicas of %d groups on nodes %v have caught up; "+
+			"if nodes are gone, run `plimsoll node remove` or `plimsoll site set-replicas`", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
 	case t.Shards.FetchingCount > 0:
 		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:

@@ -90,7 +90,7 @@ func (t *transition) advancePromotion() {
 			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 		}
 	case wire.Role_ROLE_PRIMARY:
-		if t.Shards.PendingCount == 0 && !t.state.AwaitsCurrentMajority {
+		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy {
 			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
 				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancy())
 		}
@@ -124,7 +124,7 @@ func (t *transition) completePromotion() {
 	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
 	t.startTimeline(false)
 	// Waiting before the fork could last forever: a replica is copied from a checkpoint, which needs new timestamps.
-	t.edit().AwaitsCurrentMajority = t.Shards.LaggingMajorityCount > 0
+	t.edit().AwaitsRedundancy = t.Redundancy.DeficientGroupCount > 0
 	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
 }
 
@@ -135,10 +135,10 @@ func (t *transition) describeRedundancy() string {
 	return "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
 }
 
-// recordCurrentMajority ends the pause in writes that completePromotion has begun.
-func (t *transition) recordCurrentMajority() {
-	if t.state.AwaitsCurrentMajority && t.Shards.PendingCount == 0 && t.Shards.LaggingMajorityCount == 0 {
-		t.edit().AwaitsCurrentMajority = false
+// recordRedundancy ends the pause in writes that completePromotion has begun.
+func (t *transition) recordRedundancy() {
+	if t.state.AwaitsRedundancy && t.Shards.PendingCount == 0 && t.Redundancy.DeficientGroupCount == 0 {
+		t.edit().AwaitsRedundancy = false
 	}
 }
 

@@ -56,7 +56,7 @@ func (t *transition) requireCurrentStandby() error {
 	case t.Lag > maxSwitchoverLag || t.MayWait && t.Lag > preferredSwitchoverLag:
 		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
 	case t.RemoteUnreadyCount > 0:
-		return fmt.Errorf("%d shards of the standby have no leader or no majority of current replicas", t.RemoteUnreadyCount)
+		return fmt.Errorf("%d groups of the standby have no leader, or replicas that have not caught up", t.RemoteUnreadyCount)
 	default:
 		return nil
 	}
@@ -128,7 +128,7 @@ func (t *transition) advanceTakeover() {
 	case !t.hasHandoverOffer():
 		t.finishProcedure(pb.Procedure_FAILED, "the primary no longer offers a handover")
 		t.setRole(wire.Role_ROLE_STANDBY)
-	case t.isDrained() && t.Shards.LaggingMajorityCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
+	case t.isDrained() && t.Redundancy.DeficientGroupCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
 		t.startTimeline(true)
 	case t.ProcedureTime >= switchoverTimeout:
 		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", switchoverTimeout, t.describeStep())

@@ -92,8 +92,8 @@ func (g *Gateway) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
 
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
 func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
-	if g.site.GetAwaitsCurrentMajority() {
-		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once every shard has a majority of current replicas", g.site.Site)
+	if g.site.GetAwaitsRedundancy() {
+		return newError(pb.Error_THROTTLED, "site %q has been promoted, and accepts writes once its replicas have caught up", g.site.Site)
 	}
 	if !g.isLagAdmissible() {
 		g.stats.LagRefusalCount.Add(1)

@@ -48,9 +48,7 @@ type leaderState struct {
 	applicant uint64
 	// membershipIndex is the index of the last membership change proposed.
 	membershipIndex uint64
-	// promoted is the last voter that was added, at the heartbeatCount promotedAt.
-	promoted   uint64
-	promotedAt int
+	announcement    announcement
 }
 
 type synchronizedFollower struct {
@@ -68,6 +66,7 @@ func (r *Replica) tickLeader() {
 		r.raft.Tick()
 		r.refreshStatus()
 		r.updateSynchronized()
+		r.maybeFinishAnnouncement()
 		r.maybeCancelShedding()
 		r.retryConfirmation()
 		r.superviseLaggingFollowers()
@@ -118,6 +117,7 @@ func (r *Replica) RecheckFollowers() {
 // recordHeartbeatResponse ignores the answer of a follower that has called
 // MarkStateLost, may be about to, or still suspects its disk.
 func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
+	r.leader.announcement.recordAppliedIndex(response.From, response.Index)
 	if response.Reject || response.Index < r.recheckIndex {
 		delete(r.leader.answeredHeartbeats, response.From)
 	} else if r.isRaftLeader() {
@@ -130,18 +130,6 @@ func (r *Replica) recordHeartbeatResponse(response *wire.Raft) {
 func (r *Replica) IsSynchronized(replicaID uint64) bool {
 	return replicaID == r.id && !r.lacksState ||
 		slices.ContainsFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == replicaID })
-}
-
-// ListCurrentVoters returns the nodes whose voters could elect a successor to this
-// leader. A new voter counts once a heartbeat has told the others of its promotion.
-func (r *Replica) ListCurrentVoters() (nodes []uint32) {
-	for _, voter := range r.applied.Voters {
-		isAnnounced := voter != r.leader.promoted || r.leader.heartbeatCount > r.leader.promotedAt+1
-		if isAnnounced && r.IsSynchronized(voter) {
-			nodes = append(nodes, uint32(NodeOfReplica(voter)))
-		}
-	}
-	return nodes
 }
 
 // maybeTransferLeadership hands over to the most preferred follower that has

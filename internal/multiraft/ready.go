@@ -129,11 +129,9 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		r.host.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
 	}
+	r.startAnnouncement()
 	membership := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
-	if change.GetType() == raftpb.ConfChangeAddNode {
-		r.leader.promoted, r.leader.promotedAt = change.GetNodeId(), r.leader.heartbeatCount
-	}
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
 	state := r.loggedState

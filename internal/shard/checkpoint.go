@@ -156,7 +156,7 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 		return kv.Timestamp(progress.GetWatermark())
 	}
 	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention ||
-		r.checkpoints.isRequested && w.site.AwaitsCurrentMajority
+		r.checkpoints.isRequested && w.site.AwaitsRedundancy
 	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {
 		return min(kv.Timestamp(progress.GetWatermark()), r.getStreamLimit())
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -91,14 +90,8 @@ func (l *leader) buildReport() *wire.ShardReport {
 		LostBatchCount: uint32(l.countLostBatches()),
 		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
-	position := r.raft.AppliedPosition()
-	report.Synchronized = r.raft.ListCurrentVoters()
-	for _, voter := range position.Voters {
-		report.Voters = append(report.Voters, uint32(multiraft.NodeOfReplica(voter)))
-	}
-	for _, learner := range position.Learners {
-		report.Learners = append(report.Learners, uint32(multiraft.NodeOfReplica(learner)))
-	}
+	members := r.raft.ListMembers()
+	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
 	l.lastReport, l.nextReport = report, l.env.Now()+reportRepeatInterval
 	return report
 }

@@ -34,19 +34,22 @@ func (s *simulation) promoteWithOneCopy(p *process, allowCopies func()) {
 	}
 }
 
+// forceRefill makes the primary checkpoint commits that the standby lacks. The refill starts when it returns.
+func (s *simulation) forceRefill(p *process) {
+	s.faults.mayExceedLagLimit = true
+	s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
+	defer s.dropMessages(isBetweenSites)()
+	for range 3 {
+		p.sleep(2 * time.Second)
+		s.skipped += 6 * time.Minute
+	}
+	p.sleep(2 * time.Second)
+}
+
 func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
-		s.faults.mayExceedLagLimit = true
-		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SUSPEND_STANDBY)
-		healLink := s.dropMessages(isBetweenSites)
-		// The primary checkpoints what the standby lacks.
-		for range 3 {
-			p.sleep(2 * time.Second)
-			s.skipped += 6 * time.Minute
-		}
-		p.sleep(2 * time.Second)
+		s.forceRefill(p)
 		allowCopies := s.dropMessages(isDiffWithinStandby)
-		healLink()
 		s.promoteWithOneCopy(p, allowCopies)
 		leader := s.machines[s.listMachines(west)[0].getStatus().Shards[0].Leader-1]
 		s.wipeDisks(leader)

@@ -33,7 +33,11 @@ func runScriptOnSeeds(t *testing.T, script func(*simulation, *process)) {
 
 // runTwoSiteScript runs script on the first deployments whose standby starts with shape.
 func runTwoSiteScript(t *testing.T, shape siteShape, script func(*simulation, *process)) {
-	const deploymentCount = 3
+	runOnDeployments(t, 3, shape, script)
+}
+
+// runOnDeployments is runTwoSiteScript for a long script that needs fewer deployments.
+func runOnDeployments(t *testing.T, deploymentCount int, shape siteShape, script func(*simulation, *process)) {
 	for seed, count := uint64(0), 0; count < deploymentCount; seed++ {
 		s := newSimulation(Options{Seed: seed})
 		s.createDeployment()
@@ -50,10 +54,15 @@ func runTwoSiteScript(t *testing.T, shape siteShape, script func(*simulation, *p
 // runProcedure requests a procedure of kind from m, and returns it once it has finished.
 func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind) *pb.Procedure {
 	s.faults.hasChangedRoles = true
+	return s.runRequest(p, m, &pb.ProcedureRequest{Kind: kind, Force: true})
+}
+
+// runRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
+func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
 	i := m.instance
 	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {
 		i.loops[actor.Agent].Post(func() {
-			i.node.Agent.StartProcedure(&pb.ProcedureRequest{Kind: kind, Force: true}, func(procedure *pb.Procedure, _ error) { complete(procedure) })
+			i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })
 		})
 	})
 	for deadline := s.now + recoveryTimeout; procedure.GetState() == pb.Procedure_RUNNING && s.now < deadline; {

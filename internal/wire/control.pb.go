@@ -582,8 +582,8 @@ type Beacon struct {
 	EpochCeiling uint64                 `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// Sometimes set.
 	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
-	// From a standby: the shards without a leader in the current Mode, or without a majority of current replicas.
-	UnreadyShardCount uint32 `protobuf:"varint,6,opt,name=unready_shard_count,json=unreadyShardCount,proto3" json:"unready_shard_count,omitempty"`
+	// From a standby: the groups that have no leader in the current Mode, or lack redundancy.
+	UnreadyGroupCount uint32 `protobuf:"varint,6,opt,name=unready_group_count,json=unreadyGroupCount,proto3" json:"unready_group_count,omitempty"`
 	// All nodes of the sender's site are idle.
 	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -655,9 +655,9 @@ func (x *Beacon) GetDetails() *BeaconDetails {
 	return nil
 }
 
-func (x *Beacon) GetUnreadyShardCount() uint32 {
+func (x *Beacon) GetUnreadyGroupCount() uint32 {
 	if x != nil {
-		return x.UnreadyShardCount
+		return x.UnreadyGroupCount
 	}
 	return 0
 }
@@ -1268,7 +1268,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
-	"\x13unready_shard_count\x18\x06 \x01(\rR\x11unreadyShardCount\x12\x12\n" +
+	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xad\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +

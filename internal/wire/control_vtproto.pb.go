@@ -174,7 +174,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.Progress = m.Progress.CloneVT()
 	r.EpochCeiling = m.EpochCeiling
 	r.Details = m.Details.CloneVT()
-	r.UnreadyShardCount = m.UnreadyShardCount
+	r.UnreadyGroupCount = m.UnreadyGroupCount
 	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -874,8 +874,8 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.UnreadyShardCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadyShardCount))
+	if m.UnreadyGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadyGroupCount))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1629,8 +1629,8 @@ func (m *Beacon) SizeVT() (n int) {
 		l = m.Details.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.UnreadyShardCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadyShardCount))
+	if m.UnreadyGroupCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadyGroupCount))
 	}
 	if m.Idle {
 		n += 3
@@ -3121,9 +3121,9 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyShardCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyGroupCount", wireType)
 			}
-			m.UnreadyShardCount = 0
+			m.UnreadyGroupCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3133,7 +3133,7 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnreadyShardCount |= uint32(b&0x7F) << shift
+				m.UnreadyGroupCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5579,9 +5579,9 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyShardCount", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreadyGroupCount", wireType)
 			}
-			m.UnreadyShardCount = 0
+			m.UnreadyGroupCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5591,7 +5591,7 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.UnreadyShardCount |= uint32(b&0x7F) << shift
+				m.UnreadyGroupCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -30,6 +30,14 @@ func (state *SiteState) FindMember(id uint32) *Member {
 	return nil
 }
 
+// GetEffectiveReplicaCount returns ReplicaCount, except that a higher count takes effect only when its membership change has finished.
+func (state *SiteState) GetEffectiveReplicaCount() uint32 {
+	if target := state.MembershipTarget; target != nil {
+		return target.EffectiveReplicaCount
+	}
+	return state.ReplicaCount
+}
+
 // NewMembers validates an operator's description of at least one node.
 func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
 	if len(nodes) == 0 {

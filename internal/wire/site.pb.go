@@ -600,9 +600,9 @@ type SiteState struct {
 	// The shards that a rejoin does not wait for, because all their disks are lost.
 	// Ascending, and empty from the fork on.
 	DestroyedShards []uint32 `protobuf:"varint,20,rep,packed,name=destroyed_shards,json=destroyedShards,proto3" json:"destroyed_shards,omitempty"`
-	// The site was promoted while a shard had no majority of current replicas. It
-	// refuses writes until all have one, because one lost disk could destroy them (P1).
-	AwaitsCurrentMajority bool `protobuf:"varint,22,opt,name=awaits_current_majority,json=awaitsCurrentMajority,proto3" json:"awaits_current_majority,omitempty"`
+	// The site was promoted while one lost disk could have destroyed or stopped one of
+	// its groups. It refuses writes until they have the replicas that P1 requires.
+	AwaitsRedundancy bool `protobuf:"varint,22,opt,name=awaits_redundancy,json=awaitsRedundancy,proto3" json:"awaits_redundancy,omitempty"`
 	// Every shard has had a leader. From then on, a primary's shard whose replicas
 	// are all as `init` leaves them has lost its data, and must not start empty.
 	HasStartedShards bool       `protobuf:"varint,23,opt,name=has_started_shards,json=hasStartedShards,proto3" json:"has_started_shards,omitempty"`
@@ -729,9 +729,9 @@ func (x *SiteState) GetDestroyedShards() []uint32 {
 	return nil
 }
 
-func (x *SiteState) GetAwaitsCurrentMajority() bool {
+func (x *SiteState) GetAwaitsRedundancy() bool {
 	if x != nil {
-		return x.AwaitsCurrentMajority
+		return x.AwaitsRedundancy
 	}
 	return false
 }
@@ -1043,9 +1043,11 @@ type MembershipTarget struct {
 	Shards  []*Placement           `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	Control *Placement             `protobuf:"bytes,2,opt,name=control,proto3" json:"control,omitempty"`
 	// Members that are removed once no group has a replica on them.
-	Leaving       []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Leaving []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
+	// The lower of the replica counts before and after the change.
+	EffectiveReplicaCount uint32 `protobuf:"varint,4,opt,name=effective_replica_count,json=effectiveReplicaCount,proto3" json:"effective_replica_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *MembershipTarget) Reset() {
@@ -1097,6 +1099,13 @@ func (x *MembershipTarget) GetLeaving() []uint32 {
 		return x.Leaving
 	}
 	return nil
+}
+
+func (x *MembershipTarget) GetEffectiveReplicaCount() uint32 {
+	if x != nil {
+		return x.EffectiveReplicaCount
+	}
+	return 0
 }
 
 // SiteProgress holds the site's watermarks. The agent sends it to its node's
@@ -1971,7 +1980,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xcd\b\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xc2\b\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -1982,8 +1991,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\acontrol\x18\a \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12#\n" +
 	"\rreplica_count\x18\b \x01(\rR\freplicaCount\x12.\n" +
 	"\x13limit_lifted_reason\x18\t \x01(\tR\x11limitLiftedReason\x12)\n" +
-	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x126\n" +
-	"\x17awaits_current_majority\x18\x16 \x01(\bR\x15awaitsCurrentMajority\x12,\n" +
+	"\x10destroyed_shards\x18\x14 \x03(\rR\x0fdestroyedShards\x12+\n" +
+	"\x11awaits_redundancy\x18\x16 \x01(\bR\x10awaitsRedundancy\x12,\n" +
 	"\x12has_started_shards\x18\x17 \x01(\bR\x10hasStartedShards\x12:\n" +
 	"\vlimit_state\x18\n" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
@@ -2029,11 +2038,12 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x11declined_handover\x18\t \x01(\x04R\x10declinedHandover\x12\x1b\n" +
 	"\trejoin_id\x18\n" +
 	" \x01(\x04R\brejoinId\x12&\n" +
-	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\"\x92\x01\n" +
+	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\"\xca\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
-	"\aleaving\x18\x03 \x03(\rR\aleaving\"\xb2\x02\n" +
+	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xb2\x02\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +

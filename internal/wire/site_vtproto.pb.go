@@ -116,7 +116,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.Control = m.Control.CloneVT()
 	r.ReplicaCount = m.ReplicaCount
 	r.LimitLiftedReason = m.LimitLiftedReason
-	r.AwaitsCurrentMajority = m.AwaitsCurrentMajority
+	r.AwaitsRedundancy = m.AwaitsRedundancy
 	r.HasStartedShards = m.HasStartedShards
 	r.LimitState = m.LimitState
 	r.EpochFloor = m.EpochFloor
@@ -243,6 +243,7 @@ func (m *MembershipTarget) CloneVT() *MembershipTarget {
 	}
 	r := new(MembershipTarget)
 	r.Control = m.Control.CloneVT()
+	r.EffectiveReplicaCount = m.EffectiveReplicaCount
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]*Placement, len(rhs))
 		for k, v := range rhs {
@@ -824,9 +825,9 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb8
 	}
-	if m.AwaitsCurrentMajority {
+	if m.AwaitsRedundancy {
 		i--
-		if m.AwaitsCurrentMajority {
+		if m.AwaitsRedundancy {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1273,6 +1274,11 @@ func (m *MembershipTarget) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EffectiveReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EffectiveReplicaCount))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Leaving) > 0 {
 		var pksize2 int
@@ -2289,7 +2295,7 @@ func (m *SiteState) SizeVT() (n int) {
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.AwaitsCurrentMajority {
+	if m.AwaitsRedundancy {
 		n += 3
 	}
 	if m.HasStartedShards {
@@ -2397,6 +2403,9 @@ func (m *MembershipTarget) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.EffectiveReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EffectiveReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4009,7 +4018,7 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCurrentMajority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRedundancy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4026,7 +4035,7 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.AwaitsCurrentMajority = bool(v != 0)
+			m.AwaitsRedundancy = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasStartedShards", wireType)
@@ -4718,6 +4727,25 @@ func (m *MembershipTarget) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leaving", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectiveReplicaCount", wireType)
+			}
+			m.EffectiveReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectiveReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
@@ -7893,7 +7921,7 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 22:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsCurrentMajority", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AwaitsRedundancy", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -7910,7 +7938,7 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.AwaitsCurrentMajority = bool(v != 0)
+			m.AwaitsRedundancy = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HasStartedShards", wireType)
@@ -8602,6 +8630,25 @@ func (m *MembershipTarget) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Leaving", wireType)
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EffectiveReplicaCount", wireType)
+			}
+			m.EffectiveReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EffectiveReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex
