@@ -126,6 +126,7 @@ func (l *leader) maybeSendBeacon() {
 		schedule.nextBeacon = now + idleInterval/4
 	}
 	beacon := &wire.Beacon{Site: l.state.Site, Summary: failover.Summarize(l.state), EpochCeiling: l.group.machine.EpochCeiling, Idle: l.activity.isSiteIdle}
+	beacon.LinkSilent = l.link.getSilence(now) >= failover.LinkTimeout
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		beacon.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
@@ -139,7 +140,7 @@ func (l *leader) maybeSendBeacon() {
 	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
 		schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
 		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
-		if l.link.getSilence(now) >= failover.LinkTimeout {
+		if beacon.LinkSilent {
 			recipients = nil
 		}
 	}

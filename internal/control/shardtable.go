@@ -134,6 +134,8 @@ func (table shardTable) listBacklogs(mode *wire.Mode, reference frontier) []*wir
 	for index := range table {
 		switch entry := &table[index]; {
 		case entry.GetTimeline() != mode.Timeline:
+		case entry.ClosingPaused && entry.InDoubtCount == 0:
+			// The shard is waiting for the cut or the watermark, which something else holds back.
 		case mode.Role.IsStandby() && entry.AppliedTimestamp < reference.cut:
 			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.AppliedTimestamp})
 		case entry.CompleteTimestamp < reference.complete:

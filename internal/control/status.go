@@ -142,6 +142,9 @@ func (l *leader) findPin() *wire.CutPin {
 	if silence := l.link.getSilence(l.env.Now()); silence >= failover.LinkTimeout {
 		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", l.link.beacon.Site, silence.Round(100*time.Millisecond))}
 	}
+	if l.link.beacon.LinkSilent {
+		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent, although the link from it works", l.link.beacon.Site)}
+	}
 	if timelines := l.link.beacon.Summary.Timelines; timelines[len(timelines)-1].Id != l.state.Mode.Timeline {
 		return &wire.CutPin{Cause: fmt.Sprintf("site %q is on another timeline", l.link.beacon.Site)}
 	}
@@ -165,13 +168,11 @@ func (l *leader) findShardPin() *wire.CutPin {
 		return &wire.CutPin{Shard: uint32(shard), Node: node, Cause: fmt.Sprintf("shard %d of site %q %s", shard, l.state.Site, cause)}
 	}
 	isStandby := l.state.Mode.Role.IsStandby()
-	switch silence := l.link.getSilence(l.env.Now()); {
+	switch {
 	case len(l.shards.Leaderless) > 0:
 		return newPin(l.shards.Leaderless[0], "has no leader")
 	case l.shards.PendingCount > 0:
 		return newPin(l.shards.FirstPending, "has not applied the site's role yet")
-	case isStandby && silence >= failover.LinkTimeout:
-		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent", l.state.Site)}
 	case isStandby && uint64(l.shards.Complete) < l.group.machine.Cut:
 		return newPin(l.shards.SlowestShard, "has lost its data and is being refilled")
 	case len(l.backlogs) == 0:

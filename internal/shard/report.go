@@ -87,8 +87,8 @@ func (l *leader) buildReport() *wire.ShardReport {
 		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetWallTime(state.Complete()),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: uint32(l.countResolvable()), BacklogBytes: uint64(state.BacklogBytes()),
-		LostBatchCount: uint32(l.countLostBatches()),
-		Refill:         l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
+		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(),
+		Refill: l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters

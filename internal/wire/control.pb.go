@@ -584,6 +584,8 @@ type Beacon struct {
 	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
 	// From a standby: the groups that have no leader in the current Mode, or lack redundancy.
 	UnreadyGroupCount uint32 `protobuf:"varint,6,opt,name=unready_group_count,json=unreadyGroupCount,proto3" json:"unready_group_count,omitempty"`
+	// The sender has heard nothing from the receiver's site for the link's timeout.
+	LinkSilent bool `protobuf:"varint,7,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// All nodes of the sender's site are idle.
 	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -660,6 +662,13 @@ func (x *Beacon) GetUnreadyGroupCount() uint32 {
 		return x.UnreadyGroupCount
 	}
 	return 0
+}
+
+func (x *Beacon) GetLinkSilent() bool {
+	if x != nil {
+		return x.LinkSilent
+	}
+	return false
 }
 
 func (x *Beacon) GetIdle() bool {
@@ -1261,14 +1270,16 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xac\x02\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xcd\x02\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x127\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
-	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x12\n" +
+	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
+	"\vlink_silent\x18\a \x01(\bR\n" +
+	"linkSilent\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xad\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +

@@ -175,6 +175,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.EpochCeiling = m.EpochCeiling
 	r.Details = m.Details.CloneVT()
 	r.UnreadyGroupCount = m.UnreadyGroupCount
+	r.LinkSilent = m.LinkSilent
 	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -873,6 +874,16 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.LinkSilent {
+		i--
+		if m.LinkSilent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.UnreadyGroupCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadyGroupCount))
@@ -1631,6 +1642,9 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.UnreadyGroupCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadyGroupCount))
+	}
+	if m.LinkSilent {
+		n += 2
 	}
 	if m.Idle {
 		n += 3
@@ -3138,6 +3152,26 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkSilent = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -5596,6 +5630,26 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LinkSilent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LinkSilent = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)

@@ -1732,6 +1732,8 @@ type ShardReport struct {
 	BacklogBytes uint64 `protobuf:"varint,13,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// The number of LostBatch values that the shard holds.
 	LostBatchCount uint32 `protobuf:"varint,14,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
+	// On a primary: complete_timestamp stands still because the cut or the watermark does.
+	ClosingPaused bool `protobuf:"varint,17,opt,name=closing_paused,json=closingPaused,proto3" json:"closing_paused,omitempty"`
 	// On a standby.
 	Refill Refill `protobuf:"varint,30,opt,name=refill,proto3,enum=plimsoll.wire.Refill" json:"refill,omitempty"`
 	// The base lacks or contradicts part of the timeline. The shard serves nothing.
@@ -1882,6 +1884,13 @@ func (x *ShardReport) GetLostBatchCount() uint32 {
 		return x.LostBatchCount
 	}
 	return 0
+}
+
+func (x *ShardReport) GetClosingPaused() bool {
+	if x != nil {
+		return x.ClosingPaused
+	}
+	return false
 }
 
 func (x *ShardReport) GetRefill() Refill {
@@ -2082,7 +2091,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xd2\x05\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf9\x05\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2100,7 +2109,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\blearners\x18\v \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\f \x03(\rR\fsynchronized\x12#\n" +
 	"\rbacklog_bytes\x18\r \x01(\x04R\fbacklogBytes\x12(\n" +
-	"\x10lost_batch_count\x18\x0e \x01(\rR\x0elostBatchCount\x12-\n" +
+	"\x10lost_batch_count\x18\x0e \x01(\rR\x0elostBatchCount\x12%\n" +
+	"\x0eclosing_paused\x18\x11 \x01(\bR\rclosingPaused\x12-\n" +
 	"\x06refill\x18\x1e \x01(\x0e2\x15.plimsoll.wire.RefillR\x06refill\x12\x1d\n" +
 	"\n" +
 	"base_stale\x18\x1f \x01(\bR\tbaseStale\x12'\n" +

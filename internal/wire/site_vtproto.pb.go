@@ -489,6 +489,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.InDoubtCount = m.InDoubtCount
 	r.BacklogBytes = m.BacklogBytes
 	r.LostBatchCount = m.LostBatchCount
+	r.ClosingPaused = m.ClosingPaused
 	r.Refill = m.Refill
 	r.BaseStale = m.BaseStale
 	r.FloorTimestamp = m.FloorTimestamp
@@ -1919,6 +1920,18 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.ClosingPaused {
+		i--
+		if m.ClosingPaused {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
 	if m.CompleteWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteWallTime))
 		i--
@@ -2665,6 +2678,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.CompleteWallTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteWallTime))
+	}
+	if m.ClosingPaused {
+		n += 3
 	}
 	if m.Refill != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Refill))
@@ -6409,6 +6425,26 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClosingPaused = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refill", wireType)
@@ -10312,6 +10348,26 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClosingPaused", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClosingPaused = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Refill", wireType)

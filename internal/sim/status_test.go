@@ -1,0 +1,45 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// While the cut stands still, the primary's shards pause their close records at different timestamps.
+func TestStatusNamesCauseOfLongOutage(t *testing.T) {
+	const detectionTime, outageTime = 2 * time.Second, 20 * time.Second
+	isSentAcrossFrom := func(site string) func(from, to *machine, message wire.Message) bool {
+		return func(from, to *machine, message wire.Message) bool {
+			return from.settings.Site == site && isBetweenSites(from, to, message)
+		}
+	}
+	isBatchOfShard1 := func(_, _ *machine, message wire.Message) bool {
+		batch, isBatch := message.(*wire.ChangeBatch)
+		return isBatch && batch.Shard == 1
+	}
+	for name, test := range map[string]struct {
+		matches        func(from, to *machine, message wire.Message) bool
+		expectedCauses map[string]string
+	}{
+		"link to standby": {isSentAcrossFrom(east), map[string]string{east: `the link to site "west" is silent`, west: `the link from site "east" has been silent`}},
+		"link to primary": {isSentAcrossFrom(west), map[string]string{east: `the link from site "west" has been silent`, west: `the link to site "east" is silent`}},
+		"one stream":      {isBatchOfShard1, map[string]string{east: `shard 1 of site "west"`, west: `shard 1 of site "west"`}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runOnDeployments(t, 1, siteShape{1, 1}, func(s *simulation, p *process) {
+				defer s.dropMessages(test.matches)()
+				endTime := s.now + outageTime
+				for p.sleep(detectionTime); s.now < endTime; p.sleep(pollInterval) {
+					for _, site := range []string{east, west} {
+						if cause := s.listMachines(site)[0].getStatus().Standby.PinningCause; !strings.Contains(cause, test.expectedCauses[site]) {
+							s.fail("status", "site %s names the cause %q, expected %q", site, cause, test.expectedCauses[site])
+						}
+					}
+				}
+			})
+		})
+	}
+}
