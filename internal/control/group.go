@@ -111,12 +111,14 @@ func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
 	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.Reforms && version > machine.State.Version {
 		applyState(machine, record.State)
 	}
-	if record.MinStateVersion > machine.State.Version {
-		machine.State = machine.State.CloneVT()
-		machine.State.Version, machine.State.SummaryVersion = record.MinStateVersion, record.MinStateVersion
-	}
 	if record.ModeVersion == machine.State.Mode.Version {
 		machine.Cut = max(machine.Cut, record.Cut)
+	}
+	if version := record.MinStateVersion; version > machine.State.Version {
+		// A shard ignores a Mode below its own, which may come from a state that this one replaces.
+		state := machine.State.CloneVT()
+		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version
+		machine.State = state
 	}
 	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)
 }

@@ -97,6 +97,7 @@ func (l *leader) flush() {
 	}
 	l.maybeSendUpdates()
 	l.maybeSendBeacon()
+	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
 }
 
 func (l *leader) aggregateShards() {
@@ -160,7 +161,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		return
 	}
 	failover.StampSummary(l.state, next)
-	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next})
+	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getPromotionTerm(next)})
 }
 
 // completeProposal is called after each record is applied. All of them are this leader's own.

@@ -18,6 +18,17 @@ const (
 	maxTermRequestCount = 1024
 )
 
+func convertEpochToTerm(epoch kv.Epoch) uint64 { return minGrantedTerm + uint64(epoch)*termsPerEpoch }
+
+// getPromotionTerm returns the lowest term and version of a site since it last started
+// a timeline, or zero. Its epochs, and so this term, are above all that it was granted.
+func getPromotionTerm(state *wire.SiteState) uint64 {
+	if state.EpochFloor == 0 {
+		return 0
+	}
+	return convertEpochToTerm(kv.Epoch(state.EpochFloor))
+}
+
 // termRequest waits for a round of leadership confirmation, because a deposed leader's epochs are old.
 type termRequest struct {
 	*wire.ReformTermRequest
@@ -35,7 +46,7 @@ func (l *leader) grantTerms() {
 	s := &l.sequencer
 	for len(l.termRequests) > 0 && l.termRequests[0].round <= l.group.replica.ConfirmedRound() && s.next+epochsPerGrant <= s.limit {
 		request := l.termRequests[0]
-		l.env.Send(request.from, &wire.ReformTerm{Shard: request.Shard, Nonce: request.Nonce, Term: minGrantedTerm + uint64(s.next)*termsPerEpoch})
+		l.env.Send(request.from, &wire.ReformTerm{Shard: request.Shard, Nonce: request.Nonce, Term: convertEpochToTerm(s.next)})
 		l.termRequests, s.next = l.termRequests[1:], s.next+epochsPerGrant
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -25,8 +26,8 @@ const (
 // electionState is a non-leader's view of when to campaign.
 type electionState struct {
 	lastLeaderContact time.Duration
-	// lastLeaderTerm is the last term in which a leader was heard from.
-	lastLeaderTerm uint64
+	// termChangeCount is how often the term has risen since a leader was heard from. It may rise by more than one.
+	termChangeCount int
 	// nextCampaign is meaningful only if isScheduled.
 	nextCampaign time.Duration
 	isScheduled  bool
@@ -39,7 +40,7 @@ type electionState struct {
 }
 
 func (r *Replica) recordLeaderContact() {
-	r.election.lastLeaderContact, r.election.lastLeaderTerm = r.host.env.Now(), r.Term()
+	r.election.lastLeaderContact, r.election.termChangeCount = r.host.env.Now(), 0
 	if !r.host.IsDead(r.Leader()) {
 		r.election.isScheduled = false
 	}
@@ -83,12 +84,19 @@ func (r *Replica) maybeCampaign() {
 	}
 }
 
+// RaiseTerm makes a leader in a term below minTerm campaign above it, and reports whether it has stepped down for that.
+func (r *Replica) RaiseTerm(minTerm uint64) bool {
+	if !r.IsLeading() || r.Term() >= minTerm {
+		return false
+	}
+	// The library adopts the message's term, and campaigns in the next without a pre-vote.
+	r.step(&wire.Raft{Type: uint32(raftpb.MsgTimeoutNow), To: r.id, Term: minTerm})
+	return true
+}
+
 // deferCampaign gives an election that is in progress time to finish.
 func (r *Replica) deferCampaign() {
-	if r.election.lastLeaderTerm == 0 {
-		r.election.lastLeaderTerm = r.Term()
-	}
-	failedTermCount := max(r.Term()-r.election.lastLeaderTerm, 1) - 1
+	failedTermCount := max(r.election.termChangeCount, 1) - 1
 	timeout := campaignTimeout << min(failedTermCount, maxCampaignDoublings)
 	jitter := time.Duration(r.host.env.Random() % uint64(timeout/2))
 	r.election.isScheduled, r.election.nextCampaign = true, r.host.env.Now()+timeout+jitter+r.getCampaignDelay()
@@ -141,7 +149,7 @@ func (r *Replica) receivePreVote(request *wire.Raft) {
 	}
 	r.step(request)
 	isCandidateBehind := logEnd{request.LogTerm, request.Index}.isBefore(logEnd{r.lastTerm, r.lastIndex})
-	if isCandidateBehind && r.status.RaftState == raft.StateFollower && r.Term() == r.election.lastLeaderTerm {
+	if isCandidateBehind && r.status.RaftState == raft.StateFollower && r.election.termChangeCount == 0 {
 		// The preferred candidate cannot win, so do not wait for it.
 		r.election.isScheduled, r.election.nextCampaign = true, r.host.env.Now()
 	}

@@ -61,7 +61,7 @@ func (r *Replica) tickLeader() {
 	if now >= r.leader.nextHeartbeat && (!r.host.isIdle || now.Truncate(idleHeartbeatInterval) >= r.leader.nextHeartbeat) {
 		// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
 		r.leader.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
-		r.election.lastLeaderTerm, r.election.isScheduled = r.Term(), false
+		r.election.termChangeCount, r.election.isScheduled = 0, false
 		r.leader.heartbeatCount++
 		r.raft.Tick()
 		r.refreshStatus()

@@ -192,7 +192,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	encoded := encodeRaftMessage(r.group, message)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		// The library uses neither field of this message.
-		encoded.Reject, encoded.Index = r.lacksState || r.check != nil && r.check.isSuspect, r.applied.Index
+		encoded.Reject, encoded.Index = r.lacksState || r.isSuspect(), r.applied.Index
 	}
 	r.addOfferFields(encoded)
 	r.host.env.Send(NodeOfReplica(encoded.To), encoded)

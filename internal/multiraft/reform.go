@@ -14,6 +14,10 @@ import (
 
 const (
 	surveyInterval = 500 * time.Millisecond
+	// These are the numbers of consecutive surveys that must agree. One can miss a replica that
+	// is being created, and that would re-form too. A doubtful majority gets 3 s to elect a leader.
+	lostSurveyCount     = 2
+	doubtfulSurveyCount = 6
 	// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
 	ReformOrderLifetime = 10 * time.Second
 	// orderedTermGap skips the terms that the lost replicas may have had, if no term was granted.
@@ -31,11 +35,22 @@ type survey struct {
 	nonce   uint64
 	endsAt  time.Duration
 	reports map[kv.NodeID]*wire.LogReport
-	// isConfirmation means that the previous survey found this replica to be the best survivor.
-	isConfirmation bool
+	// agreedCount is the number of consecutive earlier surveys by which this replica should re-form the group.
+	agreedCount int
 	// grant lasts for as long as consecutive surveys agree.
 	grant TermGrant
 }
+
+// majorityState is what a survey shows about the voters of the newest membership.
+type majorityState int
+
+const (
+	// majorityIntact means that Raft elects a leader, however long that takes.
+	majorityIntact majorityState = iota
+	// majorityDoubtful needs suspect disks, or voters that know another membership. They can block each other for good.
+	majorityDoubtful
+	majorityLost
+)
 
 func (s *survey) record(from kv.NodeID, report *wire.LogReport) {
 	if s.reports != nil && report.Nonce == s.nonce {
@@ -69,18 +84,22 @@ func (r *Replica) ShouldReform(isRecoverable bool) bool {
 			lostNodes = append(lostNodes, node)
 		}
 	}
-	// One survey can miss a replica that is being created, and that would re-form too.
-	isBest := r.survey.reports != nil && r.isBestSurvivor(lostNodes) && (isRecoverable || len(r.applied.Voters) > 0)
-	grant := r.survey.grant
-	switch {
-	case !isBest:
-		grant = TermGrant{}
-	case r.survey.isConfirmation && (grant.Term != 0 || isOrdered):
-		return true
-	case isRecoverable:
-		grant.Request(r.host.env, r.group, r.host.remoteNodes...)
+	majority := majorityIntact
+	if reports, isComplete := r.listSurveyReports(lostNodes); isComplete && r.isBestSurvivor(reports) && (isRecoverable || len(r.applied.Voters) > 0) {
+		majority = r.assessMajority(reports)
 	}
-	r.survey = survey{isConfirmation: isBest, grant: grant, nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	next := survey{nonce: r.host.env.Random(), endsAt: now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	if majority != majorityIntact {
+		next.agreedCount, next.grant = r.survey.agreedCount+1, r.survey.grant
+		isConfirmed := majority == majorityLost && next.agreedCount >= lostSurveyCount || next.agreedCount >= doubtfulSurveyCount
+		if isConfirmed && (next.grant.Term != 0 || isOrdered) {
+			return true
+		}
+		if isRecoverable {
+			next.grant.Request(r.host.env, r.group, r.host.remoteNodes...)
+		}
+	}
+	r.survey = next
 	query := &wire.LogQuery{Shard: uint32(r.group), From: r.id, Nonce: r.survey.nonce}
 	for _, node := range r.listPeerNodes(nil, true) {
 		r.host.env.Send(node, query)
@@ -98,57 +117,71 @@ func (r *Replica) hasSynchronizedMajority() bool {
 	return count > len(r.applied.Voters)/2
 }
 
-// isBestSurvivor evaluates a finished survey. A silent node counts as holding
-// its replica, unless it is in lostNodes or has left the site.
-func (r *Replica) isBestSurvivor(lostNodes []uint32) bool {
-	membership, end := r.applied, logEnd{r.lastTerm, r.lastIndex}
-	// A restored replica cannot vote without the report of a voter that is gone, nor for a
-	// survivor that is behind such a report.
-	mayVote := map[uint64]bool{r.id: !r.isUnchecked() && (r.check == nil || r.isCurrent(end))}
+// listSurveyReports returns the reports of a finished survey, this replica's own among them. They
+// are incomplete if a node that may have a replica is silent, and is not in lostNodes.
+func (r *Replica) listSurveyReports(lostNodes []uint32) (reports []*wire.LogReport, isComplete bool) {
+	reports = append(reports, r.buildLogReport())
 	var silentNodes []kv.NodeID
 	for _, node := range r.host.nodes {
-		report := r.survey.reports[node]
-		switch {
+		switch report := r.survey.reports[node]; {
 		case node == r.host.self:
 		case report == nil && !slices.Contains(lostNodes, uint32(node)):
 			silentNodes = append(silentNodes, node)
 		case report.GetFrom() != 0:
-			// A leader wins a tie, because its followers take the group for working.
-			losesTie := report.IsLeader && !r.isRaftLeader() || report.IsLeader == r.isRaftLeader() && report.From < r.id
-			if other := (logEnd{report.LastTerm, report.LastIndex}); end.isBefore(other) || end == other && losesTie {
-				return false
-			}
-			if mayVote[report.From] = !report.IsUnchecked; getLogEnd(membership).isBefore(getLogEnd(report.Applied)) {
-				membership = report.Applied
-			}
+			reports = append(reports, report)
 		}
 	}
-	// A silent node that has, or may have, a replica could be the better survivor.
-	// Only a voter's own membership is recent enough to rule that out.
-	for _, node := range silentNodes {
-		hostsVoter := slices.ContainsFunc(membership.Voters, func(voter uint64) bool { return NodeOfReplica(voter) == node })
-		if hostsVoter || slices.Contains(r.placement, uint32(node)) || !slices.Contains(membership.Voters, r.id) {
-			return false
+	voters := findNewestVoters(reports)
+	mayHaveReplica := func(node kv.NodeID) bool {
+		hostsVoter := slices.ContainsFunc(voters, func(voter uint64) bool { return NodeOfReplica(voter) == node })
+		// Only a voter's own membership is recent enough to rule a node out.
+		return hostsVoter || slices.Contains(r.placement, uint32(node)) || !slices.Contains(voters, r.id)
+	}
+	return reports, r.survey.reports != nil && len(r.host.nodes) > 0 && !slices.ContainsFunc(silentNodes, mayHaveReplica)
+}
+
+func findNewestVoters(reports []*wire.LogReport) []uint64 {
+	newest := reports[0].Applied
+	for _, report := range reports {
+		if getLogEnd(newest).isBefore(getLogEnd(report.Applied)) {
+			newest = report.Applied
 		}
 	}
-	hasMajority := func(voters []uint64) bool {
-		count := 0
-		for _, voter := range voters {
-			if mayVote[voter] || slices.Contains(silentNodes, NodeOfReplica(voter)) {
-				count++
-			}
-		}
-		return count > len(voters)/2
-	}
-	// A candidate counts votes by its own membership, which an old disk can make obsolete.
-	isElectable := func(id uint64, own *wire.LogPosition) bool {
-		return slices.Contains(own.GetVoters(), id) && hasMajority(own.GetVoters())
-	}
-	hasCandidate := isElectable(r.id, r.applied) || slices.ContainsFunc(r.host.nodes, func(node kv.NodeID) bool {
-		report := r.survey.reports[node]
-		return isElectable(report.GetFrom(), report.GetApplied()) && !report.IsBehind
+	return newest.GetVoters()
+}
+
+// isBestSurvivor reports whether this replica has the most current log.
+func (r *Replica) isBestSurvivor(reports []*wire.LogReport) bool {
+	end := logEnd{r.lastTerm, r.lastIndex}
+	return !slices.ContainsFunc(reports, func(report *wire.LogReport) bool {
+		// A leader wins a tie, because its followers take the group for working.
+		losesTie := report.IsLeader && !r.isRaftLeader() || report.IsLeader == r.isRaftLeader() && report.From < r.id
+		other := logEnd{report.LastTerm, report.LastIndex}
+		return end.isBefore(other) || end == other && losesTie
 	})
-	return len(r.host.nodes) > 0 && (!hasMajority(membership.Voters) || !hasCandidate)
+}
+
+func (r *Replica) assessMajority(reports []*wire.LogReport) majorityState {
+	voters := findNewestVoters(reports)
+	presentCount, intactCount := 0, 0
+	for _, report := range reports {
+		if !slices.Contains(voters, report.From) {
+			continue
+		}
+		presentCount++
+		// A candidate counts votes by its own membership. A leader's followers learn theirs from it.
+		if !report.IsSuspect && (r.isRaftLeader() || slices.Equal(report.Applied.GetVoters(), voters)) {
+			intactCount++
+		}
+	}
+	switch {
+	case intactCount > len(voters)/2:
+		return majorityIntact
+	case presentCount > len(voters)/2:
+		return majorityDoubtful
+	default:
+		return majorityLost
+	}
 }
 
 // queryMissingReplicas asks the placed nodes that host no synchronized member which replica they have.

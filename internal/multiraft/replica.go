@@ -213,6 +213,7 @@ func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.raft.BasicStatus()
 	if r.Term() != previous.GetTerm() {
+		r.election.termChangeCount++
 		r.deferCampaign()
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {

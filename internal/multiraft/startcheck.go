@@ -18,6 +18,8 @@ const (
 	logQueryInterval = 50 * time.Millisecond
 	// logReportTimeout is how long a replica that has a majority of reports waits for the rest.
 	logReportTimeout = 300 * time.Millisecond
+	// maxSkippedTermCount is far below orderedTermGap, and the distance between two granted terms.
+	maxSkippedTermCount = 1 << 14
 )
 
 // startupCheck keeps a replica whose disk was rolled back from breaking the
@@ -51,6 +53,8 @@ type startupCheck struct {
 	mustEndTerm uint64
 	// hasReports is set once enough reports have arrived to act as a follower.
 	hasReports bool
+	// hasSeenLeader means that one of those reports came from a leader.
+	hasSeenLeader bool
 }
 
 type logReport struct {
@@ -107,12 +111,7 @@ func (r *Replica) suspectDisk(leaderTerm, acknowledgedIndex uint64) {
 // MayAnswer reports whether the replica may vouch for its term.
 func (r *Replica) MayAnswer() bool { return r.check == nil || r.check.hasReports }
 
-func (r *Replica) isUnchecked() bool { return !r.MayAnswer() && r.check.isSuspect }
-
-// isBehindReports reports whether a suspect disk cannot campaign, because another replica has reported a later log.
-func (r *Replica) isBehindReports() bool {
-	return r.check != nil && r.check.isSuspect && !r.hasCaughtUp()
-}
+func (r *Replica) isSuspect() bool { return r.check != nil && r.check.isSuspect }
 
 func (r *Replica) mayVoteFor(term uint64, end logEnd) bool {
 	return r.check == nil || r.check.hasReports && term > r.check.term && r.isCurrent(end)
@@ -237,13 +236,16 @@ func (r *Replica) hasCaughtUp() bool {
 	return !slices.ContainsFunc(r.check.reports, func(report logReport) bool { return logEnd{r.lastTerm, r.lastIndex}.isBefore(report.end) })
 }
 
-func (r *Replica) answerLogQuery(query *wire.LogQuery) {
-	report := &wire.LogReport{
-		Shard: query.Shard, From: r.id, Nonce: query.Nonce,
-		Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex, Applied: r.AppliedPosition(), IsUnchecked: r.isUnchecked(),
-		IsBehind: r.isBehindReports(),
+func (r *Replica) buildLogReport() *wire.LogReport {
+	return &wire.LogReport{
+		Shard: uint32(r.group), From: r.id, Term: r.Term(), LastTerm: r.lastTerm, LastIndex: r.lastIndex,
+		Applied: r.AppliedPosition(), IsLeader: r.isRaftLeader(), IsSuspect: r.isSuspect(),
 	}
-	if report.IsLeader = r.isRaftLeader(); report.IsLeader {
+}
+
+func (r *Replica) answerLogQuery(query *wire.LogQuery) {
+	report := r.buildLogReport()
+	if report.Nonce = query.Nonce; report.IsLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == query.From {
 				report.AcknowledgedIndex = progress.Match
@@ -290,7 +292,7 @@ func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 	if check.hasReports {
 		return
 	}
-	check.term = max(check.term, report.Term)
+	check.term, check.hasSeenLeader = max(check.term, report.Term), check.hasSeenLeader || report.IsLeader
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
@@ -335,6 +337,12 @@ func (r *Replica) maybeAcceptReports() {
 		return
 	}
 	check.hasReports = true
+	// If a majority was rolled back, no report has the terms that it went on to. A second leader in one of
+	// them would write other entries than the first, and Raft could not tell a disk that has those from its own.
+	mayRepeatTerms := !check.hasSeenLeader && (check.isSuspect || r.host.isStandby)
+	if mayRepeatTerms && slices.Contains(voters, r.id) && r.lastTerm != initialTerm {
+		check.term = max(check.term, r.Term()) + r.host.env.Random()%maxSkippedTermCount
+	}
 	term := check.term
 	if check.mustEndTerm != 0 {
 		term = max(term, check.mustEndTerm+1)

@@ -178,7 +178,14 @@ func (l *leader) maybeProposeMode() {
 	if mode.GetVersion() <= l.mode.Version || isPending {
 		return
 	}
-	if isFork := mode.Timeline != l.mode.Timeline; isFork && !mode.ExportsPrepares && l.replica.state.InDoubtCount() > 0 {
+	isFork := mode.Timeline != l.mode.Timeline
+	if isFork && !mode.ExportsPrepares && l.replica.state.InDoubtCount() > 0 {
+		return
+	}
+	// The version of a promotion's Mode is above every term that the standby has had, even on a disk
+	// that returns later. A node that has left the site may lead a rival group, which must stay below.
+	isPromotion := isFork && mode.Role.IsPrimary() && l.mode.Role == wire.Role_ROLE_FENCED_STANDBY
+	if w := l.replica.worker; isPromotion && w.site.FindMember(uint32(w.config.Node)) != nil && l.replica.raft.RaiseTerm(mode.Version) {
 		return
 	}
 	l.mode = mode

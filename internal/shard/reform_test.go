@@ -139,3 +139,79 @@ func TestLeaderReformsWhileItsRefillIsProposed(t *testing.T) {
 	c.advance(3 * time.Second)
 	c.waitForVoters(c.standby, 4, 5, 6)
 }
+
+// The best survivor does not campaign behind the log of a learner that is gone, and the others not behind its own.
+func TestGroupIsReformedWhenRestoredVotersBlockEachOther(t *testing.T) {
+	c := newCluster(t, 3)
+	survivor, second, third := c.getNode(4), c.getNode(5), c.getNode(6)
+	restoreSecond, restoreThird := c.saveDisk(second), c.saveDisk(third)
+	c.writeRows(0, 10)
+	c.advance(time.Second)
+	restoreSurvivor := c.saveDisk(survivor)
+	c.wipe(second)
+	c.wipe(third)
+	c.start(second)
+	c.start(third)
+	c.waitUntil("the learner has entries", 10*time.Second, func() bool {
+		group, _ := second.log.GetGroup(0)
+		return group.LastIndex > 1
+	})
+	restoreSurvivor(true)
+	c.start(survivor)
+	c.advance(100 * time.Millisecond)
+	restoreSecond(true)
+	restoreThird(true)
+	c.start(second)
+	c.start(third)
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.requireEqualReplicas(10, 1, 4, 5, 6)
+}
+
+// The group cannot elect a leader for a while, but has lost no disk. Re-forming would cost the site its cut.
+func TestIntactGroupWithoutLeaderIsNotReformed(t *testing.T) {
+	c := newCluster(t, 3)
+	c.drops = func(from *testNode, message wire.Message) bool {
+		if _, isRequest := message.(*wire.ReformTermRequest); isRequest {
+			t.Errorf("node %d requests a term to re-form the group", from.id)
+		}
+		_, isRaft := message.(*wire.Raft)
+		return isRaft && from.site == c.standby
+	}
+	c.advance(10 * time.Second)
+}
+
+// All disks are rolled back to one backup. One of them is then replaced by a backup from before the rollback.
+func TestRolledBackGroupRepeatsNoTerm(t *testing.T) {
+	for name, isDeclared := range map[string]bool{"declared": true, "undeclared": false} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 3)
+			restartStandby := func(stop func(*testNode)) {
+				for _, n := range c.standby.nodes {
+					stop(n)
+				}
+				for _, n := range c.standby.nodes {
+					c.start(n)
+				}
+				c.waitForVoters(c.standby, 4, 5, 6)
+			}
+			restores := map[*testNode]func(bool){}
+			for _, n := range c.standby.nodes {
+				restores[n] = c.saveDisk(n)
+			}
+			restartStandby(c.crash)
+			c.advance(time.Second)
+			late := c.getNode(6)
+			restoreLate := c.saveDisk(late)
+			// One batch brings these rows, at an index at which the late backup has an empty one.
+			c.writeRows(0, 10)
+			c.advance(100 * time.Millisecond)
+			restartStandby(func(n *testNode) { restores[n](isDeclared) })
+			c.advance(3 * time.Second)
+			restoreLate(isDeclared)
+			c.start(late)
+			c.advance(3 * time.Second)
+			c.waitForVoters(c.standby, 4, 5, 6)
+			c.requireEqualReplicas(10, 1, 4, 5, 6)
+		})
+	}
+}

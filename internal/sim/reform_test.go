@@ -50,6 +50,56 @@ func TestDiskFromBetweenTwoReformsOverridesNothing(t *testing.T) {
 	}
 }
 
+// saveDisks returns a function that restarts machines with their present disks, declared as restored.
+func saveDisks(machines ...*machine) (restore func()) {
+	var losses []diskLoss
+	for _, m := range machines {
+		losses = append(losses, diskLoss{m, diskRestored, m.disk.clone()})
+	}
+	return func() {
+		for _, loss := range losses {
+			loss.replaceDisk()
+		}
+		for _, m := range machines {
+			m.start()
+		}
+	}
+}
+
+// The whole standby goes back to a backup, and becomes the primary. A disk
+// from between the backup and its restore has higher terms and versions than that backup.
+func TestDiskThatIsNewerThanRestoredStandbyOverridesNoPrimary(t *testing.T) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		restoreAll := saveDisks(machines...)
+		s.wipeDisks(machines[1:]...)
+		// The groups are saved while this node is their only voter.
+		for machines[0].getStatus().Shards[0].Term < 1<<40 {
+			p.sleep(10 * time.Millisecond)
+		}
+		loss := diskLoss{machines[0], diskRestored, machines[0].disk.clone()}
+		restoreAll()
+		p.sleep(5 * time.Second)
+		s.requireProcedure(p, s.machines[0], pb.ProcedureKind_SWITCHOVER)
+		s.deferDiskLoss(loss)
+	})
+}
+
+// The control group is re-formed from a state with a lower Mode than a shard has on a disk that returns later.
+func TestShardWithModeOfLostStateFollowsReformedSite(t *testing.T) {
+	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		restoreFirst := saveDisks(machines[0])
+		s.wipeDisks(machines...)
+		p.sleep(6 * time.Second)
+		restoreSecond := saveDisks(machines[1])
+		s.wipeDisks(machines[1])
+		restoreFirst()
+		p.sleep(4 * time.Second)
+		restoreSecond()
+	})
+}
+
 // The control group is re-formed from a node that has missed some states. A disk that has them returns later.
 func TestDiskWithLostStatesDoesNotOverrideReformedControlGroup(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {

@@ -88,7 +88,7 @@ type ControlRecord struct {
 	ModeVersion uint64 `protobuf:"varint,5,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	// The state replaces any older one. The first record of a re-formed group sets this and all other fields.
 	Reforms bool `protobuf:"varint,6,opt,name=reforms,proto3" json:"reforms,omitempty"`
-	// With reforms: the state's version rises to this value, above those that only lost disks had.
+	// The versions of the state and its Mode rise to this value, above those that only lost disks had.
 	MinStateVersion uint64 `protobuf:"varint,7,opt,name=min_state_version,json=minStateVersion,proto3" json:"min_state_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache

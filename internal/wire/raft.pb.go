@@ -532,10 +532,8 @@ type LogReport struct {
 	// From a leader: the last index that the asking replica has acknowledged.
 	AcknowledgedIndex uint64 `protobuf:"varint,8,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
 	IsLeader          bool   `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
-	// The replica's disk is suspect, and it still waits for the reports of all voters.
-	IsUnchecked bool `protobuf:"varint,10,opt,name=is_unchecked,json=isUnchecked,proto3" json:"is_unchecked,omitempty"`
-	// The replica's disk is suspect, and it does not campaign until it has caught up with another replica.
-	IsBehind      bool `protobuf:"varint,11,opt,name=is_behind,json=isBehind,proto3" json:"is_behind,omitempty"`
+	// The replica's disk is suspect, and it has not caught up since.
+	IsSuspect     bool `protobuf:"varint,10,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -633,16 +631,9 @@ func (x *LogReport) GetIsLeader() bool {
 	return false
 }
 
-func (x *LogReport) GetIsUnchecked() bool {
+func (x *LogReport) GetIsSuspect() bool {
 	if x != nil {
-		return x.IsUnchecked
-	}
-	return false
-}
-
-func (x *LogReport) GetIsBehind() bool {
-	if x != nil {
-		return x.IsBehind
+		return x.IsSuspect
 	}
 	return false
 }
@@ -1081,7 +1072,7 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdd\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xbc\x02\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1092,10 +1083,10 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x124\n" +
 	"\aapplied\x18\a \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\x12-\n" +
 	"\x12acknowledged_index\x18\b \x01(\x04R\x11acknowledgedIndex\x12\x1b\n" +
-	"\tis_leader\x18\t \x01(\bR\bisLeader\x12!\n" +
-	"\fis_unchecked\x18\n" +
-	" \x01(\bR\visUnchecked\x12\x1b\n" +
-	"\tis_behind\x18\v \x01(\bR\bisBehind\"\x7f\n" +
+	"\tis_leader\x18\t \x01(\bR\bisLeader\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\n" +
+	" \x01(\bR\tisSuspect\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +

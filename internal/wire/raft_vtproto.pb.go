@@ -186,8 +186,7 @@ func (m *LogReport) CloneVT() *LogReport {
 	r.Applied = m.Applied.CloneVT()
 	r.AcknowledgedIndex = m.AcknowledgedIndex
 	r.IsLeader = m.IsLeader
-	r.IsUnchecked = m.IsUnchecked
-	r.IsBehind = m.IsBehind
+	r.IsSuspect = m.IsSuspect
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -758,19 +757,9 @@ func (m *LogReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsBehind {
+	if m.IsSuspect {
 		i--
-		if m.IsBehind {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
-	if m.IsUnchecked {
-		i--
-		if m.IsUnchecked {
+		if m.IsSuspect {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1363,10 +1352,7 @@ func (m *LogReport) SizeVT() (n int) {
 	if m.IsLeader {
 		n += 2
 	}
-	if m.IsUnchecked {
-		n += 2
-	}
-	if m.IsBehind {
+	if m.IsSuspect {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2702,7 +2688,7 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 			m.IsLeader = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspect", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2719,27 +2705,7 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnchecked = bool(v != 0)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBehind", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsBehind = bool(v != 0)
+			m.IsSuspect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4651,7 +4617,7 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.IsLeader = bool(v != 0)
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnchecked", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspect", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -4668,27 +4634,7 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsUnchecked = bool(v != 0)
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBehind", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsBehind = bool(v != 0)
+			m.IsSuspect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
