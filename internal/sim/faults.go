@@ -111,10 +111,14 @@ func (s *simulation) injectFaults(p *process) {
 
 func (s *simulation) injectFaultsOf(p *process, kinds []faultKind) {
 	for p.sleep(s.drawDuration(0, time.Second)); s.now < s.scenario.faultTime; p.sleep(s.drawDuration(0, s.scenario.maxFaultGap)) {
-		if kind := drawElement(s, kinds...); kind.inject(s) {
-			s.logger.Info("injected a fault", "kind", kind.name)
-			s.counts["fault: "+kind.name]++
-		}
+		s.injectFault(drawElement(s, kinds...))
+	}
+}
+
+func (s *simulation) injectFault(kind faultKind) {
+	if kind.inject(s) {
+		s.logger.Info("injected a fault", "kind", kind.name)
+		s.counts["fault: "+kind.name]++
 	}
 }
 

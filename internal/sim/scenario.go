@@ -42,7 +42,11 @@ func (s *simulation) createDeployment() {
 		LagLimit:     config.Duration{Duration: drawElement(s, 2*time.Second, 2*time.Second, config.DefaultLagLimit)},
 	}
 	addSite(deployment, east, config.Primary, drawElement(s, siteShape{3, 3}, siteShape{3, 3}, siteShape{3, 3}, siteShape{4, 3}))
-	if shape := drawElement(s, siteShape{}, siteShape{1, 1}, siteShape{1, 1}, siteShape{2, 1}, siteShape{3, 3}); shape.nodeCount > 0 {
+	standbyShapes := s.options.standbyShapes
+	if standbyShapes == nil {
+		standbyShapes = []siteShape{{}, {1, 1}, {1, 1}, {2, 1}, {3, 3}}
+	}
+	if shape := drawElement(s, standbyShapes...); shape.nodeCount > 0 {
 		addSite(deployment, west, config.Standby, shape)
 	}
 	s.scenario = scenario{

@@ -19,8 +19,8 @@ import (
 // Options selects a run.
 type Options struct {
 	Seed uint64
-	// DestroysShards replaces the usual faults by a failover in which the old primary loses whole shards.
-	DestroysShards bool
+	// standbyShapes, unless nil, replaces the shapes from which the standby's is drawn.
+	standbyShapes []siteShape
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.
@@ -65,12 +65,7 @@ type simulation struct {
 }
 
 // Run executes one seed. Runs share nothing, so they may execute in parallel.
-func Run(options Options) Result {
-	if options.DestroysShards {
-		return runScript(options, (*simulation).destroyShards)
-	}
-	return runScript(options, (*simulation).injectFaults)
-}
+func Run(options Options) Result { return runScript(options, (*simulation).injectFaults) }
 
 func newSimulation(options Options) *simulation {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), counts: map[string]int{}, faults: newFaultState()}

@@ -25,19 +25,21 @@ var (
 	messages      = flag.Bool("messages", false, "with -trace or -trace-scripts, also log every message")
 )
 
-func TestSeeds(t *testing.T) { runSeeds(t, Options{}, min(300, 25*runtime.GOMAXPROCS(0))) }
-
-func TestRejoinWithDestroyedShards(t *testing.T) {
-	runSeeds(t, Options{DestroysShards: true}, min(60, 6*runtime.GOMAXPROCS(0)))
+func TestSeeds(t *testing.T) {
+	runSeeds(t, Options{}, (*simulation).injectFaults, min(300, 25*runtime.GOMAXPROCS(0)))
 }
 
-// runSeeds runs the seeds that the flags select, or else defaultCount of them.
-func runSeeds(t *testing.T, options Options, defaultCount int) {
+func TestRejoinWithDestroyedShards(t *testing.T) {
+	runSeeds(t, Options{}, (*simulation).destroyShards, min(60, 6*runtime.GOMAXPROCS(0)))
+}
+
+// runSeeds runs script on the seeds that the flags select, or else on defaultCount of them.
+func runSeeds(t *testing.T, options Options, script func(*simulation, *process), defaultCount int) {
 	if *tracedSeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
 		defer output.Flush()
 		options.Seed, options.Log, options.LogsMessages = *tracedSeed, output, *messages
-		if violation := Run(options).Violation; violation != nil {
+		if violation := runScript(options, script).Violation; violation != nil {
 			t.Fatal(violation)
 		}
 		return
@@ -57,7 +59,9 @@ func runSeeds(t *testing.T, options Options, defaultCount int) {
 			if mustStop {
 				return nil
 			}
-			result := Run(Options{Seed: seed, DestroysShards: options.DestroysShards})
+			seedOptions := options
+			seedOptions.Seed = seed
+			result := runScript(seedOptions, script)
 			mutex.Lock()
 			defer mutex.Unlock()
 			for name, value := range result.Counts {
