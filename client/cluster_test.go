@@ -33,6 +33,7 @@ func TestAgainstCluster(t *testing.T) {
 			"concurrent adds": testConcurrentAddsRespectBounds,
 			"phantoms":        testScanPreventsPhantoms,
 			"hot row":         testHotRowLosesNoUpdate,
+			"lock sets":       testLockSetsAreNotStarved,
 			"standby":         testStandbyShowsWholeTransactions,
 			"snapshots":       testSnapshotOutlivesOrdinaryReadPoint,
 			"reserved keys":   testReservedKeysAreRefused,

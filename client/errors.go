@@ -53,6 +53,10 @@ type Error struct {
 	replyLost bool
 	// permanent means that no Resolve can determine an unknown outcome.
 	permanent bool
+	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
+	keepsLocks bool
+	// lockPriority keeps the position of a retry in a full lock queue.
+	lockPriority uint64
 }
 
 func (e *Error) Error() string {
@@ -123,7 +127,7 @@ func convertServerError(failure *pb.Error) *Error {
 		// An unknown code says nothing about the outcome of a commit.
 		return &Error{Kind: ErrUnavailable, Message: fmt.Sprintf("error code %d: %s", failure.Code, failure.Message), replyLost: true}
 	}
-	return &Error{Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), permanent: failure.Permanent}
+	return &Error{Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), permanent: failure.Permanent, lockPriority: failure.LockPriority}
 }
 
 // convertStreamError describes the end of the stream to the node at address.

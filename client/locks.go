@@ -3,12 +3,12 @@ package client
 import (
 	"bytes"
 	"context"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 const (
@@ -16,95 +16,109 @@ const (
 	// before it reads, so that it cannot starve.
 	escalationConflictCount = 2
 	maxContendedKeyCount    = 16
+
+	// lateLockRetryTimeout ends the retries of a lock queue that is too long for the caller's deadline.
+	// They can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
+	lateLockRetryTimeout = 100 * time.Millisecond
 )
 
-// advisoryLocks tracks the GetForUpdate locks of an attempt, and the contended keys of its Update.
+// advisoryLocks tracks the GetForUpdate locks of an Update.
 // They only order the writers of a key: safety rests on validation at commit.
 type advisoryLocks struct {
-	// owner is zero until the first lock is requested.
+	// owner is zero while no lock is requested.
 	owner uint64
-	// held has the keys that may be locked.
-	held [][]byte
-	// contended has the keys that caused conflicts, sorted so that all
-	// transactions lock them in the same order.
+	// priority is the Update's age in the lock queues, which a node assigns to its first request.
+	priority uint64
+	// lockSet has the keys that any attempt has locked, and the escalated ones. Every locking
+	// read requests them all, so a retry gets them at once, and the node can release them while it waits.
+	lockSet [][]byte
+	// excess has the locked keys beyond maxRefreshedKeyCount. A deadlock on those ends when they expire.
+	excess [][]byte
+	// contended has the keys that caused conflicts.
 	contended     [][]byte
 	conflictCount int
 }
 
 // lockRequest asks a read to lock its first keyCount keys. The zero value locks nothing.
 type lockRequest struct {
-	owner    uint64
+	locks    *advisoryLocks
 	keyCount int
-	// holdsLocks bounds the wait.
-	holdsLocks bool
 }
 
-// recordRequest returns the request that locks keys, or none if they are the escalated keys and already locked.
-func (locks *advisoryLocks) recordRequest(keys [][]byte) lockRequest {
-	holdsLocks, escalated := len(locks.held) > 0, locks.getEscalatedKeys()
-	if holdsLocks && !slices.ContainsFunc(keys, func(key []byte) bool { return !containsKey(escalated, key) }) {
-		return lockRequest{}
-	}
+// recordRequest returns the keys that a locking read of keys requests. They start with keys.
+func (locks *advisoryLocks) recordRequest(keys [][]byte) [][]byte {
 	if locks.owner == 0 {
 		locks.owner = rand.Uint64() | 1
 	}
+	requested := appendMissingKeys(slices.Clip(keys), locks.lockSet)
 	for _, key := range keys {
-		locks.held = append(locks.held, bytes.Clone(key))
+		switch {
+		case findKey(locks.lockSet, key) >= 0:
+		case len(locks.lockSet) < maxRefreshedKeyCount:
+			locks.lockSet = append(locks.lockSet, bytes.Clone(key))
+		default:
+			locks.excess = append(locks.excess, bytes.Clone(key))
+		}
 	}
-	// An Update that cannot escalate further must wait, or it would starve.
-	return lockRequest{owner: locks.owner, keyCount: len(keys), holdsLocks: holdsLocks && len(locks.contended) < maxContendedKeyCount}
+	return requested
 }
 
-// computeMaxLockWaitMs leaves half of the time until the deadline of ctx for the
-// rest of the transaction. Without a deadline it returns zero, the server's limit.
-func computeMaxLockWaitMs(ctx context.Context) uint32 {
+// computeMaxLockWait leaves half of the time until the deadline of ctx for the rest of the transaction.
+func computeMaxLockWait(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		return 0
+		return kv.MaxLockWait
 	}
-	return uint32(min(max(time.Until(deadline).Milliseconds()/2, 1), math.MaxUint32))
-}
-
-// recordRefusal makes the next attempt start by locking key, which was too contended to wait for.
-func (locks *advisoryLocks) recordRefusal(key []byte) {
-	locks.conflictCount = max(locks.conflictCount, escalationConflictCount)
-	locks.contended = sortUniqueKeys(append(locks.contended, bytes.Clone(key)))
+	return min(max(time.Until(deadline)/2, time.Millisecond), kv.MaxLockWait)
 }
 
 // recordConflict notes the conflicting key or, if the server named none, the keys read.
 func (locks *advisoryLocks) recordConflict(key []byte, readKeys [][]byte) {
-	locks.conflictCount++
 	for _, readKey := range readKeys {
 		if len(locks.contended) < maxContendedKeyCount && (len(key) == 0 || bytes.Equal(key, readKey)) {
-			locks.contended = sortUniqueKeys(append(locks.contended, readKey))
+			locks.contended = appendMissingKeys(locks.contended, [][]byte{readKey})
 		}
 	}
-}
-
-// getEscalatedKeys returns the keys to lock before an attempt's first read.
-func (locks *advisoryLocks) getEscalatedKeys() [][]byte {
-	if locks == nil || locks.conflictCount < escalationConflictCount {
-		return nil
+	if locks.conflictCount++; locks.conflictCount >= escalationConflictCount {
+		locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended)
 	}
-	return locks.contended
 }
 
 // recordCommit forgets the locks that a commit with sortedReadKeys has released.
 func (locks *advisoryLocks) recordCommit(sortedReadKeys [][]byte) {
-	locks.held = slices.DeleteFunc(locks.held, func(key []byte) bool { return containsKey(sortedReadKeys, key) })
+	isReleased := func(key []byte) bool { return containsKey(sortedReadKeys, key) }
+	locks.lockSet, locks.excess = slices.DeleteFunc(locks.lockSet, isReleased), slices.DeleteFunc(locks.excess, isReleased)
 }
 
 // release unlocks the remaining keys without waiting. If that fails, the locks
 // expire. Later locks get a new owner, because they may overtake the release.
 func (locks *advisoryLocks) release(c *Client) {
-	for keys := sortUniqueKeys(locks.held); len(keys) > 0; {
+	if locks.owner == 0 {
+		return
+	}
+	for keys := slices.Concat(locks.lockSet, locks.excess); len(keys) > 0; {
 		chunk := takeKeyChunk(keys)
 		keys = keys[len(chunk):]
 		if selected := c.pool.routes.Load().findRoute(destination{shard: c.ShardOfKey(chunk[0])}); selected.conn != nil {
 			_ = selected.conn.enqueue(&pb.Request{Get: &pb.GetRequest{Keys: chunk, LockOwner: locks.owner, Unlock: true}}, nil)
 		}
 	}
-	locks.owner, locks.held = 0, nil
+	locks.owner, locks.excess = 0, nil
+}
+
+// findKey returns the index of key in keys, or -1.
+func findKey(keys [][]byte, key []byte) int {
+	return slices.IndexFunc(keys, func(other []byte) bool { return bytes.Equal(key, other) })
+}
+
+// appendMissingKeys appends those of additions that keys lacks.
+func appendMissingKeys(keys, additions [][]byte) [][]byte {
+	for _, key := range additions {
+		if findKey(keys, key) < 0 {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func sortUniqueKeys(keys [][]byte) [][]byte {

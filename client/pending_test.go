@@ -115,23 +115,3 @@ func TestLockingReadChecksEarlierReadsInSameRequest(t *testing.T) {
 		requireEqual(t, "UnlockedKeyCount", second.UnlockedKeyCount, 1)
 	}
 }
-
-func TestContendedSecondLockIsTakenFirstOnRetry(t *testing.T) {
-	cluster, db := startScriptedClient(t, func(_ *fakeNode, request *pb.Request) *pb.Response {
-		if request.Get.GetHoldsLocks() && string(request.Get.Keys[0]) == "hot" {
-			return newErrorResponse(pb.Error_CONFLICT)
-		}
-		return nil
-	})
-	requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
-		_, firstErr := txn.GetForUpdate([]byte("cold"))
-		_, secondErr := txn.GetForUpdate([]byte("hot"))
-		txn.Put([]byte("hot"), nil)
-		return errors.Join(firstErr, secondErr)
-	}))
-	var locked []string
-	for _, read := range cluster.listRequests(func(request *pb.Request) bool { return request.Get.GetLockOwner() != 0 && !request.Get.Unlock }) {
-		locked = append(locked, string(read.Get.Keys[0]))
-	}
-	requireEqual(t, "order of lock requests", locked, []string{"cold", "hot", "hot", "cold"})
-}

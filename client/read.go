@@ -99,12 +99,16 @@ func (r *reader) begin(ctx context.Context) *Error {
 func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point *pb.ReadPoint) (*pb.Response, *Error) {
 	retries := retrier{client: r.client}
 	target := destination{standby: r.standby, shard: shard}
+	var lockStart time.Time
+	if request.Get.GetLockOwner() != 0 {
+		lockStart = time.Now()
+	}
 	for {
 		selected, failure := r.client.pool.selectRoute(ctx, target)
 		if failure == nil {
 			r.fillReadPoint(point, TimelineID(selected.timeline))
 			if request.Get.GetLockOwner() != 0 {
-				request.Get.MaxLockWaitMs = computeMaxLockWaitMs(ctx)
+				request.Get.MaxLockWaitMs = uint32(computeMaxLockWait(ctx).Milliseconds())
 			}
 			var response *pb.Response
 			if response, failure = selected.conn.roundTrip(ctx, request); failure == nil {
@@ -115,8 +119,11 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			// Only a new read point can help.
 			return nil, failure
 		}
-		if failure.is(ErrConflict) && request.Get.GetHoldsLocks() {
-			return nil, failure
+		if failure.isLockQueueFull() && request.Get != nil {
+			if computeMaxLockWait(ctx) < kv.MaxLockWait && time.Since(lockStart) > lateLockRetryTimeout {
+				return nil, failure
+			}
+			request.Get.LockPriority = failure.lockPriority
 		}
 		target.exclude(selected.conn, failure)
 		if failure = retries.waitForRetry(ctx, failure); failure != nil {
@@ -164,18 +171,17 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 
 // get reads keys, after queueing for the advisory locks in lock. A non-nil error is an *Error.
 func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Value, error) {
-	for _, key := range keys {
-		if failure := checkKey(key); failure != nil {
-			return nil, failure
-		}
+	if failure := checkKeys(keys); failure != nil {
+		return nil, failure
 	}
 	values := make([]Value, 0, len(keys))
 	for len(values) < len(keys) {
 		chunk := takeKeyChunk(keys[len(values):])
-		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}, LockOwner: lock.owner, HoldsLocks: lock.holdsLocks}
+		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}}
 		request.BindToLeader, request.ReadPendingWrites = r.mayBind, r.mayReadPendingWrites
-		if lock.owner != 0 {
-			request.UnlockedKeyCount = uint32(min(len(chunk), max(0, len(values)+len(chunk)-lock.keyCount)))
+		if len(values) < lock.keyCount {
+			request.LockOwner, request.LockPriority = lock.locks.owner, lock.locks.priority
+			request.UnlockedKeyCount = uint32(max(0, len(values)+len(chunk)-lock.keyCount))
 		}
 		response, failure := r.send(ctx, r.client.ShardOfKey(chunk[0]), &pb.Request{Get: request}, request.ReadPoint)
 		if failure != nil {
@@ -185,12 +191,24 @@ func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Va
 			return nil, newError(ErrUnavailable, "the node returned %d values for %d keys", count, len(chunk))
 		}
 		r.adoptReadPoint(response.Get.ReadPoint)
+		if request.LockOwner != 0 {
+			lock.locks.priority = response.Get.LockPriority
+		}
 		for _, value := range response.Get.Values {
 			// The copy keeps a retained value from retaining the whole BatchResponse.
 			values = append(values, Value{Data: bytes.Clone(value.Value), Found: value.Found, Version: Timestamp(value.Version)})
 		}
 	}
 	return values, nil
+}
+
+func checkKeys(keys [][]byte) *Error {
+	for _, key := range keys {
+		if failure := checkKey(key); failure != nil {
+			return failure
+		}
+	}
+	return nil
 }
 
 func takeKeyChunk(keys [][]byte) [][]byte {

@@ -1,10 +1,6 @@
 package client
 
-import (
-	"bytes"
-	"errors"
-	"slices"
-)
+import "bytes"
 
 // maxRefreshedKeyCount bounds the keys that each locking read reads again.
 const maxRefreshedKeyCount = 64
@@ -19,21 +15,78 @@ type observations struct {
 	isIncomplete bool
 }
 
-// readValues is reader.get. A locking read also moves the read point, because a
-// snapshot from before the grant would miss the write of the lock's previous owner.
-func (t *Txn) readValues(keys [][]byte, lock lockRequest) (values []Value, err error) {
-	if lock.owner != 0 && t.reader.point.Timestamp != 0 && !t.observed.isIncomplete {
-		values, err = t.readAndRefresh(keys, lock)
-	} else {
-		values, err = t.reader.get(t.ctx, keys, lock)
+// prefetchedRows holds the rows of the lock set that a locking read has returned without being asked for them.
+type prefetchedRows struct {
+	keys   [][]byte
+	values []Value
+}
+
+// findValues returns false unless all of keys are prefetched.
+func (p *prefetchedRows) findValues(keys [][]byte) (values []Value, found bool) {
+	for _, key := range keys {
+		index := findKey(p.keys, key)
+		if index < 0 {
+			return nil, false
+		}
+		value := p.values[index]
+		value.Data = bytes.Clone(value.Data)
+		values = append(values, value)
 	}
-	if err == nil && t.locks != nil {
-		t.recordObservations(keys, values)
-	} else if failure, _ := errors.AsType[*Error](err); lock.holdsLocks && failure != nil && failure.is(ErrConflict) && len(failure.Key) == 0 {
-		t.locks.recordRefusal(keys[0])
-		failure.Key = bytes.Clone(keys[0])
+	return values, true
+}
+
+// readValues returns the values of keys at the transaction's read point, which a locking read may move.
+func (t *Txn) readValues(keys [][]byte, lock bool) ([]Value, error) {
+	if !lock {
+		if err := t.acquireLockSet(); err != nil {
+			return nil, err
+		}
 	}
-	return values, err
+	if values, found := t.prefetched.findValues(keys); found {
+		return values, nil
+	}
+	if lock {
+		return t.lockAndRead(keys)
+	}
+	return t.reader.get(t.ctx, keys, lockRequest{})
+}
+
+// acquireLockSet locks the keys of earlier attempts before the first read, so that the snapshot is taken after the grant.
+func (t *Txn) acquireLockSet() error {
+	if t.locks == nil || len(t.locks.lockSet) == 0 || t.reader.point.Timestamp != 0 {
+		return nil
+	}
+	_, err := t.lockAndRead(nil)
+	return err
+}
+
+// lockAndRead locks and reads keys together with the lock set. A snapshot from before
+// the grant would miss the write of a lock's previous owner, so it reads at a new
+// read point. The transaction adopts that if its earlier reads have the same values there.
+func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
+	if failure := checkKeys(keys); failure != nil {
+		return nil, failure
+	}
+	requested, source := t.locks.recordRequest(keys), t.reader
+	lock, isRefresh := lockRequest{t.locks, len(requested)}, source.point.Timestamp != 0 && !t.observed.isIncomplete
+	if isRefresh {
+		requested, source = appendMissingKeys(requested, t.observed.keys), reader{client: source.client, mayBind: true}
+	}
+	values, err := source.get(t.ctx, requested, lock)
+	if err != nil {
+		return nil, err
+	}
+	if isRefresh {
+		if key := t.observed.findChangedKey(requested, values, source.point.Timeline == t.reader.point.Timeline); key != nil {
+			// A locked key changes if the node has released it for a wait. All locks are held again now.
+			return nil, &Error{
+				Kind: ErrConflict, Message: "the key changed after the transaction read it", Key: bytes.Clone(key),
+				keepsLocks: findKey(requested[:lock.keyCount], key) >= 0,
+			}
+		}
+	}
+	t.reader, t.prefetched = source, prefetchedRows{requested[len(keys):lock.keyCount], values[len(keys):lock.keyCount]}
+	return values[:len(keys):len(keys)], nil
 }
 
 func (t *Txn) recordObservations(keys [][]byte, values []Value) {
@@ -52,30 +105,13 @@ func (t *Txn) recordObservations(keys [][]byte, values []Value) {
 	}
 }
 
-// readAndRefresh reads keys at a new read point, which the transaction adopts if
-// its earlier reads have the same values there.
-func (t *Txn) readAndRefresh(keys [][]byte, lock lockRequest) ([]Value, error) {
-	refreshed := reader{client: t.reader.client, mayBind: true}
-	values, err := refreshed.get(t.ctx, slices.Concat(keys, t.observed.keys), lock)
-	if err != nil {
-		return nil, err
-	}
-	if err := t.observed.compareValues(values[len(keys):], refreshed.point.Timeline == t.reader.point.Timeline); err != nil {
-		return nil, err
-	}
-	t.reader = refreshed
-	return values[:len(keys):len(keys)], nil
-}
-
-// compareValues returns a conflict unless current, which is parallel to o.keys, is what was observed.
-func (o *observations) compareValues(current []Value, isSameTimeline bool) error {
+// findChangedKey returns an observed key whose value is not the one in current, which is parallel to keys, or nil.
+func (o *observations) findChangedKey(keys [][]byte, current []Value, isSameTimeline bool) []byte {
 	for index, observed := range o.values {
+		value := current[findKey(keys, o.keys[index])]
 		// Within a timeline, a version identifies a committed value.
-		isEqual := current[index].Version == observed.Version && (observed.Data == nil || bytes.Equal(current[index].Data, observed.Data))
-		if !isSameTimeline || !isEqual {
-			failure := newError(ErrConflict, "the key changed after the transaction read it")
-			failure.Key = bytes.Clone(o.keys[index])
-			return failure
+		if !isSameTimeline || value.Version != observed.Version || observed.Data != nil && !bytes.Equal(value.Data, observed.Data) {
+			return o.keys[index]
 		}
 	}
 	return nil

@@ -31,7 +31,8 @@ type Txn struct {
 	// failure is the first failed read.
 	failure *Error
 
-	observed observations
+	observed   observations
+	prefetched prefetchedRows
 }
 
 // scannedRange is the part of a scan's range that the caller has observed.
@@ -93,15 +94,25 @@ func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false
 // GetForUpdate is Get after queueing for an advisory lock on key, so that the
 // writers of a hot row take turns instead of conflicting. The transaction's
 // snapshot moves to after the grant, unless it has scanned or read more than 64
-// keys. If it already holds a lock and key is contended, it is retried with key locked first.
+// keys.
+//
+// Keys may be locked in any order, and older transactions go first. While it is
+// queued, a transaction releases its other locks. If one of those rows changes
+// meanwhile, the function runs again with all of them locked.
+//
 // A queue that would take over 2 seconds, or half the time to the context's
-// deadline, is not joined: the request is throttled and retried, unless 1,024
-// of the Client's transactions already wait for such a retry.
+// deadline, is not joined: the request is retried, and may fail with ErrThrottled.
 func (t *Txn) GetForUpdate(key []byte) (Value, error) {
+	return firstValue(t.GetManyForUpdate([][]byte{key}))
+}
+
+// GetManyForUpdate is GetForUpdate for all of keys in one round trip, so a hot row
+// among them is locked for a shorter time. The values are in the order of keys.
+func (t *Txn) GetManyForUpdate(keys [][]byte) ([]Value, error) {
 	if t.locks == nil {
-		return Value{}, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate"))
+		return nil, t.fail(newError(ErrInvalidArgument, "a read-only transaction cannot call GetForUpdate or GetManyForUpdate"))
 	}
-	return firstValue(t.get([][]byte{key}, true))
+	return t.get(keys, true)
 }
 
 // Put sets key to value.
@@ -150,38 +161,17 @@ func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
 	if len(keys) == 0 {
 		return nil, nil
 	}
-	if slices.EqualFunc(keys, t.locks.getEscalatedKeys(), bytes.Equal) {
-		lock = true
-	} else if err := t.lockEscalatedKeys(); err != nil {
-		return nil, err
-	}
-	var request lockRequest
-	if lock {
-		request = t.locks.recordRequest(keys)
-	}
-	values, err := t.readValues(keys, request)
+	values, err := t.readValues(keys, lock)
 	if err != nil {
 		return nil, t.fail(err)
 	}
 	if t.locks != nil {
+		t.recordObservations(keys, values)
 		for _, key := range keys {
 			t.readKeys = append(t.readKeys, t.writes.arena.copy(key))
 		}
 	}
 	return values, nil
-}
-
-// lockEscalatedKeys locks the keys on which earlier attempts conflicted, before
-// the first read, so that the snapshot is taken after the grant.
-func (t *Txn) lockEscalatedKeys() error {
-	keys := t.locks.getEscalatedKeys()
-	if len(keys) == 0 || t.reader.point.Timestamp != 0 {
-		return nil
-	}
-	if _, err := t.reader.get(t.ctx, keys, t.locks.recordRequest(keys)); err != nil {
-		return t.fail(err)
-	}
-	return nil
 }
 
 // Scan iterates over keyRange in ascending key order. An error is the last element.
@@ -219,7 +209,10 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 
 func (t *Txn) prepareScan() error {
 	t.observed.isIncomplete = true
-	return t.lockEscalatedKeys()
+	if err := t.acquireLockSet(); err != nil {
+		return t.fail(err)
+	}
+	return nil
 }
 
 func (t *Txn) trackScan(keyRange Range) *scannedRange {

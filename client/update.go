@@ -53,11 +53,13 @@ func (state *updateState) runAttempts(ctx context.Context, fn func(*Txn) error) 
 
 // prepareRetry is waitForRetry for an attempt that read readKeys.
 func (state *updateState) prepareRetry(ctx context.Context, failure *Error, readKeys [][]byte) *Error {
+	if !failure.keepsLocks {
+		// A lock that is kept would idle its row during the backoff.
+		state.locks.release(state.client)
+	}
 	if failure.is(ErrConflict) {
 		state.locks.recordConflict(failure.Key, readKeys)
 	}
-	// A lock that is kept would idle its row during the backoff, and break the next attempt's lock order.
-	state.locks.release(state.client)
 	return state.waitForRetry(ctx, failure)
 }
 

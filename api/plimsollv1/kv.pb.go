@@ -547,15 +547,16 @@ type GetRequest struct {
 	// If not zero, queue for an advisory lock on each key, held under this
 	// random token until a Commit with the same lock_owner succeeds or the lock
 	// expires. If the read point has no timestamp, one is chosen after the grant.
+	// List the keys that the owner has locked before too. That renews their locks,
+	// and lets the server release them while it waits, which prevents deadlocks.
 	LockOwner uint64 `protobuf:"fixed64,3,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// With lock_owner: release the advisory locks on keys and read nothing.
 	Unlock bool `protobuf:"varint,4,opt,name=unlock,proto3" json:"unlock,omitempty"`
 	// With lock_owner: this many keys at the end are read without being locked.
 	UnlockedKeyCount uint32 `protobuf:"varint,5,opt,name=unlocked_key_count,json=unlockedKeyCount,proto3" json:"unlocked_key_count,omitempty"`
-	// The lock_owner holds locks from an earlier request, so it must not wait for
-	// long: a contended key fails the request with CONFLICT. Release the locks, and
-	// start again by locking the contended keys in one request.
-	HoldsLocks bool `protobuf:"varint,6,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
+	// With lock_owner: the lock_priority of the transaction's earlier responses, or
+	// zero in its first request. Queues are in ascending order of this value.
+	LockPriority uint64 `protobuf:"varint,6,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	// Permits a read point with a binding, which saves a round trip inside the site
 	// if the keys are on one shard and the server chooses the timestamp. The read is
 	// strictly serializable all the same.
@@ -563,7 +564,8 @@ type GetRequest struct {
 	// With bind_to_leader: return commits in progress instead of waiting for them.
 	ReadPendingWrites bool `protobuf:"varint,8,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
 	// With lock_owner: fail with THROTTLED instead of joining a queue that is expected
-	// to take longer than this. Zero, or a value above 2,000, means 2,000.
+	// to take longer than this, or after waiting for 1.5 times as long. The owner then
+	// holds no lock on keys. Zero, or a value above 2,000, means 2,000.
 	MaxLockWaitMs uint32 `protobuf:"varint,9,opt,name=max_lock_wait_ms,json=maxLockWaitMs,proto3" json:"max_lock_wait_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -634,11 +636,11 @@ func (x *GetRequest) GetUnlockedKeyCount() uint32 {
 	return 0
 }
 
-func (x *GetRequest) GetHoldsLocks() bool {
+func (x *GetRequest) GetLockPriority() uint64 {
 	if x != nil {
-		return x.HoldsLocks
+		return x.LockPriority
 	}
-	return false
+	return 0
 }
 
 func (x *GetRequest) GetBindToLeader() bool {
@@ -727,8 +729,10 @@ type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One per requested key, in request order. If the values exceed 32 MiB, only
 	// a prefix is returned; request the remaining keys at the same read point.
-	Values        []*Value   `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
-	ReadPoint     *ReadPoint `protobuf:"bytes,2,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	Values    []*Value   `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	ReadPoint *ReadPoint `protobuf:"bytes,2,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	// With lock_owner: for GetRequest.lock_priority.
+	LockPriority  uint64 `protobuf:"varint,3,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -775,6 +779,13 @@ func (x *GetResponse) GetReadPoint() *ReadPoint {
 		return x.ReadPoint
 	}
 	return nil
+}
+
+func (x *GetResponse) GetLockPriority() uint64 {
+	if x != nil {
+		return x.LockPriority
+	}
+	return 0
 }
 
 // KeyRange is [start, end). An empty end means no upper bound.
@@ -1732,7 +1743,9 @@ type Error struct {
 	// The key that caused the error, if there is one.
 	Key []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
 	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome.
-	Permanent     bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
+	Permanent bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
+	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
+	LockPriority  uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1793,6 +1806,13 @@ func (x *Error) GetPermanent() bool {
 		return x.Permanent
 	}
 	return false
+}
+
+func (x *Error) GetLockPriority() uint64 {
+	if x != nil {
+		return x.LockPriority
+	}
+	return 0
 }
 
 // Request sets exactly one of the operation fields.
@@ -2136,7 +2156,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xdc\x02\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xe0\x02\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2145,20 +2165,20 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\x03 \x01(\x06R\tlockOwner\x12\x16\n" +
 	"\x06unlock\x18\x04 \x01(\bR\x06unlock\x12,\n" +
-	"\x12unlocked_key_count\x18\x05 \x01(\rR\x10unlockedKeyCount\x12\x1f\n" +
-	"\vholds_locks\x18\x06 \x01(\bR\n" +
-	"holdsLocks\x12$\n" +
+	"\x12unlocked_key_count\x18\x05 \x01(\rR\x10unlockedKeyCount\x12#\n" +
+	"\rlock_priority\x18\x06 \x01(\x04R\flockPriority\x12$\n" +
 	"\x0ebind_to_leader\x18\a \x01(\bR\fbindToLeader\x12.\n" +
 	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\x12'\n" +
 	"\x10max_lock_wait_ms\x18\t \x01(\rR\rmaxLockWaitMs\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"p\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x95\x01\n" +
 	"\vGetResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x125\n" +
 	"\n" +
-	"read_point\x18\x02 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"W\n" +
+	"read_point\x18\x02 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12#\n" +
+	"\rlock_priority\x18\x03 \x01(\x04R\flockPriority\"W\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
@@ -2248,12 +2268,13 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\ttimelines\x18\x05 \x03(\x06R\ttimelines\x12.\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\xdd\x02\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x82\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
-	"\tpermanent\x18\x04 \x01(\bR\tpermanent\"\xdc\x01\n" +
+	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
+	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\"\xdc\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

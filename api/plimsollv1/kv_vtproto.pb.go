@@ -112,7 +112,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.LockOwner = m.LockOwner
 	r.Unlock = m.Unlock
 	r.UnlockedKeyCount = m.UnlockedKeyCount
-	r.HoldsLocks = m.HoldsLocks
+	r.LockPriority = m.LockPriority
 	r.BindToLeader = m.BindToLeader
 	r.ReadPendingWrites = m.ReadPendingWrites
 	r.MaxLockWaitMs = m.MaxLockWaitMs
@@ -165,6 +165,7 @@ func (m *GetResponse) CloneVT() *GetResponse {
 	}
 	r := new(GetResponse)
 	r.ReadPoint = m.ReadPoint.CloneVT()
+	r.LockPriority = m.LockPriority
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*Value, len(rhs))
 		for k, v := range rhs {
@@ -574,6 +575,7 @@ func (m *Error) CloneVT() *Error {
 	r.Code = m.Code
 	r.Message = m.Message
 	r.Permanent = m.Permanent
+	r.LockPriority = m.LockPriority
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -979,13 +981,8 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.HoldsLocks {
-		i--
-		if m.HoldsLocks {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.LockPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -1116,6 +1113,11 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LockPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ReadPoint != nil {
 		size, err := m.ReadPoint.MarshalToSizedBufferVT(dAtA[:i])
@@ -2034,6 +2036,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockPriority != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockPriority))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Permanent {
 		i--
 		if m.Permanent {
@@ -2503,8 +2510,8 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.UnlockedKeyCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnlockedKeyCount))
 	}
-	if m.HoldsLocks {
-		n += 2
+	if m.LockPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
 	}
 	if m.BindToLeader {
 		n += 2
@@ -2554,6 +2561,9 @@ func (m *GetResponse) SizeVT() (n int) {
 	if m.ReadPoint != nil {
 		l = m.ReadPoint.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LockPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2915,6 +2925,9 @@ func (m *Error) SizeVT() (n int) {
 	}
 	if m.Permanent {
 		n += 2
+	}
+	if m.LockPriority != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockPriority))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3704,9 +3717,9 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldsLocks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
 			}
-			var v int
+			m.LockPriority = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3716,12 +3729,11 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LockPriority |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HoldsLocks = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BindToLeader", wireType)
@@ -4026,6 +4038,25 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6359,6 +6390,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Permanent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7925,9 +7975,9 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HoldsLocks", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
 			}
-			var v int
+			m.LockPriority = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7937,12 +7987,11 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.LockPriority |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.HoldsLocks = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BindToLeader", wireType)
@@ -8244,6 +8293,25 @@ func (m *GetResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10563,6 +10631,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Permanent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockPriority", wireType)
+			}
+			m.LockPriority = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockPriority |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

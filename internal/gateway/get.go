@@ -1,8 +1,6 @@
 package gateway
 
 import (
-	"slices"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -15,22 +13,19 @@ const (
 	minReadBytes = 32 << 10
 )
 
-// getOperation serves Get. With a lock owner it first takes the advisory locks,
-// one shard at a time in ascending order so that two callers cannot deadlock.
+// getOperation serves Get. With a lock owner it first takes the advisory locks.
 type getOperation struct {
 	// parts is parallel to Call.requests.
 	parts []getPart
 	// partOfKey has an index into parts for each requested key.
-	partOfKey  []uint16
-	lockOwner  uint64
-	isUnlock   bool
-	holdsLocks bool
-	maxWaitMs  uint32
-	// lockedCount is the number of parts whose locks have been granted.
-	lockedCount int
+	partOfKey []uint16
+	lock      lockState
+	isUnlock  bool
 	// isBound lets the leader of the only part raise the timestamp, and return binding (T5).
 	isBound, readsPendingWrites bool
 	binding                     *pb.LeaderBinding
+	// fetchSequence numbers the fetch that announced the bound read.
+	fetchSequence uint64
 	// values holds the answered prefix of the requested keys, and byteCount its size.
 	values    []*pb.Value
 	byteCount int
@@ -69,10 +64,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
-	get := &getOperation{
-		lockOwner: request.LockOwner, isUnlock: request.Unlock,
-		holdsLocks: request.HoldsLocks, maxWaitMs: request.MaxLockWaitMs, partOfKey: make([]uint16, len(request.Keys)),
-	}
+	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock, partOfKey: make([]uint16, len(request.Keys))}
 	shards := make(shardSet, 0, 8)
 	for _, key := range request.Keys {
 		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
@@ -96,7 +88,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
 	if request.Unlock {
 		call.priority = recoveryWork
-	} else if request.UnlockedKeyCount > 0 {
+	} else if request.UnlockedKeyCount > 0 || request.LockPriority != 0 {
 		call.priority = continuingWork
 	}
 	return nil
@@ -105,57 +97,27 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 func (get *getOperation) start(g *Gateway, call *Call) {
 	switch {
 	case get.isUnlock:
-		// A lost unlock costs only the lock's expiry time, so it is sent once.
-		for index, part := range get.parts {
-			shard := call.requests[index].shard
-			g.router.sendToLeader(shard, &wire.Lock{Shard: uint32(shard), Owner: get.lockOwner, Keys: part.keys, Unlock: true})
-		}
+		get.releaseLocks(g, call)
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
-	case get.lockOwner != 0 && !get.isBound:
-		get.lockNextPart(g, call)
+	case get.lock.keyCount > 0 && !get.isBound:
+		get.requestLocks(g, call, lockPhaseRequesting)
 	default:
 		g.acquireTimestamp(call)
 	}
 }
 
-// startBoundRead locks and reads in one exchange. It follows the fetch that announced the read.
+// startBoundRead follows the fetch that announced the read.
 func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
-	get.lockedCount = 1
-	request := &call.requests[0]
-	read := &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: g.epochs.servedSequence, ReadPendingWrites: get.readsPendingWrites}
-	if get.lockOwner == 0 {
-		g.startRead(request, read)
-		return
-	}
-	g.registerRead(request, read)
-	lock := get.newLock(request)
-	lock.Read = read
-	g.router.startExchange(&request.exchange, lock)
-}
-
-// newLock returns the message for request, which has its ID.
-func (get *getOperation) newLock(request *shardRequest) *wire.Lock {
-	return &wire.Lock{
-		Shard: uint32(request.shard), RequestId: request.id, Owner: get.lockOwner, Keys: get.parts[request.index].listLockedKeys(),
-		HoldsLocks: get.holdsLocks, MaxWaitMs: get.maxWaitMs,
-		HasPriority: slices.ContainsFunc(get.parts[:request.index], func(part getPart) bool { return len(part.listLockedKeys()) > 0 }),
+	if get.fetchSequence = g.epochs.servedSequence; get.lock.keyCount > 0 {
+		get.requestLocks(g, call, lockPhaseRequesting)
+	} else {
+		g.startRead(&call.requests[0], get.newBoundRead())
 	}
 }
 
-// lockNextPart requests the locks of the next part or, after the last part, the timestamp.
-func (get *getOperation) lockNextPart(g *Gateway, call *Call) {
-	for get.lockedCount < len(get.parts) && len(get.parts[get.lockedCount].listLockedKeys()) == 0 {
-		get.lockedCount++
-	}
-	index := get.lockedCount
-	if index == len(get.parts) {
-		g.acquireTimestamp(call)
-		return
-	}
-	request := &call.requests[index]
-	g.registerRequest(request)
-	g.router.startExchange(&request.exchange, get.newLock(request))
+func (get *getOperation) newBoundRead() *wire.Read {
+	return &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites}
 }
 
 func (get *getOperation) resume(g *Gateway, call *Call) {
@@ -176,11 +138,11 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
 	call, part := request.call, &get.parts[request.index]
 	switch {
-	case get.lockOwner != 0 && get.lockedCount < len(get.parts):
-		get.lockedCount++
-		get.lockNextPart(g, call)
+	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
+		get.handleGrant(g, call)
 		return
 	case result.LeaderToken != 0:
+		get.lock.phase = lockPhaseDone
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
@@ -216,6 +178,6 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	if get.binding != nil {
 		point.Binding = get.binding
 	}
-	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point}
-	g.finishRead(call, get.lockOwner == 0 && call.readPoint.GetMinTimestamp() == 0)
+	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point, LockPriority: get.lock.priority}
+	g.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)
 }

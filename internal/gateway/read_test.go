@@ -59,20 +59,6 @@ func TestGetReturnsPrefixInRequestOrder(t *testing.T) {
 	}
 }
 
-func TestGetForUpdateLocksInShardOrderBeforeTakingTimestamp(t *testing.T) {
-	h := newHarness(t)
-	h.submitWithoutEpoch(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(3), findKey(1)}, LockOwner: 5}})
-	for _, shard := range []uint32{1, 3} {
-		takeMessages[*wire.EpochRequest](h, 0)
-		lock := takeMessages[*wire.Lock](h, 1)[0].Message
-		requireEqual(t, "locked shard", lock.Shard, shard)
-		h.deliver(2, &wire.ReadResult{Shard: shard, RequestId: lock.RequestId})
-		h.deliver(2, &wire.ReadResult{Shard: shard, RequestId: lock.RequestId})
-	}
-	h.answerEpochFetch()
-	requireEqual(t, "read timestamp", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp, uint64(h.epoch.Timestamp()))
-}
-
 func TestScanPagesCoverEveryClientKeyOnce(t *testing.T) {
 	rapid.Check(t, func(generator *rapid.T) {
 		keys := rapid.SliceOfDistinct(rapid.StringMatching(`(\{[ab]\})?[a-c\x00]{1,4}`), rapid.ID).Draw(generator, "keys")

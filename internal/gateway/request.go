@@ -82,8 +82,12 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		return
 	}
 	g.cancelRequest(request)
+	if get, isGet := request.call.operation.(*getOperation); isGet && len(result.FailedKey) > 0 {
+		get.handleLockRefusal(g, request, result)
+		return
+	}
 	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {
-		g.finishCall(request.call, convertFailure(result.Failure, result.FailedKey))
+		g.finishCall(request.call, convertFailure(result.Failure, nil))
 		return
 	}
 	request.call.operation.(resultHandler).handleResult(g, request, result)

@@ -6,45 +6,54 @@ import (
 	"time"
 )
 
-// Advisory grants expiring locks in arrival order, so that the writers of a hot
-// row take turns. An owner is a client's random token.
+// Advisory grants expiring locks in the order of their owners' age, so that the
+// writers of a hot row take turns.
+//
+// Only an owner without other locks joins a queue, so no row is idle while its owner
+// is queued. One with other locks may wait for a single turn, as the successor of
+// a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
 type Advisory struct {
 	ttl  time.Duration
 	keys map[string]*advisoryLock
-	// owners lists the keys that each owner holds.
+	// owners lists the keys that each Owner.Token holds.
 	owners map[uint64][]string
 	// expiries has an element per grant or renewal, in time order.
 	expiries []advisoryExpiry
 }
 
-type advisoryLock struct {
-	owner   uint64
-	expiry  time.Duration
-	waiters []*Waiter
-	// writers are resumed at the next release, ahead of waiters.
-	writers []func()
-	// meanTurn is a moving average of the time from turnStart to the release.
-	turnStart, meanTurn time.Duration
+// Owner is a transaction that takes advisory locks.
+type Owner struct {
+	// Token is random, and not zero.
+	Token uint64
+	// Priority is lower for an older transaction.
+	Priority uint64
 }
 
-// turnSampleCount is the time constant of advisoryLock.meanTurn.
-const turnSampleCount = 32
+func (o Owner) isOlderThan(other Owner) bool {
+	return cmp.Or(cmp.Compare(o.Priority, other.Priority), cmp.Compare(o.Token, other.Token)) < 0
+}
+
+type advisoryLock struct {
+	owner             Owner
+	turnStart, expiry time.Duration
+	// successor is older than owner, and goes ahead of queue.
+	successor *Waiter
+	queue     waitQueue
+	// writers are resumed at the next release, ahead of successor.
+	writers []func()
+}
 
 type advisoryExpiry struct {
 	key    string
 	expiry time.Duration
 }
 
-// Waiter is queued on an advisory lock.
+// Waiter waits for an advisory lock.
 type Waiter struct {
-	// Owner is granted the lock when its turn comes.
-	Owner uint64
-	// Deadline is when the waiter's turn is given up: it is then resumed without the lock.
-	// It may be changed while the waiter is queued.
-	Deadline time.Duration
-	// HasPriority queues the waiter ahead of all that lack it.
-	HasPriority bool
+	Owner Owner
+	// Resume is called after the grant. It must not call the Advisory.
 	Resume      func()
+	isOvertaker bool
 }
 
 // NewAdvisory returns a table whose locks expire ttl after their last grant.
@@ -55,44 +64,59 @@ func NewAdvisory(ttl time.Duration) *Advisory {
 // IsEmpty reports whether no lock is held.
 func (a *Advisory) IsEmpty() bool { return len(a.keys) == 0 }
 
-// IsHeldByOther reports whether key is locked by an owner other than owner.
-func (a *Advisory) IsHeldByOther(key []byte, owner uint64) bool {
-	lock := a.keys[string(key)]
-	return lock != nil && lock.owner != 0 && lock.owner != owner
-}
+// IsHeld reports whether key is locked.
+func (a *Advisory) IsHeld(key []byte) bool { return a.keys[string(key)] != nil }
 
 // TryAcquire grants or renews owner's lock on key, unless another owner holds it.
-func (a *Advisory) TryAcquire(key []byte, owner uint64, now time.Duration) bool {
-	if a.IsHeldByOther(key, owner) {
+func (a *Advisory) TryAcquire(key []byte, owner Owner, now time.Duration) bool {
+	lock := a.keys[string(key)]
+	if lock != nil && lock.owner.Token != owner.Token {
 		return false
 	}
 	name := string(key)
-	if a.keys[name] == nil {
+	if lock == nil {
 		a.keys[name] = &advisoryLock{}
 	}
 	a.grant(name, owner, now)
 	return true
 }
 
-func (a *Advisory) grant(key string, owner uint64, now time.Duration) {
+func (a *Advisory) grant(key string, owner Owner, now time.Duration) {
 	lock := a.keys[key]
-	if lock.owner != owner {
-		a.owners[owner], lock.turnStart = append(a.owners[owner], key), now
+	if lock.owner.Token != owner.Token {
+		a.owners[owner.Token], lock.turnStart = append(a.owners[owner.Token], key), now
 	}
 	lock.owner, lock.expiry = owner, now+a.ttl
 	a.expiries = append(a.expiries, advisoryExpiry{key, lock.expiry})
 }
 
-// Enqueue adds waiter to the queue of key, which must be locked.
-func (a *Advisory) Enqueue(key []byte, waiter *Waiter) {
+// Enqueue adds waiter, which holds no other lock, to the queue of key, which must be locked.
+func (a *Advisory) Enqueue(key []byte, waiter *Waiter) { a.keys[string(key)].queue.insert(waiter) }
+
+// CanSucceed reports whether owner may wait for key, which must be locked, while it holds other locks.
+func (a *Advisory) CanSucceed(key []byte, owner Owner) bool {
 	lock := a.keys[string(key)]
-	index := len(lock.waiters)
-	if waiter.HasPriority {
-		for index = 0; index < len(lock.waiters) && lock.waiters[index].HasPriority; {
-			index++
-		}
+	return owner.isOlderThan(lock.owner) && (lock.successor == nil || owner.isOlderThan(lock.successor.Owner))
+}
+
+// SetSuccessor makes waiter, which has passed CanSucceed, the next owner of key. It returns the one that it replaces, or nil.
+func (a *Advisory) SetSuccessor(key []byte, waiter *Waiter) (replaced *Waiter) {
+	lock := a.keys[string(key)]
+	replaced, lock.successor = lock.successor, waiter
+	return replaced
+}
+
+// Cancel removes waiter if it still waits for key.
+func (a *Advisory) Cancel(key []byte, waiter *Waiter) {
+	lock := a.keys[string(key)]
+	if lock == nil {
+		return
 	}
-	lock.waiters = slices.Insert(lock.waiters, index, waiter)
+	if lock.successor == waiter {
+		lock.successor = nil
+	} else {
+		lock.queue.remove(waiter)
+	}
 }
 
 // AwaitRelease calls resume when key, which must be locked, is next released. It grants nothing.
@@ -101,28 +125,29 @@ func (a *Advisory) AwaitRelease(key []byte, resume func()) {
 	lock.writers = append(lock.writers, resume)
 }
 
-// EstimateWait returns how long the queue of key, which must be locked, takes at its recent pace.
-func (a *Advisory) EstimateWait(key []byte) time.Duration {
-	lock := a.keys[string(key)]
-	return time.Duration(len(lock.waiters)) * lock.meanTurn
+// EstimateWait returns how long owner would be in the queue of key, which must be locked, at its recent pace.
+func (a *Advisory) EstimateWait(key []byte, owner Owner) time.Duration {
+	return a.keys[string(key)].queue.estimateWait(owner)
 }
 
-// CountWaiters returns the length of the queue of key, which must be locked.
-func (a *Advisory) CountWaiters(key []byte) int { return len(a.keys[string(key)].waiters) }
+// HasWaiters reports whether an owner waits for key, which must be locked.
+func (a *Advisory) HasWaiters(key []byte) bool { return a.keys[string(key)].hasWaiters() }
 
-// IsAwaited reports whether another owner is queued for a lock of owner.
-func (a *Advisory) IsAwaited(owner uint64) bool {
-	return slices.ContainsFunc(a.owners[owner], func(key string) bool { return len(a.keys[key].waiters) > 0 })
+func (lock *advisoryLock) hasWaiters() bool {
+	return lock.successor != nil || len(lock.queue.waiters) > 0
 }
 
-// Release frees all locks of owner.
-func (a *Advisory) Release(owner uint64, now time.Duration) {
-	keys := a.owners[owner]
-	delete(a.owners, owner)
+// IsAwaited reports whether another owner waits for a lock of token.
+func (a *Advisory) IsAwaited(token uint64) bool {
+	return slices.ContainsFunc(a.owners[token], func(key string) bool { return a.keys[key].hasWaiters() })
+}
+
+// Release frees all locks of token.
+func (a *Advisory) Release(token uint64, now time.Duration) {
+	keys := a.owners[token]
+	delete(a.owners, token)
 	for _, key := range keys {
-		if lock := a.keys[key]; lock != nil && lock.owner == owner {
-			a.passOn(key, now)
-		}
+		a.passOn(key, now)
 	}
 }
 
@@ -135,40 +160,37 @@ func (a *Advisory) Expire(now time.Duration) {
 		if lock == nil || lock.expiry > now {
 			continue
 		}
-		a.owners[lock.owner] = removeFirst(a.owners[lock.owner], slices.Index(a.owners[lock.owner], key))
-		if len(a.owners[lock.owner]) == 0 {
-			delete(a.owners, lock.owner)
+		token := lock.owner.Token
+		if a.owners[token] = removeFirst(a.owners[token], slices.Index(a.owners[token], key)); len(a.owners[token]) == 0 {
+			delete(a.owners, token)
 		}
 		a.passOn(key, now)
 	}
 }
 
-// passOn resumes the waiters of key up to the next owner, which gets the lock.
+// passOn resumes the writers of key, and grants its lock to the next owner.
 func (a *Advisory) passOn(key string, now time.Duration) {
 	lock := a.keys[key]
-	turn := now - lock.turnStart
-	lock.owner, lock.meanTurn = 0, cmp.Or(lock.meanTurn, turn)
-	lock.meanTurn += (turn - lock.meanTurn) / turnSampleCount
 	for _, resume := range lock.writers {
 		resume()
 	}
-	lock.writers = nil
-	for len(lock.waiters) > 0 && lock.owner == 0 {
-		waiter := lock.waiters[0]
-		lock.waiters[0] = nil
-		lock.waiters = lock.waiters[1:]
-		if now < waiter.Deadline {
-			a.grant(key, waiter.Owner, now)
-		}
-		waiter.Resume()
+	next := lock.successor
+	lock.owner, lock.successor, lock.writers = Owner{}, nil, nil
+	lock.queue.recordTurn(now-lock.turnStart, next != nil)
+	if next == nil && lock.hasWaiters() {
+		next = lock.queue.waiters[0]
+		lock.queue.remove(next)
 	}
-	if lock.owner == 0 && a.keys[key] == lock {
+	if next == nil {
 		delete(a.keys, key)
+		return
 	}
+	a.grant(key, next.Owner, now)
+	next.Resume()
 }
 
 // removeFirst deletes values[index] in time proportional to index, because
-// locks mostly expire in the order of acquisition.
+// locks and waiters mostly expire in the order of their arrival.
 func removeFirst[T any](values []T, index int) []T {
 	if index >= len(values)/2 {
 		return slices.Delete(values, index, index+1)

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,143 +13,125 @@ import (
 const (
 	// advisoryLockTTL is how long a client that died can delay a row's writers.
 	advisoryLockTTL = 500 * time.Millisecond
-	// advisoryWaitTimeout drops a waiter whose gateway has given up.
-	advisoryWaitTimeout = 5 * time.Second
-
-	// An owner that waits while it holds locks makes their rows as slow as the one
-	// that it waits for, and may deadlock. It therefore joins only a short queue,
-	// for a bounded time. See journal/hot-rows.md.
-	maxBoundedQueueLength = 16
-	boundedWaitTimeout    = 100 * time.Millisecond
-
-	// maxQueueWait refuses the load beyond a row's capacity. In a longer queue, turns
-	// would go to callers that are about to time out.
-	maxQueueWait = 2 * time.Second
 	// crossShardTurnTimeout is short, because the wait of a cross-shard write may be a deadlock.
 	crossShardTurnTimeout = 20 * time.Millisecond
 )
-
-type boundedWait struct {
-	wait     *advisoryWait
-	deadline time.Duration
-}
 
 // lockRequest is a wire.Lock in progress.
 type lockRequest struct {
 	from    kv.NodeID
 	request *wire.Lock
 	// round confirms request.Read. It runs while the request is queued.
-	round uint64
+	round    uint64
+	deadline time.Duration
 }
 
-// advisoryWait is an owner's queued Lock. An owner has at most one: a second one
-// would be granted after the owner has finished, and idle the row for advisoryLockTTL.
+// advisoryWait is an owner's Lock that waits for key. An owner has at most one: a second
+// one would be granted after the owner has finished, and idle the row for advisoryLockTTL.
 type advisoryWait struct {
 	locks.Waiter
 	lockRequest
+	key []byte
 }
 
 // receiveLock takes or releases the advisory locks of GetForUpdate.
 func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
-	received := lockRequest{from: from, request: request}
+	received := lockRequest{from: from, request: request, deadline: l.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
 	if request.Read != nil {
 		received.round = l.requestConfirmation(request.Read)
 	}
 	if wait := l.advisoryWaits[request.Owner]; wait != nil {
-		if !request.Unlock && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
+		if !request.Unlock && request.HoldsLocks == wait.request.HoldsLocks && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
 			// A retransmission or a client's retry keeps its position in the queue.
 			if from != wait.from || request.RequestId != wait.request.RequestId {
-				wait.lockRequest, wait.Deadline = received, l.env.Now()+advisoryWaitTimeout
+				wait.lockRequest = received
 			}
 			return
 		}
-		l.cancelAdvisoryWait(wait)
+		// The answer ends the gateway's retransmissions.
+		l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_CONFLICT, nil)
 	}
 	switch {
 	case request.Unlock:
 		l.advisory.Release(request.Owner, l.env.Now())
-		l.acquireAdvisoryLocks(received, nil)
-	case l.waiterCount >= maxWaiterCount:
-		l.replica.worker.reject(from, request, wire.Failure_FAILURE_OVERLOADED)
+	case l.waiterCount+len(l.advisoryWaits) >= maxWaiterCount:
+		l.refuseLock(received, wire.Failure_FAILURE_OVERLOADED, nil)
 	default:
-		// One order for all owners prevents deadlocks within the shard.
-		l.acquireAdvisoryLocks(received, slices.SortedFunc(slices.Values(request.Keys), bytes.Compare))
+		l.acquireAdvisoryLocks(received)
 	}
 }
 
-// cancelAdvisoryWait gives up the turn of wait. The answer ends the gateway's retransmissions.
-func (l *leader) cancelAdvisoryWait(wait *advisoryWait) {
-	wait.Deadline = 0
-	delete(l.advisoryWaits, wait.request.Owner)
-	l.replica.worker.reject(wait.from, wait.request, wire.Failure_FAILURE_CONFLICT)
-}
-
-func (l *leader) expireBoundedWaits() {
-	for len(l.boundedWaits) > 0 && l.boundedWaits[0].deadline <= l.env.Now() {
-		wait := l.boundedWaits[0].wait
-		l.boundedWaits[0] = boundedWait{}
-		l.boundedWaits = l.boundedWaits[1:]
-		if l.advisoryWaits[wait.Owner] == wait {
-			l.cancelAdvisoryWait(wait)
-		}
-	}
-}
-
-func (l *leader) acquireAdvisoryLocks(received lockRequest, keys [][]byte) {
-	from, request := received.from, received.request
-	for i, key := range keys {
-		if l.advisory.TryAcquire(key, request.Owner, l.env.Now()) {
+// acquireAdvisoryLocks takes or renews the locks of received. After a wait it is called again from the start.
+func (l *leader) acquireAdvisoryLocks(received lockRequest) {
+	request, now := received.request, l.env.Now()
+	owner := locks.Owner{Token: request.Owner, Priority: request.Priority}
+	for _, key := range request.Keys {
+		switch {
+		case l.advisory.TryAcquire(key, owner, now):
 			continue
-		}
-		// Within one Get all owners lock in the same order, so priority cannot deadlock.
-		hasPriority := request.HasPriority || len(keys)-i < len(request.Keys)
-		if refusal := l.checkQueue(request, key, hasPriority); refusal != nil {
-			refusal.Shard, refusal.RequestId = request.Shard, request.RequestId
-			l.env.Send(from, refusal)
-			return
-		}
-		wait := &advisoryWait{lockRequest: received}
-		wait.Owner, wait.HasPriority, wait.Deadline = request.Owner, hasPriority, l.env.Now()+advisoryWaitTimeout
-		wait.Resume = l.deferResumption(func() {
-			if l.advisoryWaits[request.Owner] == wait {
-				delete(l.advisoryWaits, request.Owner)
-				l.acquireAdvisoryLocks(wait.lockRequest, keys[i+1:])
+		case request.HoldsLocks && l.advisory.CanSucceed(key, owner):
+			if replaced := l.advisory.SetSuccessor(key, l.startAdvisoryWait(received, owner, key)); replaced != nil {
+				l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, key)
 			}
-		})
-		if request.HoldsLocks {
-			l.boundedWaits = append(l.boundedWaits, boundedWait{wait, l.env.Now() + boundedWaitTimeout})
+		case kv.ComputeLockTimeout(l.advisory.EstimateWait(key, owner)) > received.deadline-now:
+			l.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, key)
+		case request.HoldsLocks:
+			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, key)
+		default:
+			l.advisory.Enqueue(key, l.startAdvisoryWait(received, owner, key))
 		}
-		l.advisoryWaits[request.Owner] = wait
-		l.advisory.Enqueue(key, &wait.Waiter)
 		return
 	}
 	if request.Read != nil {
-		l.serveRead(from, request.Read, received.round)
+		l.serveRead(received.from, request.Read, received.round)
 		return
 	}
-	l.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
+	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-// checkQueue returns the refusal of request, or nil if it may join the queue of key.
-func (l *leader) checkQueue(request *wire.Lock, key []byte, hasPriority bool) *wire.ReadResult {
-	maxWait := min(cmp.Or(time.Duration(request.MaxWaitMs)*time.Millisecond, maxQueueWait), maxQueueWait)
-	switch {
-	case request.HoldsLocks && l.advisory.CountWaiters(key) >= maxBoundedQueueLength:
-		return &wire.ReadResult{Failure: wire.Failure_FAILURE_CONFLICT}
-	case !request.HoldsLocks && !hasPriority && l.advisory.EstimateWait(key) > maxWait:
-		return &wire.ReadResult{Failure: wire.Failure_FAILURE_LOCK_QUEUE_FULL, FailedKey: key}
+func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key []byte) *locks.Waiter {
+	wait := &advisoryWait{lockRequest: received, key: key}
+	wait.Owner = owner
+	wait.Resume = func() {
+		l.resumeLater(func() {
+			if l.isWaiting(wait) {
+				delete(l.advisoryWaits, owner.Token)
+				l.acquireAdvisoryLocks(wait.lockRequest)
+			}
+		})
 	}
-	return nil
+	l.advisoryWaits[owner.Token], l.advisoryWaitOrder = wait, append(l.advisoryWaitOrder, wait)
+	return &wait.Waiter
 }
 
-// deferResumption counts a waiter, and returns a function that schedules resume,
-// so that it never runs inside the advisory table.
-func (l *leader) deferResumption(resume func()) func() {
-	l.waiterCount++
-	return func() {
-		l.resumable = append(l.resumable, resume)
-		l.replica.markDirty()
-	}
+func (l *leader) isWaiting(wait *advisoryWait) bool { return l.advisoryWaits[wait.Owner.Token] == wait }
+
+// cancelAdvisoryWait gives up the turn of wait, and answers its request.
+func (l *leader) cancelAdvisoryWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
+	l.advisory.Cancel(wait.key, &wait.Waiter)
+	delete(l.advisoryWaits, wait.Owner.Token)
+	l.refuseLock(wait.lockRequest, failure, failedKey)
+}
+
+func (l *leader) refuseLock(received lockRequest, failure wire.Failure, failedKey []byte) {
+	l.env.Send(received.from, &wire.ReadResult{Shard: received.request.Shard, RequestId: received.request.RequestId, Failure: failure, FailedKey: failedKey})
+}
+
+// expireAdvisoryWaits refuses the waiters whose queue was slower than estimated, so
+// that no turn goes to a caller that is about to time out.
+func (l *leader) expireAdvisoryWaits() {
+	l.advisoryWaitOrder = slices.DeleteFunc(l.advisoryWaitOrder, func(wait *advisoryWait) bool {
+		if l.isWaiting(wait) && wait.deadline <= l.env.Now() {
+			l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.key)
+		}
+		return !l.isWaiting(wait)
+	})
+}
+
+// resumeLater schedules resume, so that it never runs inside the advisory table.
+func (l *leader) resumeLater(resume func()) {
+	l.waitForRelease(nil, resume)
+	l.replica.markDirty()
 }
 
 // expediteTurn keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
@@ -173,11 +154,11 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 		return false
 	}
 	for mutation := range t.claim.Mutations.All() {
-		if !l.advisory.IsHeldByOther(mutation.Key, 0) {
+		if !l.advisory.IsHeld(mutation.Key) {
 			continue
 		}
 		if t.isCrossShard() {
-			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || l.advisory.CountWaiters(mutation.Key) == 0 {
+			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || !l.advisory.HasWaiters(mutation.Key) {
 				l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
 				return true
 			}
@@ -185,7 +166,11 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 		}
 		t.hasQueued = true
 		l.startLockWait(t, mutation.Key)
-		l.advisory.AwaitRelease(mutation.Key, l.deferResumption(func() { l.tryVote(t, nil) }))
+		l.waiterCount++
+		l.advisory.AwaitRelease(mutation.Key, func() {
+			l.waiterCount--
+			l.resumeLater(func() { l.tryVote(t, nil) })
+		})
 		return true
 	}
 	return false

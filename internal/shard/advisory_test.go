@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -8,9 +9,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
+const (
+	lockTimeoutMs = 3000
+	queueFull     = wire.Failure_FAILURE_LOCK_QUEUE_FULL
+)
+
 // lockKey requests the advisory lock on "key", with the owner as request ID.
 func (c *testCluster) lockKey(leader *testNode, request *wire.Lock) {
 	request.RequestId, request.Keys = request.Owner, [][]byte{[]byte("key")}
+	request.TimeoutMs = cmp.Or(request.TimeoutMs, lockTimeoutMs)
 	c.send(leader, request)
 }
 
@@ -22,55 +29,76 @@ func (c *testCluster) requireLockAnswer(owner uint64, failure wire.Failure) {
 }
 
 func (c *testCluster) unlockKey(leader *testNode, owner uint64) {
-	c.t.Helper()
 	c.send(leader, &wire.Lock{Owner: owner, Unlock: true})
-	c.requireLockAnswer(0, noFailure)
 }
 
 // startWithQueue returns a cluster in which owner 1 has locked "key", and the owners up to lastOwner are queued.
+// The priority of each is ten times its number.
 func startWithQueue(t *testing.T, lastOwner uint64) (*testCluster, *testNode) {
 	c, leader := startWithRow(t)
 	for owner := uint64(1); owner <= lastOwner; owner++ {
-		c.lockKey(leader, &wire.Lock{Owner: owner})
+		c.lockKey(leader, &wire.Lock{Owner: owner, Priority: 10 * owner})
 	}
 	c.requireLockAnswer(1, noFailure)
 	return c, leader
 }
 
-func TestOwnerOfOtherLocksWaitsForBoundedTimeOrHasPriority(t *testing.T) {
-	c, leader := startWithRow(t)
-	c.lockKey(leader, &wire.Lock{Owner: 1})
-	c.requireLockAnswer(1, noFailure)
-	c.lockKey(leader, &wire.Lock{Owner: 2, HoldsLocks: true})
-	c.requireNoResult()
-	c.advance(150 * time.Millisecond)
-	c.requireLockAnswer(2, conflict)
-	for owner := uint64(3); owner < 19; owner++ {
-		c.lockKey(leader, &wire.Lock{Owner: owner})
+// requireTurns releases the lock of each of owners, and requires that the next one gets it.
+func (c *testCluster) requireTurns(leader *testNode, owners ...uint64) {
+	c.t.Helper()
+	for index, next := range owners[1:] {
+		c.unlockKey(leader, owners[index])
+		c.requireLockAnswer(next, noFailure)
 	}
-	c.lockKey(leader, &wire.Lock{Owner: 19, HoldsLocks: true})
-	c.requireLockAnswer(19, conflict)
-	c.lockKey(leader, &wire.Lock{Owner: 20, HasPriority: true})
-	c.unlockKey(leader, 1)
-	c.requireLockAnswer(20, noFailure)
+}
+
+func TestQueueIsOrderedByAgeAndThenByArrival(t *testing.T) {
+	c, leader := startWithQueue(t, 3)
+	c.lockKey(leader, &wire.Lock{Owner: 5, Priority: 25})
+	c.lockKey(leader, &wire.Lock{Owner: 4, Priority: 25})
+	c.requireTurns(leader, 1, 2, 5, 4, 3)
+}
+
+func TestOwnerOfOtherLocksWaitsOnlyAsOldestSuccessorOfYoungerOwner(t *testing.T) {
+	c, leader := startWithQueue(t, 2)
+	c.lockKey(leader, &wire.Lock{Owner: 3, Priority: 11, HoldsLocks: true})
+	if result := take[*wire.ReadResult](c); result.GetFailure() != conflict || string(result.FailedKey) != "key" {
+		t.Fatalf(`the answer is {%v}, expected %v for "key"`, result, conflict)
+	}
+	c.lockKey(leader, &wire.Lock{Owner: 4, Priority: 8, HoldsLocks: true})
+	c.lockKey(leader, &wire.Lock{Owner: 5, Priority: 9, HoldsLocks: true})
+	c.requireLockAnswer(5, conflict)
+	c.lockKey(leader, &wire.Lock{Owner: 6, Priority: 7, HoldsLocks: true})
+	c.requireLockAnswer(4, conflict)
+	c.advance(400 * time.Millisecond)
+	c.requireNoResult()
+	c.requireTurns(leader, 1, 6, 2)
 }
 
 func TestQueueThatTakesTooLongIsNotJoined(t *testing.T) {
-	const queueFull = wire.Failure_FAILURE_LOCK_QUEUE_FULL
 	c, leader := startWithQueue(t, 12)
 	c.advance(200 * time.Millisecond)
-	c.unlockKey(leader, 1)
-	c.requireLockAnswer(2, noFailure)
+	c.requireTurns(leader, 1, 2)
 	// Ten turns of 200 ms are queued.
-	c.lockKey(leader, &wire.Lock{Owner: 20, MaxWaitMs: 1999})
+	c.lockKey(leader, &wire.Lock{Owner: 20, Priority: 200, TimeoutMs: lockTimeoutMs - 1})
 	c.requireLockAnswer(20, queueFull)
-	c.lockKey(leader, &wire.Lock{Owner: 21})
-	c.lockKey(leader, &wire.Lock{Owner: 22, HasPriority: true})
+	c.lockKey(leader, &wire.Lock{Owner: 21, Priority: 200})
+	c.lockKey(leader, &wire.Lock{Owner: 22, Priority: 100})
 	c.requireNoResult()
-	c.lockKey(leader, &wire.Lock{Owner: 23, MaxWaitMs: 60_000})
+	c.lockKey(leader, &wire.Lock{Owner: 23, Priority: 200, HoldsLocks: true})
 	if result := take[*wire.ReadResult](c); result.GetFailure() != queueFull || string(result.FailedKey) != "key" {
 		t.Fatalf(`the answer is {%v}, expected %v for "key"`, result, queueFull)
 	}
+}
+
+func TestWaiterIsRefusedAtItsTimeoutAndGetsNoTurn(t *testing.T) {
+	c, leader := startWithQueue(t, 1)
+	c.lockKey(leader, &wire.Lock{Owner: 2})
+	c.lockKey(leader, &wire.Lock{Owner: 3, TimeoutMs: 100})
+	c.lockKey(leader, &wire.Lock{Owner: 4})
+	c.advance(100 * time.Millisecond)
+	c.requireLockAnswer(3, queueFull)
+	c.requireTurns(leader, 1, 2, 4)
 }
 
 func TestBlindAddRunsBetweenTwoOwnersAndNextOwnerReadsIt(t *testing.T) {

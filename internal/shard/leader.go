@@ -54,8 +54,8 @@ type leader struct {
 	advisory     *locks.Advisory
 	// advisoryWaits is keyed by owner.
 	advisoryWaits map[uint64]*advisoryWait
-	// boundedWaits has the advisory waits of owners that hold other locks, in deadline order.
-	boundedWaits []boundedWait
+	// advisoryWaitOrder has them in arrival order, and those that have ended since the last tick.
+	advisoryWaitOrder []*advisoryWait
 	// lockWaits and turnWaits, the cross-shard waits for an advisory lock, are in deadline order.
 	lockWaits, turnWaits []lockWait
 	// resumable has the waiters of released locks. They run after the entry is applied.
@@ -141,7 +141,7 @@ func (l *leader) receive(from kv.NodeID, message wire.Message) {
 
 func (l *leader) tick() {
 	l.advisory.Expire(l.env.Now())
-	l.expireBoundedWaits()
+	l.expireAdvisoryWaits()
 	l.lockWaits, l.turnWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.turnWaits)
 	l.tickStreams()
 	// A handover that failed leaves records unproposed.

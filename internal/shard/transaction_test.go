@@ -173,7 +173,7 @@ func TestAdvisoryLockPassesOnAtCommitOrExpiry(t *testing.T) {
 	c := newCluster(t, 1)
 	leader := c.waitForLeader(c.primary)
 	for owner := range uint64(3) {
-		c.send(leader, &wire.Lock{RequestId: owner + 1, Owner: owner + 1, Keys: [][]byte{[]byte("hot")}})
+		c.send(leader, &wire.Lock{RequestId: owner + 1, Owner: owner + 1, Keys: [][]byte{[]byte("hot")}, TimeoutMs: lockTimeoutMs})
 	}
 	requireGrant := func(owner uint64) {
 		t.Helper()
@@ -195,7 +195,7 @@ func TestAdvisoryLockSkipsRepeatedAndCanceledRequests(t *testing.T) {
 	c := newCluster(t, 1)
 	leader := c.waitForLeader(c.primary)
 	lock := func(owner, requestID uint64) {
-		c.send(leader, &wire.Lock{RequestId: requestID, Owner: owner, Keys: [][]byte{[]byte("hot")}})
+		c.send(leader, &wire.Lock{RequestId: requestID, Owner: owner, Keys: [][]byte{[]byte("hot")}, TimeoutMs: lockTimeoutMs})
 	}
 	unlock := func(owner uint64) { c.send(leader, &wire.Lock{Owner: owner, Unlock: true}) }
 	lock(1, 10)

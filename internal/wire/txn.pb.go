@@ -378,7 +378,7 @@ type ReadResult struct {
 	Timestamp        uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	LeaderToken      uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	HasPendingWrites bool   `protobuf:"varint,9,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
-	// With FAILURE_LOCK_QUEUE_FULL: the key of that queue.
+	// The key whose advisory lock was refused.
 	FailedKey     []byte `protobuf:"bytes,10,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -495,12 +495,13 @@ type Lock struct {
 	Unlock    bool                   `protobuf:"varint,5,opt,name=unlock,proto3" json:"unlock,omitempty"`
 	// If set, the grant starts this read, whose result is the answer.
 	Read *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
-	// As in GetRequest. The answer is FAILURE_CONFLICT if a key is contended.
+	// The owner holds or requests other locks, so it does not queue. It waits for a
+	// younger owner, and otherwise the answer is FAILURE_CONFLICT with failed_key.
 	HoldsLocks bool `protobuf:"varint,7,opt,name=holds_locks,json=holdsLocks,proto3" json:"holds_locks,omitempty"`
-	// The same Get holds locks on a lower shard, so this one goes ahead of owners that hold none.
-	HasPriority bool `protobuf:"varint,8,opt,name=has_priority,json=hasPriority,proto3" json:"has_priority,omitempty"`
-	// As GetRequest.max_lock_wait_ms. The answer is FAILURE_LOCK_QUEUE_FULL.
-	MaxWaitMs     uint32 `protobuf:"varint,9,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	// The lower value is the older owner, and goes first.
+	Priority uint64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The longest wait. Beyond it, the answer is FAILURE_LOCK_QUEUE_FULL.
+	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,16 +585,16 @@ func (x *Lock) GetHoldsLocks() bool {
 	return false
 }
 
-func (x *Lock) GetHasPriority() bool {
+func (x *Lock) GetPriority() uint64 {
 	if x != nil {
-		return x.HasPriority
+		return x.Priority
 	}
-	return false
+	return 0
 }
 
-func (x *Lock) GetMaxWaitMs() uint32 {
+func (x *Lock) GetTimeoutMs() uint32 {
 	if x != nil {
-		return x.MaxWaitMs
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -1642,7 +1643,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\x12\x1d\n" +
 	"\n" +
 	"failed_key\x18\n" +
-	" \x01(\fR\tfailedKey\"\x8a\x02\n" +
+	" \x01(\fR\tfailedKey\"\x82\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1652,9 +1653,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06unlock\x18\x05 \x01(\bR\x06unlock\x12'\n" +
 	"\x04read\x18\x06 \x01(\v2\x13.plimsoll.wire.ReadR\x04read\x12\x1f\n" +
 	"\vholds_locks\x18\a \x01(\bR\n" +
-	"holdsLocks\x12!\n" +
-	"\fhas_priority\x18\b \x01(\bR\vhasPriority\x12\x1e\n" +
-	"\vmax_wait_ms\x18\t \x01(\rR\tmaxWaitMs\"\xa2\x01\n" +
+	"holdsLocks\x12\x1a\n" +
+	"\bpriority\x18\b \x01(\x04R\bpriority\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -1,0 +1,122 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A Get requests all of its advisory locks at once. If a leader refuses one because
+// of an older owner, the Get yields all of them, queues for that key alone, and
+// after the grant requests all again. It keeps its age, and the oldest owner is
+// never refused, so none starves. See locks.Advisory and journal/hot-rows.md.
+
+// lockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
+const lockRenewalAge = 100 * time.Millisecond
+
+type lockPhase uint8
+
+const (
+	// lockPhaseDone also stands for a Get without locks.
+	lockPhaseDone lockPhase = iota
+	lockPhaseRequesting
+	lockPhaseQueued
+	lockPhaseRenewing
+)
+
+// lockState is the progress of a Get's advisory locks.
+type lockState struct {
+	owner, priority uint64
+	keyCount        int
+	timeout         time.Duration
+	phase           lockPhase
+	phaseStart      time.Duration
+}
+
+func newLockState(request *pb.GetRequest) lockState {
+	if request.LockOwner == 0 {
+		return lockState{}
+	}
+	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, kv.MaxLockWait), kv.MaxLockWait)
+	return lockState{
+		owner: request.LockOwner, priority: request.LockPriority,
+		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait),
+	}
+}
+
+// requestLocks requests the locks of all parts. A bound read locks and reads in one exchange.
+func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
+	lock := &get.lock
+	lock.phase, lock.phaseStart, lock.priority = phase, g.env.Now(), cmp.Or(lock.priority, uint64(g.epochs.newest.Timestamp()))
+	for index := range get.parts {
+		request, keys := &call.requests[index], get.parts[index].listLockedKeys()
+		var read *wire.Read
+		switch {
+		case get.isBound:
+			read = get.newBoundRead()
+			g.registerRead(request, read)
+		case len(keys) > 0:
+			g.registerRequest(request)
+		default:
+			continue
+		}
+		message := lock.newMessage(g, request, keys)
+		message.Read, message.HoldsLocks = read, lock.keyCount > 1
+		g.router.startExchange(&request.exchange, message)
+	}
+}
+
+// newMessage returns the message for request, which has its ID.
+func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]byte) *wire.Lock {
+	remaining := request.call.arrivalTime + lock.timeout - g.env.Now()
+	return &wire.Lock{
+		Shard: uint32(request.shard), RequestId: request.id, Owner: lock.owner, Priority: lock.priority,
+		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)),
+	}
+}
+
+// handleGrant continues after a Lock without a read has succeeded.
+func (get *getOperation) handleGrant(g *Gateway, call *Call) {
+	switch lock := &get.lock; {
+	case call.pendingCount > 0:
+	case lock.phase == lockPhaseQueued:
+		get.requestLocks(g, call, lockPhaseRequesting)
+	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > lockRenewalAge:
+		get.requestLocks(g, call, lockPhaseRenewing)
+	default:
+		lock.phase = lockPhaseDone
+		g.acquireTimestamp(call)
+	}
+}
+
+// handleLockRefusal yields all locks. It then queues for the refused key, unless that queue is full.
+func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+	call := request.call
+	for index := range call.requests {
+		g.cancelRequest(&call.requests[index])
+	}
+	if get.lock.phase != lockPhaseQueued && get.lock.keyCount > 1 {
+		get.releaseLocks(g, call)
+	}
+	if result.Failure != wire.Failure_FAILURE_CONFLICT {
+		err := convertFailure(result.Failure, result.FailedKey)
+		err.LockPriority = get.lock.priority
+		g.finishCall(call, err)
+		return
+	}
+	get.lock.phase = lockPhaseQueued
+	g.registerRequest(request)
+	g.router.startExchange(&request.exchange, get.lock.newMessage(g, request, [][]byte{result.FailedKey}))
+}
+
+// releaseLocks sends each message once, because a lost one costs only the lock's expiry time.
+func (get *getOperation) releaseLocks(g *Gateway, call *Call) {
+	for index := range get.parts {
+		if shard := call.requests[index].shard; len(get.parts[index].listLockedKeys()) > 0 {
+			g.router.sendToLeader(shard, &wire.Lock{Shard: uint32(shard), Owner: get.lock.owner, Unlock: true})
+		}
+	}
+}

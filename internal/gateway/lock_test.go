@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// submitLockSet locks a key on each of the shards 1 and 3.
+func (h *harness) submitLockSet() *reply {
+	return h.submitWithoutEpoch(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(3), findKey(1)}, LockOwner: 5}})
+}
+
+// requireLocks takes the Locks that were sent. expected has the kind and the shard of each.
+func (h *harness) requireLocks(expected string) (locks []*wire.Lock) {
+	h.Helper()
+	var descriptions []string
+	for _, envelope := range actortest.Take[*wire.Lock](h.env) {
+		lock, kind := envelope.Message, "queue"
+		if lock.Unlock {
+			kind = "unlock"
+		} else if lock.HoldsLocks {
+			kind = "request"
+		}
+		locks, descriptions = append(locks, lock), append(descriptions, fmt.Sprint(kind, " ", lock.Shard))
+	}
+	requireEqual(h, "locks", strings.Join(descriptions, ", "), expected)
+	return locks
+}
+
+func (h *harness) grantLocks(locks ...*wire.Lock) {
+	for _, lock := range locks {
+		h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId})
+	}
+}
+
+func (h *harness) refuseLock(lock *wire.Lock, failure wire.Failure) {
+	h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Failure: failure, FailedKey: lock.Keys[0]})
+}
+
+func TestGetTakesAllLocksBeforeItsTimestamp(t *testing.T) {
+	h := newHarness(t)
+	h.submitLockSet()
+	locks := h.requireLocks("request 1, request 3")
+	h.grantLocks(locks[0], locks[0])
+	takeMessages[*wire.EpochRequest](h, 0)
+	h.grantLocks(locks[1])
+	h.answerEpochFetch()
+	requireEqual(t, "read timestamp", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp, uint64(h.epoch.Timestamp()))
+}
+
+func TestGetYieldsItsLocksWhileQueuedAndKeepsItsAgeAndDeadline(t *testing.T) {
+	h := newHarness(t)
+	h.submit(&pb.Request{Begin: &pb.BeginRequest{}})
+	result, priority := h.submitLockSet(), uint64(h.epoch.Timestamp())
+	locks := h.requireLocks("request 1, request 3")
+	h.refuseLock(locks[1], wire.Failure_FAILURE_CONFLICT)
+	h.grantLocks(locks[0])
+	queued := h.requireLocks("unlock 1, unlock 3, queue 3")[2]
+	h.submit(&pb.Request{Begin: &pb.BeginRequest{}})
+	h.advance(50 * time.Millisecond)
+	h.grantLocks(queued)
+	locks = h.requireLocks("request 1, request 3")
+	requireEqual(t, "priority", locks[0].Priority, priority)
+	requireEqual(t, "TimeoutMs", locks[0].TimeoutMs, 2950)
+
+	h.refuseLock(locks[0], wire.Failure_FAILURE_LOCK_QUEUE_FULL)
+	h.requireLocks("unlock 1, unlock 3")
+	h.requireError(result, pb.Error_THROTTLED, "queued for the lock")
+	requireEqual(t, "LockPriority", result.Error.LockPriority, priority)
+}
+
+func TestGetRenewsItsLocksOnceAfterLongWait(t *testing.T) {
+	h := newHarness(t)
+	h.submitLockSet()
+	for range 2 {
+		locks := h.requireLocks("request 1, request 3")
+		h.advance(lockRenewalAge + 10*time.Millisecond)
+		h.grantLocks(locks...)
+	}
+	h.requireLocks("")
+}
+
+func TestCanceledLockWaitEndsGet(t *testing.T) {
+	h := newHarness(t)
+	result := h.submitLockSet()
+	lock := h.requireLocks("request 1, request 3")[0]
+	h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Failure: wire.Failure_FAILURE_CONFLICT})
+	h.requireError(result, pb.Error_CONFLICT, "")
+	h.requireLocks("")
+}
