@@ -78,3 +78,20 @@ shard, and the guarantees only said so. On a promoted standby that takes one dis
 The watermark would reveal it, but is not durable on a primary. So the control group records once that every shard has had a leader.
 A replica that has had no entry since `init` does not campaign until its node has the control leader's state, and on such a primary never. The
 shard is then like one whose disks are empty, and a promotion with `rejoin --lost` recovers it.
+
+## `init` on every node of the primary
+
+Both sites derive the first timeline from the deployment ID, so such a primary looks like the old one. It answered reads with "absent"
+until the standby reported a cut at or above its next epoch. Reading that check again showed two more faults. Each election of the control
+group skips 16 million epochs, so after one the cut is below the next epoch and the site never fences itself. And a fenced site told a
+promotion that its last commit was at 0, from which the standby concluded that no commit was lost.
+
+| Option | Result |
+|---|---|
+| A random first timeline | `init` runs on each machine by itself, so the nodes cannot agree on one. |
+| Refuse only reads until the first beacon | The shards still close timestamps and ship them, so the standby's cut does not show whose it is. |
+| **Use no epoch until the standby reports no cut** | Chosen. Any cut is then an earlier primary's. It is a state of the lag limit, so the standby sees it and leaves the loss window open, and `standby suspend` ends it. |
+
+The gate is in the gateways and not in the sequencer, which must still grant a term to a standby that starts with empty disks.
+A new primary acknowledged no write before it had measured the lag, so it loses only reads of an empty database. `local up`, `restore` and the
+runbooks start both sites first.

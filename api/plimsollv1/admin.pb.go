@@ -73,7 +73,7 @@ type SiteStatus struct {
 	// The shards' lowest resolved timestamp or, on a standby, their lowest applied timestamp.
 	Watermark uint64         `protobuf:"varint,10,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	Standby   *StandbyStatus `protobuf:"bytes,11,opt,name=standby,proto3" json:"standby,omitempty"`
-	// Why the role is FENCED.
+	// Why the role is FENCED, or why a node or a newly initialized primary serves nothing yet.
 	FenceReason string `protobuf:"bytes,12,opt,name=fence_reason,json=fenceReason,proto3" json:"fence_reason,omitempty"`
 	// The latest switchover, promotion or rejoin.
 	SiteProcedure *Procedure `protobuf:"bytes,13,opt,name=site_procedure,json=siteProcedure,proto3" json:"site_procedure,omitempty"`

@@ -54,6 +54,8 @@ func newSite(t *testing.T, role config.Role, nodeCount int) *testSite {
 		s.nodes = append(s.nodes, &testNode{id: id + 1, log: memlog.New()})
 	}
 	s.initial = NewInitialState(deployment, "local")
+	// The harness has no standby that would end a new primary's wait.
+	s.initial.LimitState = wire.LimitState_LIMIT_ENFORCED
 	for _, n := range s.nodes {
 		n.log.Append(Bootstrap(n.id, s.initial), nil)
 		n.log.Sync()

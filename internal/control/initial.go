@@ -34,6 +34,8 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 	}
 	if len(deployment.Sites) == 1 {
 		state.LimitState, state.LimitLiftedReason = wire.LimitState_LIMIT_NO_STANDBY, "the deployment has no standby site"
+	} else if state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		state.LimitState = wire.LimitState_LIMIT_AWAITING_STANDBY
 	}
 	nodes := state.ListLocalNodes()
 	state.Shards = placement.PlaceShards(deployment.ShardCount, nodes, int(state.ReplicaCount))

@@ -26,6 +26,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	if remote := state.ListMembers(false); len(remote) > 0 {
 		status.OtherSite = remote[0].Site
 	}
+	if state.IsAwaitingStandby() && state.Fence == nil {
+		status.Available, status.FenceReason = false, wire.AwaitingStandbyReason
+	}
 	if !a.hasState {
 		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"
 	}

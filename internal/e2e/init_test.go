@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -10,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 )
 
@@ -47,6 +51,57 @@ func TestInitForSeveralMachinesLeavesDataDirectoriesToEachNode(t *testing.T) {
 		t.Errorf("the data root exists before any node is initialized: %v", err)
 	}
 	c.expectOutput(filepath.Join(dataRoot, "node-2"), "init", "--node", "2")
+}
+
+// reinitializePrimary runs `init` again on every node of the primary, and starts them without a link to the standby.
+func reinitializePrimary(t *testing.T, cluster *localcluster.Cluster) {
+	t.Helper()
+	c, nodes := commandLine{t, cluster.Directory()}, cluster.NodeIDsOf("east")
+	requireNoError(t, cluster.Kill(nodes...))
+	requireNoError(t, cluster.Wipe(nodes...))
+	for _, node := range nodes {
+		c.run("init", "--node", fmt.Sprint(node))
+	}
+	c.run("local", "link", "--cut")
+	requireNoError(t, cluster.StartNodes(t.Context(), nodes...))
+	requireNoError(t, cluster.WaitUntil(t.Context(), nodes, func(status *pb.SiteStatus) error {
+		if status.ControlLeader == 0 || len(adminclient.FindLeaderlessShards(status)) > 0 {
+			return errors.New("lacks a leader")
+		}
+		return nil
+	}))
+}
+
+func TestReinitializedPrimaryNeverReadsAsEmpty(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{})
+	c := commandLine{t, cluster.Directory()}
+	c.run("put", "order/1", "accepted")
+	c.waitForOutput("accepted", "get", "--standby", "order/1")
+	reinitializePrimary(t, cluster)
+	c.expectFailure("has not heard from its standby", "get", "order/1", "--timeout", "2s")
+
+	c.run("local", "link", "--heal")
+	requireNoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
+		if !strings.Contains(status.FenceReason, "has been initialized again") {
+			return errors.New("is not fenced")
+		}
+		return nil
+	}))
+	c.expectOutput("may be lost", "promote", "--force")
+	c.expectOutput("accepted", "get", "order/1")
+	c.run("rejoin")
+	c.waitForOutput("(1 row", "verify")
+}
+
+func TestNewPrimaryServesWithoutStandbyAfterSuspension(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{})
+	c := commandLine{t, cluster.Directory()}
+	reinitializePrimary(t, cluster)
+	c.run("standby", "suspend")
+	c.run("put", "order/1", "accepted")
+	c.expectOutput("accepted", "get", "order/1")
 }
 
 func TestErrorsGoToStderrInTheSelectedFormat(t *testing.T) {

@@ -16,6 +16,8 @@
 //     only after the standby has replicated that it declines.
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires.
 //   - A primary that learns of a descendant or sibling timeline fences itself.
+//   - A newly initialized primary serves nothing until its standby has reported
+//     that it has no cut, or an operator has suspended the standby.
 package failover
 
 import (

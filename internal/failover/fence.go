@@ -55,9 +55,11 @@ func (t *transition) reactToStandby() {
 		if !t.isRunning(pb.ProcedureKind_REJOIN) && !t.isRunning(pb.ProcedureKind_PROMOTE) {
 			t.setRole(wire.Role_ROLE_PRIMARY)
 		}
-	case t.NextEpoch != 0 && t.Cut.Epoch() >= t.NextEpoch:
-		// The standby holds epochs that this site never issued: it has lost its disks.
+	case t.NextEpoch != 0 && t.Cut.Epoch() >= t.NextEpoch, t.state.IsAwaitingStandby() && t.Cut != 0:
+		// The standby holds epochs that this site never used: it has lost its disks.
 		t.supersede(wire.Fence_SUPERSEDED)
+	case t.state.IsAwaitingStandby() && fence == nil && t.Remote.GetRole() == wire.Role_ROLE_STANDBY:
+		t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
 	}
 }
 
@@ -99,6 +101,9 @@ func (t *transition) supersede(cause wire.Fence_Cause) {
 func DescribeFence(state *wire.SiteState) string {
 	if state.Mode.Role == wire.Role_ROLE_FENCED_STANDBY {
 		return "the standby is changing its timeline"
+	}
+	if relation, _ := compareHistories(state.Timelines, state.Remote.GetTimelines()); state.Fence != nil && state.IsAwaitingStandby() && relation == same {
+		return "the site has been initialized again, and the standby holds its earlier commits; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	}
 	switch state.Fence.GetCause() {
 	case wire.Fence_SWITCHOVER:

@@ -38,7 +38,7 @@ type testSite struct {
 	timelineCount, firstTimelineID uint64
 }
 
-func newSites(t reporter) (primary, standby *testSite) {
+func newUnconnectedSites(t reporter) (primary, standby *testSite) {
 	newSite := func(name string, role wire.Role, firstTimelineID uint64) *testSite {
 		mode := &wire.Mode{Version: 1, Role: role, Timeline: 1}
 		return &testSite{t: t, shardMode: mode, firstTimelineID: firstTimelineID, state: &wire.SiteState{
@@ -47,6 +47,11 @@ func newSites(t reporter) (primary, standby *testSite) {
 	}
 	primary, standby = newSite("east", wire.Role_ROLE_PRIMARY, 1000), newSite("west", wire.Role_ROLE_STANDBY, 2000)
 	primary.other, standby.other = standby, primary
+	return primary, standby
+}
+
+func newSites(t reporter) (primary, standby *testSite) {
+	primary, standby = newUnconnectedSites(t)
 	primary.runBoth(time.Second)
 	return primary, standby
 }
@@ -94,7 +99,7 @@ func (s *testSite) step() {
 		}
 		s.shardMode = mode
 	}
-	if s.shardMode.Role.IsPrimary() {
+	if s.shardMode.Role.IsPrimary() && !s.state.IsAwaitingStandby() {
 		s.complete = (max(s.complete.Epoch(), kv.Epoch(s.state.EpochFloor)) + 1).Timestamp()
 	}
 	if s.shardMode.Role == wire.Role_ROLE_PRIMARY {
@@ -113,7 +118,9 @@ func (s *testSite) receive() {
 	switch {
 	case s.shardMode.Timeline != other.shardMode.Timeline || s.shardMode.Timeline != s.state.Mode.Timeline:
 	case s.shardMode.Role == wire.Role_ROLE_STANDBY && other.shardMode.Role.IsPrimary():
-		s.complete, s.lastCommit, s.cut = other.complete, other.lastCommit, other.complete
+		if other.complete > 0 {
+			s.complete, s.lastCommit, s.cut = other.complete, other.lastCommit, other.complete
+		}
 	case s.shardMode.Role.IsPrimary() && other.shardMode.Role.IsStandby() && other.cut > s.cut:
 		s.cut, s.lag = other.cut, 0
 	}
@@ -166,7 +173,8 @@ func (s *testSite) requireResult(expected pb.Procedure_State) {
 
 func (s *testSite) requireLimit(expected wire.LimitState) {
 	s.t.Helper()
-	if s.state.LimitState != expected || (s.state.LimitLiftedReason == "") != (expected == wire.LimitState_LIMIT_ENFORCED) {
+	isEnforced := expected == wire.LimitState_LIMIT_ENFORCED || expected == wire.LimitState_LIMIT_AWAITING_STANDBY
+	if s.state.LimitState != expected || (s.state.LimitLiftedReason == "") != isEnforced {
 		s.t.Fatalf("site %s has limit %v (%q), expected %v", s.state.Site, s.state.LimitState, s.state.LimitLiftedReason, expected)
 	}
 }

@@ -59,7 +59,7 @@ func (t *transition) resumeStandby(*pb.ProcedureRequest) (*pb.Procedure, error) 
 	switch t.state.LimitState {
 	case wire.LimitState_LIMIT_NO_STANDBY:
 		return nil, errors.New("the deployment has no standby site: run `plimsoll standby attach`")
-	case wire.LimitState_LIMIT_ENFORCED:
+	case wire.LimitState_LIMIT_ENFORCED, wire.LimitState_LIMIT_AWAITING_STANDBY:
 		return newSuccess("the lag limit is in force"), nil
 	case wire.LimitState_LIMIT_SUSPENDED:
 		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "resumed, and the standby has not caught up yet")
@@ -85,7 +85,7 @@ func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure,
 			return nil, fmt.Errorf("node %d is a member of site %q", member.Id, t.state.Site)
 		}
 	}
-	if t.state.LimitState == wire.LimitState_LIMIT_ENFORCED {
+	if t.state.LimitLiftedReason == "" {
 		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
 	}
 	state := t.edit()

@@ -146,6 +146,10 @@ func (t *transition) recordRedundancy() {
 func (t *transition) findRemoteFence() *wire.Fence {
 	relation, _ := t.compareWithRemote()
 	fence := t.state.Remote.GetFence()
+	if t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY {
+		// The site has been initialized again, so its fence says nothing about the commits before that.
+		return nil
+	}
 	if relation == same && fence.GetDrained() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
 		return fence
 	}

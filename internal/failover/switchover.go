@@ -51,6 +51,8 @@ func (t *transition) requireCurrentStandby() error {
 	switch relation, _ := t.compareWithRemote(); {
 	case relation != same || t.state.Remote.Role != wire.Role_ROLE_STANDBY:
 		return errors.New("the other site is not a standby of this timeline")
+	case t.state.IsAwaitingStandby():
+		return errors.New(wire.AwaitingStandbyReason)
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
 	case t.Lag > maxSwitchoverLag || t.MayWait && t.Lag > preferredSwitchoverLag:

@@ -191,7 +191,8 @@ func (g *Gateway) isFetchDue() bool {
 
 func (g *Gateway) startEpochFetch() {
 	f := &g.epochs
-	if !g.getRole().IsPrimary() {
+	// Without epochs the shards close nothing, so any cut of an awaited standby comes from an earlier primary.
+	if !g.getRole().IsPrimary() || g.site.IsAwaitingStandby() {
 		return
 	}
 	f.sequence++

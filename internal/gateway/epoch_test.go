@@ -137,3 +137,17 @@ func TestOverlappingFetchServesItsOwnAndEarlierCalls(t *testing.T) {
 	answer(sequences[2], 202)
 	requireEqual(t, "last epoch", results[2].GetBegin().GetReadPoint().GetTimestamp()>>16, 202)
 }
+
+func TestNewPrimaryUsesNoEpochUntilStandbyHasAnswered(t *testing.T) {
+	h := newHarness(t, withStandbySite, func(_ *Config, site *wire.SiteState) { site.LimitState = wire.LimitState_LIMIT_AWAITING_STANDBY })
+	h.deliver(1, &wire.FreshEpochRequest{Worker: 2, Sequence: 1})
+	h.advance(time.Second)
+	h.requireError(h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(0)}}}), pb.Error_UNAVAILABLE, "has not heard from its standby")
+	takeMessages[*wire.FreshEpoch](h, 0)
+
+	confirmed := h.site.CloneVT()
+	confirmed.LimitState = wire.LimitState_LIMIT_ENFORCED
+	h.deliver(1, confirmed)
+	h.advance(actor.TickInterval)
+	takeMessages[*wire.FreshEpoch](h, 1)
+}

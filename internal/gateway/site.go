@@ -136,6 +136,9 @@ func (g *Gateway) checkSite(call *Call) *pb.Error {
 		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
 			g.site.Site, role.ToSiteRole(), expectedRole.ToSiteRole())
 	}
+	if g.site.IsAwaitingStandby() {
+		return newError(pb.Error_UNAVAILABLE, "site %q is unavailable: %s", g.site.Site, wire.AwaitingStandbyReason)
+	}
 	if g.isWithdrawn {
 		return g.newWithdrawnError()
 	}

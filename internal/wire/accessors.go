@@ -44,6 +44,15 @@ func (role Role) ToSiteRole() pb.SiteRole {
 	}
 }
 
+// IsAwaitingStandby reports whether the site is a newly initialized primary that its standby has not confirmed as new.
+func (state *SiteState) IsAwaitingStandby() bool {
+	return state.GetLimitState() == LimitState_LIMIT_AWAITING_STANDBY
+}
+
+// AwaitingStandbyReason explains why such a primary serves nothing.
+const AwaitingStandbyReason = "the site is newly initialized and has not heard from its standby, which may hold an earlier primary's commits; " +
+	"start the standby or, if the deployment is new, run `plimsoll standby suspend`"
+
 // ListLocalNodes returns the members of the state's own site.
 func (state *SiteState) ListLocalNodes() []kv.NodeID { return state.listNodes(true) }
 

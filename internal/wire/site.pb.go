@@ -89,6 +89,10 @@ const (
 	// These two become LIMIT_ENFORCED once the standby has caught up.
 	LimitState_LIMIT_CATCHING_UP LimitState = 3
 	LimitState_LIMIT_FIRST_COPY  LimitState = 4
+	// A primary as `init` leaves it. It may have replaced one whose commits the standby
+	// holds, so it uses no epoch and serves nothing. Becomes LIMIT_ENFORCED once the
+	// standby reports that it has no cut.
+	LimitState_LIMIT_AWAITING_STANDBY LimitState = 5
 )
 
 // Enum value maps for LimitState.
@@ -99,13 +103,15 @@ var (
 		2: "LIMIT_SUSPENDED",
 		3: "LIMIT_CATCHING_UP",
 		4: "LIMIT_FIRST_COPY",
+		5: "LIMIT_AWAITING_STANDBY",
 	}
 	LimitState_value = map[string]int32{
-		"LIMIT_ENFORCED":    0,
-		"LIMIT_NO_STANDBY":  1,
-		"LIMIT_SUSPENDED":   2,
-		"LIMIT_CATCHING_UP": 3,
-		"LIMIT_FIRST_COPY":  4,
+		"LIMIT_ENFORCED":         0,
+		"LIMIT_NO_STANDBY":       1,
+		"LIMIT_SUSPENDED":        2,
+		"LIMIT_CATCHING_UP":      3,
+		"LIMIT_FIRST_COPY":       4,
+		"LIMIT_AWAITING_STANDBY": 5,
 	}
 )
 
@@ -2122,14 +2128,15 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\fROLE_PRIMARY\x10\x01\x12\x17\n" +
 	"\x13ROLE_FENCED_PRIMARY\x10\x02\x12\x10\n" +
 	"\fROLE_STANDBY\x10\x03\x12\x17\n" +
-	"\x13ROLE_FENCED_STANDBY\x10\x04*x\n" +
+	"\x13ROLE_FENCED_STANDBY\x10\x04*\x94\x01\n" +
 	"\n" +
 	"LimitState\x12\x12\n" +
 	"\x0eLIMIT_ENFORCED\x10\x00\x12\x14\n" +
 	"\x10LIMIT_NO_STANDBY\x10\x01\x12\x13\n" +
 	"\x0fLIMIT_SUSPENDED\x10\x02\x12\x15\n" +
 	"\x11LIMIT_CATCHING_UP\x10\x03\x12\x14\n" +
-	"\x10LIMIT_FIRST_COPY\x10\x04*A\n" +
+	"\x10LIMIT_FIRST_COPY\x10\x04\x12\x1a\n" +
+	"\x16LIMIT_AWAITING_STANDBY\x10\x05*A\n" +
 	"\x06Refill\x12\x0f\n" +
 	"\vREFILL_NONE\x10\x00\x12\x13\n" +
 	"\x0fREFILL_FETCHING\x10\x01\x12\x11\n" +
