@@ -183,8 +183,8 @@ func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
 	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12, 0}
 }
 
-// For Commit, every code except OUTCOME_UNKNOWN means that nothing was
-// written. For Resolve, an error says nothing about the transaction.
+// For Commit, every code except OUTCOME_UNKNOWN means that this call wrote
+// nothing. For Resolve, an error says nothing about the transaction.
 type Error_Code int32
 
 const (
@@ -1032,6 +1032,7 @@ func (x *ScanResponse) GetReadPoint() *ReadPoint {
 	return nil
 }
 
+// Mutation is one write. A field that its kind does not use must be unset.
 type Mutation struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Kind   Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.v1.Mutation_Kind" json:"kind,omitempty"`
@@ -1118,6 +1119,7 @@ func (x *Mutation) GetMaximum() int64 {
 }
 
 // Condition is evaluated on the latest committed state, before the mutations.
+// A field that its kind does not use must be unset.
 type Condition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Kind          Condition_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.v1.Condition_Kind" json:"kind,omitempty"`

@@ -242,13 +242,13 @@ func (s *settleCommand) printResult() error {
 
 // resolveTransactionIDs replaces each bare transaction ID in ids by the ID of its entry.
 func resolveTransactionIDs(ctx context.Context, connection *adminclient.Connection, ids []string) error {
-	unresolved := map[string]int{}
-	for index, id := range ids {
+	entryIDs := map[string][]string{}
+	for _, id := range ids {
 		if decoded, err := hex.DecodeString(id); err == nil && len(decoded) == kv.TxnIDBytes {
-			unresolved[string(decoded)] = index
+			entryIDs[strings.ToLower(id)] = nil
 		}
 	}
-	if len(unresolved) == 0 {
+	if len(entryIDs) == 0 {
 		return nil
 	}
 	for page, err := range connection.ListLostPages(ctx, &pb.ListLostTransactionsRequest{Limit: reconcile.MaxPageSize, OmitValues: true, OmitChangedKeys: true}) {
@@ -256,14 +256,22 @@ func resolveTransactionIDs(ctx context.Context, connection *adminclient.Connecti
 			return err
 		}
 		for _, entry := range page {
-			if index, isRequested := unresolved[string(entry.TransactionId)]; isRequested {
-				ids[index] = entry.Id
-				delete(unresolved, string(entry.TransactionId))
+			id := hex.EncodeToString(entry.TransactionId)
+			if matches, isRequested := entryIDs[id]; isRequested {
+				entryIDs[id] = append(matches, entry.Id)
 			}
 		}
 	}
-	for id := range unresolved {
-		return fmt.Errorf("the reconciliation log has no transaction %x", id)
+	for index, id := range ids {
+		switch matches, isTransactionID := entryIDs[strings.ToLower(id)]; {
+		case !isTransactionID:
+		case len(matches) == 0:
+			return fmt.Errorf("the reconciliation log has no transaction %s", id)
+		case len(matches) > 1:
+			return fmt.Errorf("%d entries have the transaction ID %s: name one of %s", len(matches), id, strings.Join(matches, ", "))
+		default:
+			ids[index] = matches[0]
+		}
 	}
 	return nil
 }

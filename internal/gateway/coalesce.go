@@ -29,6 +29,11 @@ func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 	if kv.IsSystemKey(key) && !p.isInternal {
 		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
+	hasOperand := mutation.Amount != 0 || mutation.Minimum != nil || mutation.Maximum != nil
+	if len(mutation.Value) > 0 && mutation.Kind != pb.Mutation_PUT || hasOperand && mutation.Kind != pb.Mutation_ADD {
+		return write{}, newKeyError(pb.Error_INVALID_ARGUMENT, key,
+			"the mutation kind is %v, but only PUT takes value, and only ADD takes amount, minimum and maximum", mutation.Kind)
+	}
 	result := write{shard: kv.ShardOfKey(key, p.shardCount), key: key}
 	switch mutation.Kind {
 	case pb.Mutation_PUT:

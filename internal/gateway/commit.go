@@ -57,7 +57,7 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 		g.finishCall(call, nil)
 	case running != nil:
 		running.addWaiter(call)
-	case commit.hasID && t.id.Epoch() < g.epochs.expired:
+	case commit.hasID && g.isIDExpired(t.id, call.readPoint):
 		// The request may repeat one that committed, so only the participants can refuse it.
 		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
@@ -65,6 +65,12 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	default:
 		commit.prepare(g, call)
 	}
+}
+
+// isIDExpired reports whether id is too old for a first prepare. A request that names no
+// timeline expires with that of its ID: later ones lack its refusals and its lost commit.
+func (g *Gateway) isIDExpired(id kv.TxnID, point *pb.ReadPoint) bool {
+	return id.Epoch() < g.epochs.expired || point.GetTimeline() == 0 && uint64(id.Epoch()) <= g.site.EpochFloor
 }
 
 // prepare sends the prepares if the commit is admitted. It first waits for every

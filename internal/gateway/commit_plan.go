@@ -87,11 +87,7 @@ func checkCommit(request *pb.CommitRequest) *pb.Error {
 		byteCount += len(keyRange.GetStart()) + len(keyRange.GetEnd())
 	}
 	for _, condition := range request.Conditions {
-		if kind := condition.GetKind(); kind < pb.Condition_ABSENT || kind > pb.Condition_VERSION_EQUALS {
-			return newKeyError(pb.Error_INVALID_ARGUMENT, condition.GetKey(),
-				"the condition kind is %v, expected ABSENT, PRESENT, VALUE_EQUALS or VERSION_EQUALS", kind)
-		}
-		if err := checkValue(condition.Key, condition.Value); err != nil {
+		if err := checkCondition(condition); err != nil {
 			return err
 		}
 		byteCount += len(condition.Key) + len(condition.Value)
@@ -100,6 +96,18 @@ func checkCommit(request *pb.CommitRequest) *pb.Error {
 		byteCount += len(mutation.GetKey()) + len(mutation.GetValue())
 	}
 	return checkRequestSize(countKeys(request), byteCount)
+}
+
+func checkCondition(condition *pb.Condition) *pb.Error {
+	switch kind := condition.GetKind(); {
+	case kind < pb.Condition_ABSENT || kind > pb.Condition_VERSION_EQUALS:
+		return newKeyError(pb.Error_INVALID_ARGUMENT, condition.GetKey(),
+			"the condition kind is %v, expected ABSENT, PRESENT, VALUE_EQUALS or VERSION_EQUALS", kind)
+	case len(condition.Value) > 0 && kind != pb.Condition_VALUE_EQUALS || condition.Version != 0 && kind != pb.Condition_VERSION_EQUALS:
+		return newKeyError(pb.Error_INVALID_ARGUMENT, condition.Key,
+			"the condition kind is %v, but only VALUE_EQUALS takes value, and only VERSION_EQUALS takes version", kind)
+	}
+	return checkValue(condition.Key, condition.Value)
 }
 
 // countKeys returns the length of the longest list, because a key may be read, checked and written.

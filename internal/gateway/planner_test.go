@@ -22,6 +22,9 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 	newRequest := func(mutations ...*pb.Mutation) *pb.Request {
 		return &pb.Request{Commit: &pb.CommitRequest{Mutations: mutations}}
 	}
+	newConditional := func(condition *pb.Condition) *pb.Request {
+		return &pb.Request{Commit: &pb.CommitRequest{Conditions: []*pb.Condition{condition}}}
+	}
 	const invalid, limit = pb.Error_INVALID_ARGUMENT, pb.Error_LIMIT_EXCEEDED
 	for _, test := range []struct {
 		request     *pb.Request
@@ -36,6 +39,11 @@ func TestInvalidRequestsAreRefusedWithoutMessages(t *testing.T) {
 		{newRequest(slices.Repeat([]*pb.Mutation{newPut(key, nil)}, kv.MaxTransactionKeys+1)...), limit, "100000"},
 		{newRequest(newPut([]byte(kv.SystemKeyPrefix+"x"), nil)), pb.Error_PERMISSION_DENIED, "reserved"},
 		{newRequest(&pb.Mutation{Key: key}), invalid, "kind"},
+		{newRequest(&pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Value: []byte("5")}), invalid, "only PUT takes value"},
+		{newRequest(&pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Amount: 5}), invalid, "only ADD takes amount"},
+		{newRequest(&pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Minimum: new(int64(0))}), invalid, "only ADD takes amount"},
+		{newConditional(&pb.Condition{Kind: pb.Condition_PRESENT, Key: key, Value: key}), invalid, "only VALUE_EQUALS takes value"},
+		{newConditional(&pb.Condition{Kind: pb.Condition_PRESENT, Key: key, Version: 1}), invalid, "only VERSION_EQUALS takes version"},
 		{newRequest(newPut(key, []byte("text")), newAdd(1)), invalid, "integer"},
 		{newRequest(newAdd(1<<62), newAdd(1<<62)), invalid, "overflows"},
 		{newRequest(&pb.Mutation{Kind: pb.Mutation_ADD, Key: key, Minimum: new(int64(0))}, newPut(key, nil)), invalid, "followed by"},

@@ -188,6 +188,16 @@ func TestOldIDIsResolvedInsteadOfPrepared(t *testing.T) {
 	h.requireError(unusedResult, pb.Error_SNAPSHOT_EXPIRED, "too old")
 }
 
+func TestIDOfEarlierTimelineIsResolvedInsteadOfPrepared(t *testing.T) {
+	h := newHarness(t)
+	key, request := h.newCommit(0)
+	request.Commit.ReadPoint, h.site.EpochFloor = nil, uint64(key.id.Epoch())
+	result := h.submit(request)
+	takeMessages[*wire.Prepare](h, 0)
+	h.deliverVote(key, 0, aborted, 0)
+	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "too old")
+}
+
 func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {
 	h := newHarness(t)
 	_, request := h.newCommit(0, 1)

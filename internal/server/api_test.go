@@ -163,6 +163,11 @@ func testRawKeys(t *testing.T, node *endpoint) {
 		t.Errorf("gRPC read %q, expected %q", found, value)
 	}
 	node.expectHTTP(t, "DELETE"+path+"?rest", "", http.StatusBadRequest, "%3F")
+	for _, key := range []string{"https://host/a", "/a", "a//", "a/./b", "a/../b"} {
+		node.expectHTTP(t, "PUT /v1/keys/"+key, value, http.StatusBadRequest, "%2F")
+	}
+	node.expectHTTP(t, "PUT /v1/keys/a/.b/", value, http.StatusNoContent, "")
+	node.expectHTTP(t, "PUT /v1/keys/%2E", value, http.StatusNoContent, "")
 	node.expectHTTP(t, "PUT"+path, strings.Repeat("v", kv.MaxValueBytes+1), http.StatusBadRequest, "LIMIT_EXCEEDED")
 	node.expectHTTP(t, "DELETE"+path, "", http.StatusNoContent, "")
 	node.expectHTTP(t, "GET"+path, "", http.StatusNotFound, "does not exist")

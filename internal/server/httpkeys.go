@@ -2,7 +2,9 @@ package server
 
 import (
 	"net/http"
+	"path"
 	"strconv"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,9 +14,10 @@ import (
 )
 
 const (
+	keyPathPrefix = "/v1/keys/"
 	// keyPattern addresses one key, whose value is the raw body. It spares a
 	// shell user the base64 encoding that JSON needs for bytes.
-	keyPattern = "/v1/keys/{key...}"
+	keyPattern = keyPathPrefix + "{key...}"
 	// versionHeader holds the commit timestamp of the key's last write.
 	versionHeader = "Plimsoll-Version"
 )
@@ -76,4 +79,18 @@ func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request) bool {
 		Code: pb.Error_INVALID_ARGUMENT, Message: `the only query is standby=true, for GET; write "?" in a key as %3F`,
 	}))
 	return false
+}
+
+// rejectUncleanKeyPaths keeps http.ServeMux from redirecting a key such as "a//b" to the key "a/b".
+func rejectUncleanKeyPaths(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		escaped := request.URL.EscapedPath()
+		if strings.HasPrefix(escaped, keyPathPrefix) && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+			writeHTTPError(writer, convertError(&pb.Error{
+				Code: pb.Error_INVALID_ARGUMENT, Message: `the path has an empty, "." or ".." segment; write "/" in a key as %2F, and "." as %2E`,
+			}))
+			return
+		}
+		next.ServeHTTP(writer, request)
+	})
 }

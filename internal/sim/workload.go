@@ -131,7 +131,10 @@ func (c *client) transferAmount() {
 func (c *client) updateFlag() {
 	s, request := c.sim, &pb.CommitRequest{}
 	if s.drawChance(0.7) {
-		condition := &pb.Condition{Kind: drawElement(s, pb.Condition_ABSENT, pb.Condition_PRESENT, pb.Condition_VALUE_EQUALS), Value: []byte("on")}
+		condition := &pb.Condition{Kind: drawElement(s, pb.Condition_ABSENT, pb.Condition_PRESENT, pb.Condition_VALUE_EQUALS)}
+		if condition.Kind == pb.Condition_VALUE_EQUALS {
+			condition.Value = []byte("on")
+		}
 		condition.Key = c.drawKeys(flagPrefix, 1)[0]
 		request.Conditions = append(request.Conditions, condition)
 	}
