@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -300,4 +301,13 @@ func TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable(t *testing.T)
 	east.runBoth(2 * time.Second)
 	west.requireResult(pb.Procedure_FAILED)
 	west.requireRole(standbyRole)
+}
+
+func TestSwitchoverWaitsForNewsOfStandbyReplicas(t *testing.T) {
+	east, _ := newSites(t)
+	east.state.Remote.ReplicaCount = 1
+	_, _, err := Start(east.state, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SWITCHOVER}, east.observe())
+	if _, isTransient := errors.AsType[TransientError](err); !isTransient {
+		t.Fatalf("the error is %v, expected a TransientError", err)
+	}
 }

@@ -34,8 +34,9 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 		return nil, TransientError{err}
 	}
 	if local, remote := t.state.ReplicaCount, t.state.Remote.ReplicaCount; remote < local && !request.Force {
-		return nil, fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
-			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)
+		// News of a finished `site set-replicas` may still be on its way.
+		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
+			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)}
 	}
 	if err := cmp.Or(t.requireShardLeaders(), t.requireCurrentStandby()); err != nil {
 		return nil, TransientError{err}
