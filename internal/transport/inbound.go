@@ -90,17 +90,15 @@ func (t *Transport) notifyOutbound(key inboundKey, accepted *session) {
 	if c == nil {
 		return
 	}
-	if c.peer.profile.sharesSockets && key.from < t.config.Node && setAcknowledgeTimeout(accepted.socket, c.peer.profile.acknowledgeTimeout) == nil {
+	// Between the sites, this saves a handshake. It also means that a switchover, which
+	// reverses the change streams while writes are paused, does not wait for one.
+	isUsable := !c.peer.profile.movesSockets || key.from < t.config.Node
+	if isUsable && setAcknowledgeTimeout(accepted.socket, c.peer.profile.acknowledgeTimeout) == nil {
 		c.shared.Store(accepted)
 		c.wake(true)
 	}
 	if key.lane == wire.ControlLane {
 		c.peer.cancelBackoff()
-	}
-	if c.peer.profile == &crossSiteProfile && key.lane != wire.BulkLane {
-		// A switchover reverses the change streams while writes are paused. Dialing
-		// only then would add up to three round trips to the pause.
-		c.wake(true)
 	}
 }
 
@@ -108,7 +106,7 @@ func (t *Transport) notifyOutbound(key inboundKey, accepted *session) {
 // If the peer has died instead, that socket ends too, and reports the loss.
 func (t *Transport) mayHaveMoved(key inboundKey) bool {
 	c := t.findOutbound(key)
-	return c != nil && c.peer.profile.sharesSockets && key.from > t.config.Node && c.isDialed.Load()
+	return c != nil && c.peer.profile.movesSockets && key.from > t.config.Node && c.isDialed.Load()
 }
 
 func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter, error) {
@@ -186,6 +184,7 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 			byteCount += length
 		}
 		if !t.isDroppingFrom(key.from) {
+			t.dialForDelivery(delivery, byteCount)
 			receive(delivery)
 		}
 		t.stats[key.lane].ReceivedBytes.Add(uint64(byteCount))

@@ -44,10 +44,14 @@ type outbound struct {
 	queueFilled chan struct{}
 	// peerSeen is notified when the peer connects to this node.
 	peerSeen chan struct{}
-	// shared is the peer's latest socket, if this node sends on it instead of its own.
+	// shared is the peer's latest socket, if this node may send on it instead of dialing.
 	shared atomic.Pointer[session]
 	// isDialed is set while this node sends on a socket that it has dialed.
 	isDialed atomic.Bool
+	// isConnected is set while this node sends on any socket.
+	isConnected atomic.Bool
+	// fallbackBytes counts the messages that were sent under a heavy load since the last socket was connected.
+	fallbackBytes atomic.Int64
 
 	mutex sync.Mutex
 	queue frameQueue
@@ -97,6 +101,9 @@ func (c *outbound) enqueue(frame []byte, isUrgent bool) {
 			"peer", c.peer.node, "bytes", len(frame), "limit", kv.MaxMessageBytes)
 		return
 	}
+	if c.peer.isSpread(c.lane) {
+		c.transport.crossSiteLoad.recordBytes(len(frame))
+	}
 	finishFrame(frame)
 	c.mutex.Lock()
 	queuedBytes, wasUrgent := c.queue.byteCount, c.queue.isUrgent
@@ -144,7 +151,7 @@ func (c *outbound) run() {
 		case <-lifetime.Done():
 			return
 		}
-		if shared := c.shared.Load(); shared != nil {
+		if shared := c.findSharedSocket(); shared != nil {
 			c.sendOnSharedSocket(shared)
 			delay, loggedError = minRedialDelay, ""
 			continue
@@ -190,6 +197,14 @@ func describeCause(err error) string {
 	return err.Error()
 }
 
+// findSharedSocket returns nil unless the peer has dialed a usable socket that is still open.
+func (c *outbound) findSharedSocket() *session {
+	if shared := c.shared.Load(); shared != nil && shared.ended.Err() == nil {
+		return shared
+	}
+	return nil
+}
+
 // sendOnSharedSocket returns when the socket has failed or was replaced. Its reader reports the loss.
 func (c *outbound) sendOnSharedSocket(shared *session) {
 	_ = c.sendFrames(shared)
@@ -223,6 +238,10 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes)))
 		socket.Close()
 	})
+	if c.peer.profile == &crossSiteProfile {
+		// The peer uses a socket from its first frame on, and this node may have nothing to send.
+		c.enqueue(startFrame(nil), true)
+	}
 	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended})
 }
 
@@ -260,9 +279,12 @@ func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 
 // sendFrames writes a whole chunk with one call, so writes grow with the load.
 func (c *outbound) sendFrames(current *session) error {
+	c.isConnected.Store(true)
+	defer c.isConnected.Store(false)
+	defer c.fallbackBytes.Store(0)
 	var frames frameQueue
 	for {
-		if shared := c.shared.Load(); shared != nil && shared != current {
+		if shared := c.findSharedSocket(); shared != nil && shared != current && c.peer.profile.movesSockets {
 			return errMoved
 		}
 		if frames = c.swapQueue(frames.last[:0]); frames.byteCount > 0 {

@@ -20,9 +20,10 @@ type linkProfile struct {
 	// acknowledgeTimeout ends a connection whose sent data stays unacknowledged.
 	// Retransmission backoff would otherwise keep it silent after a partition heals.
 	acknowledgeTimeout time.Duration
-	// sharesSockets makes both directions use the socket that the lower node ID has dialed.
-	// Moving there can reorder frames, which would restart a change stream between the sites.
-	sharesSockets bool
+	// movesSockets makes both directions use the socket that the lower node ID has dialed. Moving
+	// there can reorder frames, which would restart a change stream between the sites. Without
+	// it, a node uses either end's socket until that fails, and simultaneous dials leave two.
+	movesSockets bool
 }
 
 var (
@@ -31,7 +32,7 @@ var (
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
 		connectTimeout:     500 * time.Millisecond,
 		acknowledgeTimeout: 1500 * time.Millisecond,
-		sharesSockets:      true,
+		movesSockets:       true,
 	}
 	// The window of one TCP connection carries about 15 MB/s at a 120 ms round trip.
 	crossSiteProfile = linkProfile{
@@ -62,17 +63,6 @@ func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer
 		}
 	}
 	return p
-}
-
-// selectConnection returns the index of the connection of lane that carries message.
-func (p *peer) selectConnection(lane wire.Lane, message wire.Message) int {
-	count := len(p.connections[lane])
-	if count == 1 {
-		return 0
-	}
-	// Workers get their shards from the same function, so the output of one worker
-	// goes to few connections and takes few writes.
-	return kv.SpreadShard(wire.GetShard(message), count)
 }
 
 // cancelBackoff lets connections that wait to redial do so at once.

@@ -1,17 +1,17 @@
 // Package transport carries wire messages between nodes over TCP.
 //
-// A node dials a connection when it first has something to send on it, or when
-// the other site dials its counterpart on the control or data lane. Within a site,
-// the node with the higher ID then moves to the socket that its peer has dialed,
-// so that TCP's acknowledgments travel with the data in the other direction.
+// A node dials a connection when it first has something to send on it, and a socket
+// serves both directions. If two nodes of a site have both dialed, the one with the
+// higher ID moves to its peer's socket, so that TCP's acknowledgments travel with the
+// data. Between the sites, a heavy load spreads the shards over more connections.
 //
 // Invariants:
 //   - Sending never blocks. Every connection has a bounded queue, and frames are
 //     dropped when it is full or the peer is unreachable.
 //   - A delivered message is intact, and comes from the named node of this
 //     deployment. With TLS, the node's certificate proves that.
-//   - While a socket is in use, one actor's messages for one peer, lane and shard
-//     arrive in order.
+//   - One actor's messages for one peer, lane and shard arrive in order, except
+//     when they move to another socket.
 //   - Control messages have their own connection, so they never queue behind data.
 package transport
 
@@ -92,7 +92,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 	stats      [laneCount]Stats
 	// writeLimiter spaces the writes that carry no urgent message.
-	writeLimiter *wakeup.Limiter
+	writeLimiter  *wakeup.Limiter
+	crossSiteLoad *loadMeter
 
 	// peers is replaced, never modified.
 	peers  atomic.Pointer[map[kv.NodeID]*peer]
@@ -110,7 +111,10 @@ const (
 
 // New returns a Transport without peers. It receives nothing until Serve is called.
 func New(config Config, handler Handler) *Transport {
-	t := &Transport{config: config, handler: handler, inbound: map[inboundKey]net.Conn{}, writeLimiter: wakeup.NewLimiter(limitedWritesPerSecond)}
+	t := &Transport{
+		config: config, handler: handler, inbound: map[inboundKey]net.Conn{},
+		writeLimiter: wakeup.NewLimiter(limitedWritesPerSecond), crossSiteLoad: newLoadMeter(),
+	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[kv.NodeID]*peer{})
 	t.filter.Store(&Filter{})

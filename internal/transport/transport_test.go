@@ -22,6 +22,7 @@ func TestMessagesOfOneShardArriveInOrder(t *testing.T) {
 		for _, crossSite := range []bool{false, true} {
 			t.Run(fmt.Sprintf("tls=%t,crossSite=%t", useTLS, crossSite), func(t *testing.T) {
 				sender, receiver := startPair(t, useTLS, crossSite)
+				spreadShards(t, sender, receiver)
 				for index := range uint64(messagesPerShard) {
 					for shard := range uint32(shardCount) {
 						sender.outbox.Add(2, &wire.Raft{Shard: shard, Index: index, Context: make([]byte, index)})
