@@ -10,7 +10,7 @@ import (
 
 const (
 	ackInterval = 50 * time.Millisecond
-	// idleAckInterval is well below subscriptionTimeout.
+	// idleAckInterval is well below ackTimeout.
 	idleAckInterval = 600 * time.Millisecond
 	// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
 	maxWindowBytes = 4 << 20

@@ -19,7 +19,10 @@ import (
 const (
 	// maxBatchBytes ends a batch at the next change of timestamp.
 	maxBatchBytes = 256 << 10
-	// subscriptionTimeout stops a stream whose receiver has gone silent.
+	// ackTimeout pauses a stream whose receiver has gone silent. A link that is cut delivers
+	// the batches when it returns, and after a failover they are of no use.
+	ackTimeout = time.Second
+	// subscriptionTimeout is the silence after which no commits are retained for a receiver.
 	subscriptionTimeout = 3 * time.Second
 )
 
@@ -97,7 +100,7 @@ func (s *Sender) GetPosition() (kv.Timestamp, bool) {
 
 // Tick sends the newly resolved commits that fit the window.
 func (s *Sender) Tick() {
-	if _, isSubscribed := s.GetPosition(); !isSubscribed {
+	if s.subscriber == 0 || s.env.Now()-s.lastAck >= ackTimeout {
 		return
 	}
 	if s.sent < s.source.CheckpointTimestamp() {

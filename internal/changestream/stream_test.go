@@ -171,6 +171,22 @@ func TestSenderWaitsForWindow(t *testing.T) {
 	s.requireBatchEnds(t, 2)
 }
 
+func TestSenderPausesWithoutAcknowledgments(t *testing.T) {
+	s := newStream(1)
+	s.source.resolveNext(1, 10)
+	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
+	s.env.Clock += idleAckInterval + actor.IdleTickInterval
+	s.requireBatchEnds(t, 1)
+	s.source.resolveNext(1, 10)
+	s.env.Clock = ackTimeout
+	s.requireBatchEnds(t)
+	if position, isSubscribed := s.sender.GetPosition(); position != 1 || !isSubscribed {
+		t.Errorf("the paused stream has position %d and subscription %t, expected 1 and true", position, isSubscribed)
+	}
+	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
+	s.requireBatchEnds(t, 2)
+}
+
 func TestTruncationIsReportedDespiteClosedWindow(t *testing.T) {
 	s := newStream(1)
 	s.source.resolved, s.source.checkpoint = 9, 5
