@@ -24,6 +24,8 @@ type testSite struct {
 	// drops, which may be nil, selects the messages that the network loses.
 	drops func(from, to kv.NodeID) bool
 	seed  uint64
+	// beacons holds the beacons that were sent to the other site.
+	beacons []*wire.Beacon
 }
 
 type testNode struct {
@@ -118,6 +120,9 @@ func (s *testSite) settle() {
 }
 
 func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
+	if beacon, isBeacon := message.(*wire.Beacon); isBeacon && int(to) > len(s.nodes) {
+		s.beacons = append(s.beacons, beacon)
+	}
 	if int(to) > len(s.nodes) || from != to && s.drops != nil && s.drops(from, to) {
 		return
 	}

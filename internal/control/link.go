@@ -15,6 +15,8 @@ const (
 	beaconInterval = 8 * time.Millisecond
 	// detailsInterval paces wire.BeaconDetails.
 	detailsInterval = 200 * time.Millisecond
+	// membersInterval paces the members in the details while the site's state does not change.
+	membersInterval = time.Second
 	// summaryResetTimeout is how long only older summaries must arrive before the
 	// other site counts as re-created, and not its beacons as reordered.
 	summaryResetTimeout = 2 * time.Second
@@ -35,11 +37,13 @@ type link struct {
 }
 
 type beaconSchedule struct {
-	hasUnsentChanges                   bool
-	lastSend                           time.Duration
-	nextBeacon, nextDetails, nextProbe time.Duration
+	hasUnsentChanges                                bool
+	lastSend                                        time.Duration
+	nextBeacon, nextDetails, nextMembers, nextProbe time.Duration
 	// lostBatchCount is the total in the last details.
 	lostBatchCount int
+	// membersVersion is the version of the state whose members were sent last.
+	membersVersion uint64
 }
 
 func (k *link) getSilence(now time.Duration) time.Duration {
@@ -57,12 +61,25 @@ func (k *link) getStandbyProgress(timeline uint64) *wire.SiteProgress {
 	return nil
 }
 
-// getCurrentSummary returns the other site's summary and members, unless they may be older than those in state.
+// getCurrentSummary returns the other site's summary and any members in its last details, unless they may be older than those in state.
 func (k *link) getCurrentSummary(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
 	if k.getSilence(now) >= failover.LinkTimeout || k.beacon.Summary.Version < state.Remote.GetVersion() && !k.isReset {
 		return nil, nil
 	}
 	return k.beacon.Summary, k.details.GetMembers()
+}
+
+// restoreSummary returns beacon with a whole summary, or nil if it has only the version of one that is unknown.
+func (k *link) restoreSummary(beacon *wire.Beacon) *wire.Beacon {
+	if len(beacon.Summary.GetTimelines()) > 0 {
+		return beacon
+	}
+	if k.beacon == nil || k.beacon.Site != beacon.Site || k.beacon.Summary.Version != beacon.Summary.GetVersion() {
+		return nil
+	}
+	restored := beacon.CloneVT()
+	restored.Summary = k.beacon.Summary
+	return restored
 }
 
 // record ignores a beacon whose summary is older than the latest one, or than knownVersion.
@@ -92,7 +109,10 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 		return
 	}
 	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
-	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) || len(beacon.Summary.GetTimelines()) == 0 {
+	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) {
+		return
+	}
+	if beacon = a.link.restoreSummary(beacon); beacon == nil {
 		return
 	}
 	isFromOtherSite := a.detector.findPeer(from) == nil
@@ -121,12 +141,15 @@ func (l *leader) maybeSendBeacon() {
 		return
 	}
 	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now.Truncate(idleInterval)+idleInterval
-	if isRunning(l.state.SiteProcedure) || l.state.Fence != nil {
-		// A lost beacon would prolong the pause in writes.
+	isSilent := l.link.getSilence(now) >= failover.LinkTimeout
+	if !isSilent && (isRunning(l.state.SiteProcedure) || l.state.Fence != nil) {
+		// A lost beacon would prolong the pause in writes. A link that is cut would only queue them.
 		schedule.nextBeacon = now + idleInterval/4
 	}
-	beacon := &wire.Beacon{Site: l.state.Site, Summary: failover.Summarize(l.state), EpochCeiling: l.group.machine.EpochCeiling, Idle: l.activity.isSiteIdle}
-	beacon.LinkSilent = l.link.getSilence(now) >= failover.LinkTimeout
+	beacon := &wire.Beacon{
+		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.beacon.GetSummary().GetVersion(),
+		EpochCeiling: l.group.machine.EpochCeiling, Idle: l.activity.isSiteIdle, LinkSilent: isSilent,
+	}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		beacon.Progress = &wire.SiteProgress{
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
@@ -138,9 +161,8 @@ func (l *leader) maybeSendBeacon() {
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.
 	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
-		schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
-		beacon.Details = &wire.BeaconDetails{Members: l.state.ListMembers(true), Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
-		if beacon.LinkSilent {
+		beacon.Details = l.takeBeaconDetails()
+		if isSilent {
 			recipients = nil
 		}
 	}
@@ -148,8 +170,21 @@ func (l *leader) maybeSendBeacon() {
 	isProbeDue := now >= schedule.nextProbe && (beacon.Details == nil || now >= schedule.nextProbe+detailsInterval)
 	if isProbeDue || len(recipients) == 0 && beacon.Details != nil {
 		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+probeInterval
+	} else if !isSilent && l.link.beacon.KnownSummaryVersion == beacon.Summary.Version {
+		// The summary grows with every timeline. A replica that lacks it gets it with the next probe.
+		beacon.Summary = &wire.SiteSummary{Version: beacon.Summary.Version}
 	}
 	for _, node := range recipients {
 		l.env.Send(node, beacon)
 	}
+}
+
+func (l *leader) takeBeaconDetails() *wire.BeaconDetails {
+	now, schedule := l.env.Now(), &l.beacons
+	schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
+	details := &wire.BeaconDetails{Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
+	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
+		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+membersInterval, l.state.Version
+	}
+	return details
 }

@@ -106,6 +106,9 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, beacon *wire.Beacon) {
 		a.lifecycle.restartGrant.Request(a.env, kv.ControlGroup, from)
 		return
 	}
+	if len(beacon.Details.Members) == 0 {
+		return
+	}
 	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", beacon.Site)
 	a.adoptState(&wire.SiteState{
 		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,

@@ -88,6 +88,7 @@ type Observation struct {
 	// IsInstallingRefills means that a standby is moving from one cut to the next.
 	IsInstallingRefills bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
+	// RemoteMembers is also nil between the beacons that list them.
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration

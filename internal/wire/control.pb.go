@@ -575,11 +575,14 @@ func (x *SiteUpdate) GetModeVersion() uint64 {
 
 // Beacon goes from a site's control leader to the other site.
 type Beacon struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	Site         string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
-	Summary      *SiteSummary           `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
-	Progress     *SiteProgress          `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
-	EpochCeiling uint64                 `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
+	// Often has only its version, once the other site has reported that as known_summary_version.
+	Summary *SiteSummary `protobuf:"bytes,2,opt,name=summary,proto3" json:"summary,omitempty"`
+	// The version of the other site's summary that the sender has.
+	KnownSummaryVersion uint64        `protobuf:"varint,10,opt,name=known_summary_version,json=knownSummaryVersion,proto3" json:"known_summary_version,omitempty"`
+	Progress            *SiteProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
+	EpochCeiling        uint64        `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// Sometimes set.
 	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
 	// From a standby: the groups that have no leader in the current Mode, or lack redundancy.
@@ -636,6 +639,13 @@ func (x *Beacon) GetSummary() *SiteSummary {
 	return nil
 }
 
+func (x *Beacon) GetKnownSummaryVersion() uint64 {
+	if x != nil {
+		return x.KnownSummaryVersion
+	}
+	return 0
+}
+
 func (x *Beacon) GetProgress() *SiteProgress {
 	if x != nil {
 		return x.Progress
@@ -681,7 +691,7 @@ func (x *Beacon) GetIdle() bool {
 // BeaconDetails is the large, slowly changing part of a Beacon.
 type BeaconDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The nodes of the sender's site.
+	// Sometimes set: the nodes of the sender's site.
 	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// From a standby: absent while its cut advances.
 	Pin           *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
@@ -1270,10 +1280,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xcd\x02\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x81\x03\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
-	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x127\n" +
+	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
+	"\x15known_summary_version\x18\n" +
+	" \x01(\x04R\x13knownSummaryVersion\x127\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +

@@ -171,6 +171,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r := new(Beacon)
 	r.Site = m.Site
 	r.Summary = m.Summary.CloneVT()
+	r.KnownSummaryVersion = m.KnownSummaryVersion
 	r.Progress = m.Progress.CloneVT()
 	r.EpochCeiling = m.EpochCeiling
 	r.Details = m.Details.CloneVT()
@@ -874,6 +875,11 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.KnownSummaryVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.LinkSilent {
 		i--
@@ -1645,6 +1651,9 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.LinkSilent {
 		n += 2
+	}
+	if m.KnownSummaryVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSummaryVersion))
 	}
 	if m.Idle {
 		n += 3
@@ -3172,6 +3181,25 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
+			}
+			m.KnownSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
@@ -5650,6 +5678,25 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
+			}
+			m.KnownSummaryVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownSummaryVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
