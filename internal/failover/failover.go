@@ -62,7 +62,8 @@ type Shards struct {
 	Applied kv.Timestamp
 	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
 	AppliedWallTime int64
-	// EarliestWallTime precedes every commit above Complete. CompleteWallTime follows the issue of Complete.
+	// EarliestWallTime precedes every commit above Complete. CompleteWallTime follows the issue of
+	// Complete, and of every visible cut that the standby has lost with its disks.
 	EarliestWallTime, CompleteWallTime int64
 	LastCommit                         kv.Timestamp
 }

@@ -171,7 +171,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0:
-		// The primary measures lag from the visible cut. That is at or below Complete, but above Applied after a restart.
+		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, t.Shards.CompleteWallTime).Add(t.LagLimit).UnixMilli()+1
 	}
 	return window

@@ -26,8 +26,9 @@ type JobRunner func(job, done func())
 type Offer struct {
 	// Snapshot is closed when the transfer ends.
 	Snapshot *storage.Snapshot
-	// InitialPosition is passed to the target with every response.
+	// InitialPosition and WallTimes are passed to the target with every response.
 	InitialPosition *wire.LogPosition
+	WallTimes       *wire.RefillWallTimes
 	// OnProgress is called for every new request.
 	OnProgress func()
 }
@@ -69,7 +70,7 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 		e.sequence, e.expiry = request.Sequence, s.env.Now()+stallTimeout
 		e.OnProgress()
 	}
-	e.isServing, response.InitialPosition = true, e.InitialPosition
+	e.isServing, response.InitialPosition, response.WallTimes = true, e.InitialPosition, e.WallTimes
 	var err error
 	s.runJob(func() {
 		var body []byte

@@ -33,6 +33,7 @@ type catchUp struct {
 	// timelines is the history from which the common point was derived.
 	timelines       []*wire.Timeline
 	initialPosition *wire.LogPosition
+	wallTimes       *wire.RefillWallTimes
 	// refill is set if the source is in the primary site.
 	refill *refill
 }
@@ -128,7 +129,7 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	c.fetcher = rowdiff.StartFetcher(w.env, r.runInfallibleJob, rowdiff.Transfer{
 		Source: source, Request: request, Import: c.target, Pacer: &w.diffPacer,
 		OnResponse: func(response *wire.DiffResponse) {
-			c.initialPosition = response.InitialPosition.CloneVT()
+			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
 			w.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
 		OnDone: done,

@@ -214,6 +214,7 @@ func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) 
 		if !c.isSequencerDown && !from.isIsolated {
 			from.worker.Receive(from.id, &wire.FreshEpoch{
 				Worker: message.Worker, Sequence: message.Sequence, Epoch: uint64(c.issueTimestamp().Epoch()), Timeline: from.site.state.Mode.Timeline,
+				FetchWallTime: from.env.WallTime().UnixNano(),
 			})
 		}
 	case *wire.ReformTermRequest:

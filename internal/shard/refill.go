@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -130,7 +131,7 @@ func (r *replica) installRefill(c *catchUp) {
 	if !isOwnRecord {
 		return
 	}
-	metadata := r.state.BuildRefillMetadata(r.raft.AppliedPosition())
+	metadata := r.state.BuildRefillMetadata(r.raft.AppliedPosition(), c.wallTimes)
 	c.refill = nil
 	// A replica cannot close itself from within Apply.
 	r.worker.env.Post(func() { r.installDiff(metadata) })
@@ -159,8 +160,14 @@ func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 		return rowdiff.Offer{}, false
 	}
 	if p := r.findPin(requested); p != nil {
-		return rowdiff.Offer{Snapshot: p.snapshot.Clone(), OnProgress: func() {}}, true
+		return r.newRefillOffer(p.snapshot.Clone(), requested), true
 	}
 	snapshot, ok := r.store.Pin(at)
-	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}}, ok
+	return r.newRefillOffer(snapshot, at), ok
+}
+
+func (r *replica) newRefillOffer(snapshot *storage.Snapshot, at kv.Timestamp) rowdiff.Offer {
+	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}, WallTimes: &wire.RefillWallTimes{
+		EarliestWallTime: r.state.GetEarliestWallTime(at), WallTime: r.state.GetWallTime(at), StartWallTime: r.worker.env.WallTime().UnixNano(),
+	}}
 }

@@ -84,7 +84,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 	report := &wire.ShardReport{
 		Shard: uint32(r.shard), Term: r.raft.Term(), ModeVersion: state.Mode().Version, Timeline: state.Mode().Timeline,
 		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
-		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetWallTime(state.Complete()),
+		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetLatestWallTime(),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: uint32(l.countResolvable()), BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(),

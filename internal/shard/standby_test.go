@@ -247,6 +247,33 @@ func TestRefillReachesItsRoundsTimestampWithoutThePrimary(t *testing.T) {
 	c.requireResult("at the round")
 }
 
+// A promotion derives its loss window from these times (P7).
+func TestRefilledShardReportsWallTimesWithoutChangeBatch(t *testing.T) {
+	c := newCluster(t, 3)
+	c.commit(newPut("key", "early"))
+	c.advance(time.Second)
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		batch, isBatch := message.(*wire.ChangeBatch)
+		return isBatch && !batch.Truncated
+	}
+	before := c.waitForLeader(c.standby).report
+	c.liftLimit()
+	c.commit(newPut("key", "late"))
+	c.advance(7 * time.Minute)
+	leader := c.waitForLeader(c.standby)
+	refilled := leader.report
+	minWallTime := before.CompleteWallTime + int64(time.Minute)
+	if refilled.CompleteTimestamp <= before.CompleteTimestamp || min(refilled.EarliestWallTime, refilled.AppliedWallTime) < minWallTime ||
+		refilled.CompleteWallTime < refilled.AppliedWallTime {
+		t.Fatalf("the report is {%v} after the refill, and was {%v} before it", refilled, before)
+	}
+	c.crash(leader)
+	c.advance(time.Second)
+	if successor := c.waitForLeader(c.standby).report; successor.CompleteWallTime != refilled.CompleteWallTime {
+		t.Fatalf("the next leader reports {%v}, expected the wall times of {%v}", successor, refilled)
+	}
+}
+
 func TestWipedStandbyReformsFromPrimary(t *testing.T) {
 	c := newCluster(t, 1)
 	c.writeRows(0, 200)

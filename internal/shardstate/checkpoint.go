@@ -109,6 +109,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
 	s.applied = s.complete
 	s.wallTimes = []wallTimeSample{{s.complete, state.EarliestWallTime, state.WallTime}}
+	s.refillWallTime = state.RefillWallTime
 	for _, body := range state.Prepares {
 		prepare, err := decodePrepare(body)
 		if err != nil {
@@ -144,6 +145,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), EarliestWallTime: s.GetEarliestWallTime(s.complete),
+		RefillWallTime: s.refillWallTime,
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

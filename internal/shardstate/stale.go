@@ -42,8 +42,11 @@ func (s *State) applyRefill(timestamp kv.Timestamp) {
 
 // BuildRefillMetadata returns the metadata for a base that has every commit up
 // to Complete(). position must be that of the refill record.
-func (s *State) BuildRefillMetadata(position *wire.LogPosition) []storage.Meta {
+func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes) []storage.Meta {
 	state := s.describe(position)
 	state.LastCommitTimestamp = uint64(s.complete)
+	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
+	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
+	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()
 	return new(persistedMeta).updateLost([]storage.Meta{EncodeCheckpoint(state)}, s.lost)
 }

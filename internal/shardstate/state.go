@@ -52,6 +52,8 @@ type State struct {
 	horizon    kv.Timestamp
 	// wallTimes ascend by timestamp, and reach back to the checkpoint.
 	wallTimes []wallTimeSample
+	// refillWallTime is the primary's wall time at the start of the last refill, or zero.
+	refillWallTime int64
 
 	prepares kv.TxnMap[*Prepare]
 	// prepareQueue is in vote order. Its first element is undecided.

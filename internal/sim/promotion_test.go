@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -77,5 +78,37 @@ func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 		if duration := s.now - startTime; duration > 500*time.Millisecond {
 			s.fail("promotion time", "the promotion took %v", duration)
 		}
+	})
+}
+
+// A standby that has lost all of its disks restarts from the primary's checkpoints, which are older
+// than the cut from which the primary measured its lag. It is promoted before it has regained that cut.
+func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
+	runTwoSiteScript(t, siteShape{1, 1}, func(s *simulation, p *process) {
+		standby := s.listMachines(west)[0]
+		// A large commit that another one follows ends a change batch, so every shard has one below lastTimestamp.
+		c := &client{sim: s, process: p, primarySite: east, knowsMembers: true}
+		for _, valueBytes := range []int{256 << 10, 0} {
+			request, shardCount := &pb.CommitRequest{}, s.scenario.deployment.ShardCount
+			for tag := 0; len(request.Mutations) < shardCount; tag++ {
+				if key := formatKey(paddingPrefix, tag); int(kv.ShardOfKey(key, shardCount)) == len(request.Mutations) {
+					request.Mutations = append(request.Mutations, newPut(key, make([]byte, valueBytes)))
+				}
+			}
+			for !c.commit(request.CloneVT()) {
+				p.sleep(pollInterval)
+			}
+		}
+		p.sleep(500 * time.Millisecond)
+		lastTimestamp := standby.getStatus().Standby.Cut
+		// The refill must begin within 5 s of those commits, before a checkpoint can pass them.
+		p.sleep(700 * time.Millisecond)
+		defer s.dropMessages(func(_, _ *machine, message wire.Message) bool {
+			batch, isBatch := message.(*wire.ChangeBatch)
+			return isBatch && batch.UpTo > lastTimestamp
+		})()
+		s.wipeDisks(standby)
+		p.sleep(7 * time.Second)
+		s.promoteWithoutLink(p)
 	})
 }

@@ -39,8 +39,10 @@ type ShardCheckpoint struct {
 	WallTime int64 `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// No commit above complete_timestamp was made before this wall time.
 	EarliestWallTime int64 `protobuf:"varint,12,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The primary's wall time at the start of the shard's last refill, or zero.
+	RefillWallTime int64 `protobuf:"varint,13,opt,name=refill_wall_time,json=refillWallTime,proto3" json:"refill_wall_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardCheckpoint) Reset() {
@@ -150,11 +152,18 @@ func (x *ShardCheckpoint) GetEarliestWallTime() int64 {
 	return 0
 }
 
+func (x *ShardCheckpoint) GetRefillWallTime() int64 {
+	if x != nil {
+		return x.RefillWallTime
+	}
+	return 0
+}
+
 var File_internal_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xd6\x03\n" +
+	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x80\x04\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -167,7 +176,8 @@ const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\x12last_lost_sequence\x18\t \x01(\x04R\x10lastLostSequence\x12\x1b\n" +
 	"\twall_time\x18\n" +
 	" \x01(\x03R\bwallTime\x12,\n" +
-	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
+	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_checkpoint_proto_rawDescOnce sync.Once

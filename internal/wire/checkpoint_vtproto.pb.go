@@ -34,6 +34,7 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.LastLostSequence = m.LastLostSequence
 	r.WallTime = m.WallTime
 	r.EarliestWallTime = m.EarliestWallTime
+	r.RefillWallTime = m.RefillWallTime
 	if rhs := m.Prepares; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -83,6 +84,11 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefillWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefillWallTime))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.EarliestWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
@@ -199,6 +205,9 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 	}
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
+	}
+	if m.RefillWallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefillWallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -485,6 +494,25 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillWallTime", wireType)
+			}
+			m.RefillWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -791,6 +819,25 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefillWallTime", wireType)
+			}
+			m.RefillWallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefillWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

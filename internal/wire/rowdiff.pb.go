@@ -131,7 +131,9 @@ type DiffResponse struct {
 	// Where the log starts if the source has never checkpointed.
 	InitialPosition *LogPosition `protobuf:"bytes,5,opt,name=initial_position,json=initialPosition,proto3" json:"initial_position,omitempty"`
 	// Without a body: the source's own base is stale.
-	Stale         bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
+	// To the other site.
+	WallTimes     *RefillWallTimes `protobuf:"bytes,7,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +210,76 @@ func (x *DiffResponse) GetStale() bool {
 	return false
 }
 
+func (x *DiffResponse) GetWallTimes() *RefillWallTimes {
+	if x != nil {
+		return x.WallTimes
+	}
+	return nil
+}
+
+// RefillWallTimes date the rows of a refill, in Unix nanoseconds on the primary's clock.
+type RefillWallTimes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a ChangeBatch that ends at the rows' timestamp.
+	EarliestWallTime int64 `protobuf:"varint,1,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
+	WallTime         int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// When the transfer began.
+	StartWallTime int64 `protobuf:"varint,3,opt,name=start_wall_time,json=startWallTime,proto3" json:"start_wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefillWallTimes) Reset() {
+	*x = RefillWallTimes{}
+	mi := &file_internal_wire_rowdiff_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillWallTimes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillWallTimes) ProtoMessage() {}
+
+func (x *RefillWallTimes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_rowdiff_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillWallTimes.ProtoReflect.Descriptor instead.
+func (*RefillWallTimes) Descriptor() ([]byte, []int) {
+	return file_internal_wire_rowdiff_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RefillWallTimes) GetEarliestWallTime() int64 {
+	if x != nil {
+		return x.EarliestWallTime
+	}
+	return 0
+}
+
+func (x *RefillWallTimes) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
+}
+
+func (x *RefillWallTimes) GetStartWallTime() int64 {
+	if x != nil {
+		return x.StartWallTime
+	}
+	return 0
+}
+
 var File_internal_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rowdiff_proto_rawDesc = "" +
@@ -221,7 +293,7 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12\x1b\n" +
 	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"\xd2\x01\n" +
+	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"\x91\x02\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -229,7 +301,13 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12E\n" +
 	"\x10initial_position\x18\x05 \x01(\v2\x1a.plimsoll.wire.LogPositionR\x0finitialPosition\x12\x14\n" +
-	"\x05stale\x18\x06 \x01(\bR\x05staleB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x05stale\x18\x06 \x01(\bR\x05stale\x12=\n" +
+	"\n" +
+	"wall_times\x18\a \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\"\x84\x01\n" +
+	"\x0fRefillWallTimes\x12,\n" +
+	"\x12earliest_wall_time\x18\x01 \x01(\x03R\x10earliestWallTime\x12\x1b\n" +
+	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12&\n" +
+	"\x0fstart_wall_time\x18\x03 \x01(\x03R\rstartWallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_rowdiff_proto_rawDescOnce sync.Once
@@ -243,19 +321,21 @@ func file_internal_wire_rowdiff_proto_rawDescGZIP() []byte {
 	return file_internal_wire_rowdiff_proto_rawDescData
 }
 
-var file_internal_wire_rowdiff_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_wire_rowdiff_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_wire_rowdiff_proto_goTypes = []any{
-	(*DiffRequest)(nil),  // 0: plimsoll.wire.DiffRequest
-	(*DiffResponse)(nil), // 1: plimsoll.wire.DiffResponse
-	(*LogPosition)(nil),  // 2: plimsoll.wire.LogPosition
+	(*DiffRequest)(nil),     // 0: plimsoll.wire.DiffRequest
+	(*DiffResponse)(nil),    // 1: plimsoll.wire.DiffResponse
+	(*RefillWallTimes)(nil), // 2: plimsoll.wire.RefillWallTimes
+	(*LogPosition)(nil),     // 3: plimsoll.wire.LogPosition
 }
 var file_internal_wire_rowdiff_proto_depIdxs = []int32{
-	2, // 0: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
+	2, // 1: plimsoll.wire.DiffResponse.wall_times:type_name -> plimsoll.wire.RefillWallTimes
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rowdiff_proto_init() }
@@ -270,7 +350,7 @@ func file_internal_wire_rowdiff_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_rowdiff_proto_rawDesc), len(file_internal_wire_rowdiff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1725,7 +1725,8 @@ type ShardReport struct {
 	// On a standby: how far commits are applied, and the primary's wall time there.
 	AppliedTimestamp uint64 `protobuf:"varint,6,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
 	AppliedWallTime  int64  `protobuf:"varint,7,opt,name=applied_wall_time,json=appliedWallTime,proto3" json:"applied_wall_time,omitempty"`
-	// The primary's wall times before every commit above complete_timestamp, and after that timestamp was issued.
+	// The primary's wall times before every commit above complete_timestamp, and after
+	// the issue of that timestamp and of any that the shard had before a refill.
 	EarliestWallTime    int64  `protobuf:"varint,15,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
 	CompleteWallTime    int64  `protobuf:"varint,16,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
 	LastCommitTimestamp uint64 `protobuf:"varint,8,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
