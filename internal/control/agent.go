@@ -114,6 +114,9 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	a.ensureStarted()
 	if answer, isTerm := message.(*wire.ReformTerm); isTerm {
 		a.lifecycle.restartGrant.Record(answer)
+		if a.leader != nil {
+			a.leader.versionGrant.Record(answer)
+		}
 	}
 	if a.host.Receive(from, message) {
 		return

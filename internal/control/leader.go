@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -23,6 +24,9 @@ type leader struct {
 	sequencer sequencer
 	// termRequests are in the order of their rounds.
 	termRequests []termRequest
+	// versionGrant is for maybeRaiseStateVersion.
+	versionGrant     multiraft.TermGrant
+	nextGrantRequest time.Duration
 
 	table      shardTable
 	shards     failover.Shards
@@ -76,6 +80,7 @@ func (l *leader) tick() {
 	if !l.isProposingState {
 		l.advanceMembership()
 	}
+	l.maybeRaiseStateVersion()
 	l.sendStatus()
 	l.sendLostSources()
 }

@@ -16,7 +16,8 @@ const (
 	// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
 	reformEpochGap = 256 * epochRangeSize
 	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
-	emptySiteDelay = 2 * time.Second
+	emptySiteDelay       = 2 * time.Second
+	grantRequestInterval = 500 * time.Millisecond
 )
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
@@ -79,6 +80,22 @@ func isStandby(state *wire.SiteState) bool { return state.Mode.Role == wire.Role
 func (l *leader) maybeProposeAdoptedState() {
 	if known := l.group.machine.State; l.state.Version > known.Version && isStandby(l.state) && isStandby(known) && !l.isProposingState {
 		l.isProposingState = l.group.propose(&wire.ControlRecord{Reforms: true, State: l.state})
+	}
+}
+
+// maybeRaiseStateVersion lifts a standby's state above the Mode of a shard that has outlived a later state.
+// That shard ignores every lower Mode. A grant is below the version of a promotion that this leader has missed.
+func (l *leader) maybeRaiseStateVersion() {
+	isAhead := func(entry shardEntry) bool { return entry.GetModeVersion() > l.state.Mode.Version }
+	switch now := l.env.Now(); {
+	case !l.state.Mode.Role.IsStandby() || l.shards.PendingCount == 0 || !slices.ContainsFunc(l.table, isAhead):
+		l.versionGrant = multiraft.TermGrant{}
+	case l.versionGrant.Term != 0 && !l.isProposingState:
+		l.isProposingState = l.group.propose(&wire.ControlRecord{State: l.state.CloneSuccessor(), MinStateVersion: l.versionGrant.Term})
+		l.versionGrant = multiraft.TermGrant{}
+	case now >= l.nextGrantRequest:
+		l.nextGrantRequest = now + grantRequestInterval
+		l.versionGrant.Request(l.env, kv.ControlGroup, l.state.ListRemoteNodes()...)
 	}
 }
 

@@ -100,6 +100,24 @@ func TestShardWithModeOfLostStateFollowsReformedSite(t *testing.T) {
 	})
 }
 
+// A base outlives its log and the state that it had its Mode from. The control group goes on from an older disk.
+func TestBaseWithModeOfLostStateFollowsRestoredSite(t *testing.T) {
+	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		// The control group is saved while it has one voter, so that it needs no re-forming later.
+		s.wipeDisks(machines[1])
+		for machines[0].instance.node.Agent.GetState().Version < 1<<40 {
+			p.sleep(time.Millisecond)
+		}
+		restoreFirst := saveDisks(machines[0])
+		s.wipeDisks(machines...)
+		p.sleep(6 * time.Second)
+		diskLoss{machine: machines[1], kind: diskLogLost}.replaceDisk()
+		restoreFirst()
+		machines[1].start()
+	})
+}
+
 // The control group is re-formed from a node that has missed some states. A disk that has them returns later.
 func TestDiskWithLostStatesDoesNotOverrideReformedControlGroup(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
