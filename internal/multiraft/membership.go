@@ -72,8 +72,10 @@ func (r *Replica) isPlaced(replicaID uint64) bool {
 	return slices.Contains(r.placement, uint32(NodeOfReplica(replicaID)))
 }
 
-func (r *Replica) isMember(replicaID uint64) bool {
-	return slices.Contains(r.applied.Voters, replicaID) || slices.Contains(r.applied.Learners, replicaID)
+func (r *Replica) isMember(replicaID uint64) bool { return hasMember(r.applied, replicaID) }
+
+func hasMember(membership *wire.LogPosition, replicaID uint64) bool {
+	return slices.Contains(membership.Voters, replicaID) || slices.Contains(membership.Learners, replicaID)
 }
 
 // listPeerNodes returns the other nodes that host voters or are in the placement

@@ -18,6 +18,8 @@ const (
 	logQueryInterval = 50 * time.Millisecond
 	// logReportTimeout is how long a replica that has a majority of reports waits for the rest.
 	logReportTimeout = 300 * time.Millisecond
+	// checkRestartTimeout is when an unfinished check discards its reports. Their disks may have been replaced since.
+	checkRestartTimeout = 2 * time.Second
 	// maxSkippedTermCount is far below orderedTermGap, and the distance between two granted terms.
 	maxSkippedTermCount = 1 << 14
 )
@@ -185,6 +187,11 @@ func (r *Replica) tickCheck() {
 		return
 	}
 	r.maybeAcceptReports()
+	if !check.hasReports && now-check.startedAt > checkRestartTimeout {
+		r.startCheck()
+		r.check.nonce, r.check.isSuspect, r.check.mustEndTerm = check.nonce, check.isSuspect, check.mustEndTerm
+		return
+	}
 	if check.hasReports && len(r.writes) == 0 && r.hasCaughtUp() {
 		if check.isSuspect {
 			check.isSuspect = false
@@ -319,6 +326,10 @@ func (r *Replica) maybeAcceptReports() {
 	voters := check.membership.Voters
 	if len(voters) == 0 {
 		// An empty log may be the old disk of a replica that has become a voter since.
+		return
+	}
+	if r.isMember(r.id) && !hasMember(check.membership, r.id) {
+		// The group was re-formed without this replica, or has removed it. Its old voters must not elect a rival leader.
 		return
 	}
 	if r.isSoleVoter(check.membership) && !r.hasSiteAnswered() {

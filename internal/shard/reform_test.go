@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -214,4 +216,84 @@ func TestRolledBackGroupRepeatsNoTerm(t *testing.T) {
 			c.requireEqualReplicas(10, 1, 4, 5, 6)
 		})
 	}
+}
+
+// Only the report of a lost voter keeps the restored voter from electing the third one, until a learner re-forms the group.
+func TestVotersOfReformedGroupElectNoRivalLeader(t *testing.T) {
+	c := newCluster(t, 3)
+	restored, learner := c.getNode(4), c.getNode(5)
+	c.writeRows(0, 10)
+	restore := c.saveDisk(restored)
+	c.wipe(learner)
+	c.drops = func(from *testNode, message wire.Message) bool {
+		raft, _ := message.(*wire.Raft)
+		// The learner is never promoted.
+		return from == learner && raft.GetType() == uint32(raftpb.MsgHeartbeatResp) && raft.Index > 1
+	}
+	c.start(learner)
+	c.advance(2 * time.Second)
+	restore(true)
+	c.start(restored)
+	leaders := map[kv.NodeID]bool{}
+	c.drops = func(from *testNode, message wire.Message) bool {
+		if _, isReport := message.(*wire.ShardReports); isReport && from.site == c.standby {
+			leaders[from.id] = true
+		}
+		_, isJoinRequest := message.(*wire.JoinRequest)
+		return isJoinRequest
+	}
+	c.advance(10 * time.Second)
+	if len(leaders) != 1 {
+		t.Fatalf("nodes %v have led, expected only the one that has re-formed the group", leaders)
+	}
+	c.drops = nil
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.requireEqualReplicas(10, 1, 4, 5, 6)
+}
+
+// The followers could still elect a rival leader when the network returns.
+func TestLeaderReformsWhenRestoredFollowersDoNotCatchUp(t *testing.T) {
+	c := newCluster(t, 3)
+	c.writeRows(0, 10)
+	restoreSecond, restoreThird := c.saveDisk(c.getNode(5)), c.saveDisk(c.getNode(6))
+	c.advance(time.Second)
+	restoreSecond(true)
+	restoreThird(true)
+	c.drops = func(from *testNode, message wire.Message) bool {
+		_, isRaft := message.(*wire.Raft)
+		return isRaft && from.site == c.standby
+	}
+	c.start(c.getNode(5))
+	c.start(c.getNode(6))
+	c.waitForVoters(c.standby, 4)
+	c.drops = nil
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.requireEqualReplicas(10, 1, 4, 5, 6)
+}
+
+// The replica has learned a membership from a disk that is then replaced by an older one.
+func TestStartupCheckForgetsMembershipOfLostDisk(t *testing.T) {
+	c := newCluster(t, 3)
+	waiting, source, third := c.getNode(4), c.getNode(5), c.getNode(6)
+	restoreWaiting, restoreSource, restoreThird := c.saveDisk(waiting), c.saveDisk(source), c.saveDisk(third)
+	c.wipe(waiting)
+	c.wipe(third)
+	c.start(waiting)
+	c.start(third)
+	c.advance(5 * time.Second)
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.crash(third)
+	restoreWaiting(true)
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isJoinRequest := message.(*wire.JoinRequest)
+		return isJoinRequest
+	}
+	c.start(waiting)
+	c.advance(100 * time.Millisecond)
+	restoreSource(false)
+	restoreThird(false)
+	c.drops = nil
+	c.start(source)
+	c.start(third)
+	c.waitForVoters(c.standby, 4, 5, 6)
 }
