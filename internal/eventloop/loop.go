@@ -20,7 +20,7 @@ const slowBatchDuration = 15 * time.Millisecond
 
 // Stats counts the work of one loop since it started.
 type Stats struct {
-	BatchCount, EventCount, BusyNanoseconds atomic.Uint64
+	BatchCount, EventCount atomic.Uint64
 }
 
 // Loop runs one actor, and is its actor.Env.
@@ -66,6 +66,8 @@ func (l *Loop) run(target actor.Actor) {
 // message that prevents it is in the mailbox.
 func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.now = l.runtime.Now()
+	timer := l.runtime.loadMeter.GetTimer(l.id)
+	timer.StartBatch(l.now)
 	if l.id >= actor.FirstWorker && l.runtime.GetBatchInterval() > 0 {
 		l.runtime.Wakeups.Begin()
 		defer l.runtime.Wakeups.End()
@@ -84,9 +86,7 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.sendOutput()
 	l.Stats.BatchCount.Add(1)
 	l.Stats.EventCount.Add(uint64(len(events)))
-	duration := l.runtime.Now() - l.now
-	l.Stats.BusyNanoseconds.Add(uint64(duration))
-	if duration > slowBatchDuration {
+	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
 		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
 	}
 }
@@ -101,6 +101,11 @@ func (l *Loop) sendOutput() {
 	}
 	clear(l.afterFlush)
 	l.afterFlush = l.afterFlush[:0]
+}
+
+// GetBusyTime returns the total duration of the loop's batches. Any goroutine may call it.
+func (l *Loop) GetBusyTime() time.Duration {
+	return l.runtime.loadMeter.GetTimer(l.id).GetTotal(l.runtime.Now())
 }
 
 // RunAfterFlush runs callback once, at the end of the current batch. It must be

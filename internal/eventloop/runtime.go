@@ -22,6 +22,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -54,6 +55,7 @@ type Runtime struct {
 	config     Config
 	startTime  time.Time
 	loops      []*Loop
+	loadMeter  *loadmeter.Meter
 	jobs       *jobPool
 	lifetime   context.Context
 	cancel     context.CancelCauseFunc
@@ -78,6 +80,7 @@ func New(config Config) *Runtime {
 	r.tickIntervalChanged = make(chan struct{}, 1)
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
+	r.loadMeter = loadmeter.New(len(r.loops))
 	for id := range r.loops {
 		r.loops[id] = newLoop(r, actor.ID(id))
 	}
@@ -113,7 +116,6 @@ func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	var pacing pacer
-	load := newLoadMeter(len(r.loops))
 	for {
 		interval := time.Duration(r.tickInterval.Load())
 		timer.Reset(interval - r.Now()%interval)
@@ -121,7 +123,7 @@ func (r *Runtime) sendTicks() {
 		case <-r.tickIntervalChanged:
 		case <-timer.C:
 			r.batchInterval.Store(int64(scaleInterval(pacing.update(r.Now(), r.requestCount.Load()), r.siteNodeCount.Load())))
-			load.maybePublish(r)
+			r.maybePublishLoad()
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()
 			}
@@ -129,6 +131,13 @@ func (r *Runtime) sendTicks() {
 			return
 		}
 	}
+}
+
+func (r *Runtime) maybePublishLoad() {
+	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), HasManyRequests: r.GetBatchInterval() > 0}
+	r.loadMeter.MaybePublish(r.Now(), node, func(worker actor.ID, load *wire.Load) {
+		r.loops[worker].mailbox.put(dropOnOverflow, 0, event{from: r.config.Node, message: load})
+	})
 }
 
 // Context ends when the node fails or Stop is called. Its cause is the failure or ErrStopped.

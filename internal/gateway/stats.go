@@ -18,6 +18,8 @@ type Stats struct {
 	ErrorCounts [pb.Error_PERMISSION_DENIED + 1]atomic.Uint64
 	// THROTTLED replies, by cause.
 	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount, ShardRefusalCount atomic.Uint64
+	// WindowWaitCount counts the times that a commit waited for a full prepare window.
+	WindowWaitCount atomic.Uint64
 	// ResolutionCount counts transactions that were decided for a wire.InDoubt or a Resolve call.
 	ResolutionCount atomic.Uint64
 	// HeldCount counts the commits of HoldCommits that every participant has prepared.

@@ -110,11 +110,15 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 		if route.isActive && !route.window.isFull() {
 			continue
 		}
-		if route.isActive && route.waiters.length >= maxWaitingWindowCount*route.window.size {
+		switch {
+		case !route.isActive:
+			route.waiters.pushBack(&call.waitLink, call)
+		case route.waiters.length < maxWaitingWindowCount*route.window.size:
+			g.stats.WindowWaitCount.Add(1)
+			route.waiters.pushBack(&call.waitLink, call)
+		default:
 			g.stats.ShardRefusalCount.Add(1)
 			g.finishCall(call, errShardBacklogged)
-		} else {
-			route.waiters.pushBack(&call.waitLink, call)
 		}
 		return true
 	}

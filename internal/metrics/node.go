@@ -3,7 +3,6 @@ package metrics
 import (
 	"fmt"
 	"strings"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
@@ -30,6 +29,7 @@ func (s scrape) collectGateway(stats *gateway.Stats) {
 	} {
 		s.addCounter("throttled_requests_total", "Requests that admission control refused.", float64(count), "cause", cause)
 	}
+	s.addCounter("prepare_window_waits_total", "Waits of commits for a full prepare window.", float64(stats.WindowWaitCount.Load()))
 	s.addCounter("resolutions_total", "Transactions decided by resolution.", float64(stats.ResolutionCount.Load()))
 	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(stats.HeldCount.Load()))
 	s.addGauge("in_flight_requests", "Requests that await a response.", float64(stats.InFlightCount.Load()))
@@ -49,6 +49,7 @@ func (s scrape) collectShards(stats *shard.Stats) {
 	s.addGauge("retained_bytes", "Memory for lost commits that are not yet merged, and for pinned snapshots.", float64(stats.RetainedBytes.Load()))
 	s.addGauge("backlog_bytes", "Memory for change batches that are not yet confirmed or applied.", float64(stats.BacklogBytes.Load()))
 	s.addCounter("elections_total", "Shard elections that this node won.", float64(stats.ElectionCount.Load()))
+	s.addCounter("shed_leaderships_total", "Leaderships that this node handed to a less busy follower.", float64(stats.ShedCount.Load()))
 	s.addCounter("checkpoints_total", "Checkpoints written.", float64(stats.CheckpointCount.Load()))
 	s.addCounter("catch_up_bytes_total", "Bytes transferred to catch replicas up.", float64(stats.CatchUpBytes.Load()))
 }
@@ -88,7 +89,7 @@ func (s scrape) collectLoops(runtime *eventloop.Runtime) {
 	s.addGauge("loop_batch_interval_seconds", "Minimum time between the batches of a worker.", runtime.GetBatchInterval().Seconds())
 	for id := range actor.ID(runtime.CountLoops()) {
 		stats, name := &runtime.GetLoop(id).Stats, formatActorName(id)
-		s.addCounter("loop_busy_seconds_total", "Time that an event loop spent on events.", time.Duration(stats.BusyNanoseconds.Load()).Seconds(), "actor", name)
+		s.addCounter("loop_busy_seconds_total", "Time that an event loop spent on events.", runtime.GetLoop(id).GetBusyTime().Seconds(), "actor", name)
 		s.addCounter("loop_batches_total", "Batches of events that a loop handled.", float64(stats.BatchCount.Load()), "actor", name)
 		s.addCounter("loop_events_total", "Events that a loop handled.", float64(stats.EventCount.Load()), "actor", name)
 	}

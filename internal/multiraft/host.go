@@ -56,6 +56,7 @@ type Host struct {
 
 	holdsInitialReplicas bool
 	loadPercent          uint32
+	shedCount            uint64
 }
 
 // NewHost returns a host without replicas.

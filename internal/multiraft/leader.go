@@ -40,6 +40,8 @@ type leaderState struct {
 	declines map[uint64]bool
 	// sheddingTarget, unless it is raft.None, is offered the leadership to lower this node's load.
 	sheddingTarget uint64
+	// isShedding means that the latest transfer went to sheddingTarget.
+	isShedding bool
 	// previousApplied is the applied index at the previous heartbeat.
 	previousApplied uint64
 	// synchronized lists the followers that had replicated previousApplied one heartbeat later.
@@ -151,7 +153,7 @@ func (r *Replica) maybeTransferLeadership() {
 	if target == raft.None {
 		return
 	}
-	r.host.lastRebalance = now
+	r.host.lastRebalance, r.leader.isShedding = now, target == r.leader.sheddingTarget
 	// If the transfer fails, the target has to qualify again.
 	r.leader.synchronized = slices.DeleteFunc(r.leader.synchronized, func(f synchronizedFollower) bool { return f.id == target })
 	r.raft.TransferLeader(target)

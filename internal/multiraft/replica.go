@@ -216,6 +216,9 @@ func (r *Replica) refreshStatus() {
 		r.election.termChangeCount++
 		r.deferCampaign()
 	}
+	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.leader.isShedding {
+		r.host.shedCount++
+	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
 		r.leader = leaderState{

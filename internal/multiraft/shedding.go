@@ -12,6 +12,9 @@ const (
 // SetLoad sets the node's load in percent, which heartbeat responses carry to the leaders.
 func (h *Host) SetLoad(percent uint32) { h.loadPercent = percent }
 
+// ShedCount returns how many leaderships this host's replicas have given up through ShedLeadership.
+func (h *Host) ShedCount() uint64 { return h.shedCount }
+
 // ShedLeadership offers the leadership to the least loaded follower, for as long as that one's load
 // is well below this node's. It returns false if there is no such follower, or already an offer.
 func (r *Replica) ShedLeadership() bool {

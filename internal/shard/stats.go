@@ -5,7 +5,7 @@ import "sync/atomic"
 // Stats is shared by a node's workers, and may be read from any goroutine.
 type Stats struct {
 	// Counters.
-	ElectionCount, CheckpointCount, CatchUpBytes atomic.Uint64
+	ElectionCount, ShedCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
 	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes, RowCacheBytes atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
@@ -19,13 +19,14 @@ func (s *Stats) GetUsedBytes() int64 {
 
 // publishedStats is one worker's present contribution to Stats.
 type publishedStats struct {
-	electionCount                                                                    uint64
+	electionCount, shedCount                                                         uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
 	outcomeBytes, rowCacheBytes, urgentCount                                         int
 }
 
 func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
+	current.shedCount = w.host.ShedCount()
 	current.retainedBytes, current.outcomeBytes = w.budgets.retainedBytes, w.budgets.outcomeBytes
 	if w.budgets.isCheckpointUrgent() {
 		current.urgentCount = 1
@@ -40,6 +41,7 @@ func (w *Worker) publishStats() {
 	}
 	stats, previous := w.config.Stats, w.published
 	stats.ElectionCount.Add(current.electionCount - previous.electionCount)
+	stats.ShedCount.Add(current.shedCount - previous.shedCount)
 	stats.ReplicaCount.Add(int64(current.replicaCount - previous.replicaCount))
 	stats.LeaderCount.Add(int64(current.leaderCount - previous.leaderCount))
 	stats.InDoubtCount.Add(int64(current.inDoubtCount - previous.inDoubtCount))
