@@ -84,5 +84,7 @@ break_rule "P10 a restored disk is trusted" multiraft/startcheck.go \
 	'func (r *Replica) startCheck() {' 'func (r *Replica) startCheck() { if r.check == nil && r.lastTerm >= 0 { defer func() { r.check.hasReports, r.check.isSuspect = true, false }() }'
 break_rule "P8 rejoin --lost drops undecided prepares" failover/failover.go \
 	'ExportsPrepares = len(state.DestroyedShards) > 0' 'ExportsPrepares = false' TestRejoinWithDestroyedShards
+break_rule "P10 a leadership never returns" multiraft/shedding.go \
+	'r.leader.followerLoads[replicaID] > max(maxReturnPercent, r.host.loadPercent)' 'true' TestOverloadedSites
 
 exit "$exit_status"

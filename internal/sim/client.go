@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -30,6 +31,8 @@ type client struct {
 	primarySite string
 	// lastMachine got the latest request for the primary.
 	lastMachine *machine
+	// fixedGateway, unless it is nil, gets all requests for the primary.
+	fixedGateway *machine
 	// knowsMembers keeps the client away from nodes that have left their site or never joined it.
 	knowsMembers bool
 	// standbyPoint is the newest that a standby read returned.
@@ -99,7 +102,7 @@ func (c *client) callPrimary(request *pb.Request) *pb.Response {
 	if c.knowsMembers {
 		machines = s.listMembers(c.primarySite)
 	}
-	c.lastMachine = drawElement(s, machines...)
+	c.lastMachine = cmp.Or(c.fixedGateway, drawElement(s, machines...))
 	response := c.callMachine(c.lastMachine, request)
 	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE
 	if s.hasStandby() && (isRefused || response == nil && s.drawChance(0.1)) {

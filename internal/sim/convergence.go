@@ -140,6 +140,9 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 			s.waitForRoles(p)
 			return s.checkReplicas(site.Name)
 		})
+		if s.options.hasLargePrimary {
+			s.waitUntil(p, "progress of leaders", func() error { return s.checkLeadersReturned(site.Name) })
+		}
 	}
 	// A request that is still on its way would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })

@@ -8,8 +8,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 )
 
-// compactionChance is the probability that a sync also deletes the released entries.
-const compactionChance = 0.05
+const (
+	// compactionChance is the probability that a sync also deletes the released entries.
+	compactionChance = 0.05
+	writeBlockBytes  = 512
+)
 
 // disk is a node's log and bases. It implements wal.Log, and syncs after a delay.
 type disk struct {
@@ -20,6 +23,8 @@ type disk struct {
 	isSyncing     bool
 	syncStartTime time.Duration
 	isDetached    bool
+	// queuedBytes is the size of the entries that no sync has begun to write.
+	queuedBytes int
 }
 
 func newDisk(m *machine) *disk {
@@ -35,6 +40,11 @@ func (d *disk) drawLatency() time.Duration {
 
 // Append implements wal.Log.
 func (d *disk) Append(batch wal.Batch, done func()) {
+	for _, update := range batch.Updates {
+		for _, entry := range update.Entries {
+			d.queuedBytes += len(entry.Data)
+		}
+	}
 	d.Log.Append(batch, done)
 	d.startSync()
 }
@@ -55,7 +65,9 @@ func (d *disk) startSync() {
 		return
 	}
 	d.isSyncing, d.syncStartTime = true, d.machine.sim.now
-	d.machine.sim.schedule(d.drawLatency(), func() {
+	byteCount := d.queuedBytes
+	d.queuedBytes = 0
+	d.writeBytes(byteCount, func() {
 		if d.isDetached {
 			return
 		}
@@ -66,6 +78,17 @@ func (d *disk) startSync() {
 		d.isSyncing = false
 		d.startSync()
 	})
+}
+
+// writeBytes calls done when byteCount bytes are durable. It writes them in blocks, so that a write does not outlast a bandwidth cap.
+func (d *disk) writeBytes(byteCount int, done func()) {
+	s, timePerByte := d.machine.sim, d.machine.diskTimePerByte
+	if timePerByte == 0 || byteCount == 0 {
+		s.schedule(d.drawLatency(), done)
+		return
+	}
+	blockBytes := min(byteCount, writeBlockBytes)
+	s.schedule(time.Duration(blockBytes)*timePerByte, func() { d.writeBytes(byteCount-blockBytes, done) })
 }
 
 // appendDurably is for a disk whose node is down.

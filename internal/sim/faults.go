@@ -68,6 +68,7 @@ type faultState struct {
 	clientsPausedUntil time.Duration
 	// clientLossChance is the probability that a client's request or reply is lost or late.
 	clientLossChance float64
+	costRules        []*costRule
 	// deferredLosses follow the rollbacks, each once its site is repaired.
 	deferredLosses []diskLoss
 	// These sets are keyed by site. mayLackRedundancy means that a disk loss could
@@ -132,9 +133,13 @@ func (s *simulation) healFaults() {
 
 // scheduleUndo ends a fault after a random time, or when all faults are healed.
 func (s *simulation) scheduleUndo(undo func()) {
+	s.scheduleUndoAfter(s.drawDuration(0, drawElement(s, 100*time.Millisecond, time.Second, 2*time.Second, 5*time.Second)), undo)
+}
+
+func (s *simulation) scheduleUndoAfter(delay time.Duration, undo func()) {
 	undo = sync.OnceFunc(undo)
 	s.faults.undos = append(s.faults.undos, undo)
-	s.schedule(s.drawDuration(0, drawElement(s, 100*time.Millisecond, time.Second, 2*time.Second, 5*time.Second)), undo)
+	s.schedule(delay, undo)
 }
 
 // drawTarget prefers the site that starts with most of the replicas.

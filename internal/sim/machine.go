@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -22,8 +23,8 @@ type machine struct {
 	logger       *slog.Logger
 
 	disk *disk
-	// Faults add to these.
-	wallClockOffset, extraDiskLatency time.Duration
+	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.
+	wallClockOffset, extraDiskLatency, diskTimePerByte, batchDelay time.Duration
 	// instance is nil while the node is down.
 	instance   *instance
 	startCount int
@@ -38,8 +39,10 @@ type instance struct {
 	node         *node.Node
 	loops        []*loop
 	startTime    time.Duration
+	loadMeter    *loadmeter.Meter
 	// gatewayState is the newest state that the gateway has processed.
-	gatewayState *wire.SiteState
+	gatewayState  *wire.SiteState
+	siteNodeCount int
 	// pauseCount is the number of faults that pause the process.
 	pauseCount int
 	// pendingRequestCount is the number of the operator's requests that the agent has not answered.
@@ -65,11 +68,12 @@ func (m *machine) start() {
 	i := &instance{machine: m, startTime: s.getClock()}
 	m.instance = i
 	m.startCount++
-	for range int(actor.FirstWorker) + s.scenario.workerCount {
-		l := &loop{instance: i}
-		l.runBatchEvent = l.runBatch
+	for id := range actor.FirstWorker + actor.ID(s.scenario.workerCount) {
+		l := &loop{instance: i, id: id}
+		l.startBatchEvent = l.startBatch
 		i.loops = append(i.loops, l)
 	}
+	i.loadMeter = loadmeter.New(len(i.loops))
 	var err error
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
@@ -90,6 +94,7 @@ func (m *machine) crash(closesConnections bool) {
 		return
 	}
 	m.logger.Info("crashing", "closes_connections", closesConnections)
+	m.instance.countWindowEvents()
 	m.instance, m.disk = nil, m.disk.crash()
 	if closesConnections {
 		m.sim.closeConnections(m)
@@ -107,6 +112,7 @@ func (i *instance) startTicks(interval time.Duration) {
 		if !i.isRunning() || ticker != i.tickerCount {
 			return
 		}
+		i.maybePublishLoad()
 		for _, l := range i.loops {
 			l.isTickDue = true
 			l.wake()
@@ -114,6 +120,18 @@ func (i *instance) startTicks(interval time.Duration) {
 		s.schedule(interval, tick)
 	}
 	s.schedule(s.drawDuration(0, interval), tick)
+}
+
+// maybePublishLoad must be followed by a wake of every worker. A simulated request stands for many, so any node may shed.
+func (i *instance) maybePublishLoad() {
+	if i.pauseCount > 0 {
+		return
+	}
+	m := i.machine
+	measured := loadmeter.Node{SiteNodeCount: i.siteNodeCount, HasManyRequests: true}
+	i.loadMeter.MaybePublish(m.sim.getClock()-i.startTime, measured, func(worker actor.ID, load *wire.Load) {
+		i.loops[worker].mailbox = append(i.loops[worker].mailbox, loopEvent{from: m.settings.ID, message: load})
+	})
 }
 
 func (i *instance) deliver(from kv.NodeID, message wire.Message) {
@@ -127,11 +145,12 @@ func (i *instance) deliver(from kv.NodeID, message wire.Message) {
 // loop is the event loop of one actor, and its actor.Env.
 type loop struct {
 	instance               *instance
+	id                     actor.ID
 	actor                  actor.Actor
 	mailbox, spare         []loopEvent
 	isTickDue, isScheduled bool
-	// runBatchEvent is the method value of runBatch, created once.
-	runBatchEvent func()
+	// startBatchEvent is the method value of startBatch, created once.
+	startBatchEvent func()
 }
 
 // loopEvent is either a message or a posted function.
@@ -151,23 +170,48 @@ func (l *loop) wake() {
 	if s.drawChance(0.002) {
 		maxDelay = 30 * time.Millisecond
 	}
-	s.schedule(s.drawDuration(0, maxDelay), l.runBatchEvent)
+	s.schedule(s.drawDuration(0, maxDelay), l.startBatchEvent)
 }
 
-func (l *loop) runBatch() {
+// startBatch runs the events that are in the mailbox now, once their cost has passed.
+func (l *loop) startBatch() {
+	l.instance.loadMeter.GetTimer(l.id).StartBatch(l.Now())
+	if m, eventCount := l.instance.machine, len(l.mailbox); m.batchDelay > 0 && l.id >= actor.FirstWorker {
+		m.sim.schedule(m.batchDelay, func() { l.continueBatch(0, eventCount) })
+	} else {
+		l.continueBatch(0, eventCount)
+	}
+}
+
+// continueBatch looks up each cost when the event's turn comes, so that a batch does not outlast an overload.
+func (l *loop) continueBatch(index, eventCount int) {
+	for ; index < eventCount; index++ {
+		if cost := l.getCost(l.mailbox[index].message); cost > 0 {
+			l.instance.machine.sim.schedule(cost, func() { l.continueBatch(index+1, eventCount) })
+			return
+		}
+	}
+	duration := l.instance.loadMeter.GetTimer(l.id).FinishBatch(l.Now())
+	l.runBatch(eventCount)
+	if duration > 0 && len(l.mailbox) > 0 {
+		l.wake()
+	}
+}
+
+func (l *loop) runBatch(eventCount int) {
 	l.isScheduled = false
 	if !l.instance.isRunning() || l.instance.pauseCount > 0 {
 		return
 	}
-	events := l.mailbox
-	l.mailbox, l.spare = l.spare[:0], events
+	events := l.mailbox[:eventCount]
+	l.mailbox, l.spare = append(l.spare[:0], l.mailbox[eventCount:]...), events
 	for _, event := range events {
 		if event.posted != nil {
 			event.posted()
 			continue
 		}
 		if state, isState := event.message.(*wire.SiteState); isState && l == l.instance.loops[actor.Gateway] {
-			l.instance.gatewayState = state
+			l.instance.gatewayState, l.instance.siteNodeCount = state, len(state.ListLocalNodes())
 		}
 		l.actor.Receive(event.from, event.message)
 	}

@@ -24,6 +24,8 @@ type monitor struct {
 	timelineOrder []*timeline
 	// inDoubtSince has the time of each transaction's first wire.InDoubt.
 	inDoubtSince map[requestKey]time.Duration
+	// sheddingOffers has the latest offer of each shard whose leadership has not returned.
+	sheddingOffers map[siteShard]*sheddingOffer
 }
 
 // timeline is what the monitor and the history know about one timeline.
@@ -62,8 +64,8 @@ type issuedEpoch struct {
 func newMonitor() monitor {
 	return monitor{
 		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
-		seenVersions: map[siteVersion]bool{},
-		timelines:    map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{},
+		seenVersions: map[siteVersion]bool{}, sheddingOffers: map[siteShard]*sheddingOffer{},
+		timelines: map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{},
 	}
 }
 
@@ -101,6 +103,8 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
 		}
+	case *wire.Raft:
+		s.observeRaft(from, to, message)
 	case *wire.InDoubt:
 		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
 	case *wire.DiffResponse:

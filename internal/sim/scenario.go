@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 )
 
 // The names of the sites. east starts as the primary.
@@ -41,7 +42,11 @@ func (s *simulation) createDeployment() {
 		ShardCount:   drawElement(s, 2, 2, 3, 4),
 		LagLimit:     config.Duration{Duration: drawElement(s, 2*time.Second, 2*time.Second, config.DefaultLagLimit)},
 	}
-	addSite(deployment, east, config.Primary, drawElement(s, siteShape{3, 3}, siteShape{3, 3}, siteShape{3, 3}, siteShape{4, 3}))
+	primaryShape := drawElement(s, siteShape{3, 3}, siteShape{3, 3}, siteShape{3, 3}, siteShape{4, 3})
+	if s.options.hasLargePrimary {
+		primaryShape.nodeCount, deployment.ShardCount = loadmeter.MinSheddingNodeCount+s.random.IntN(3), drawElement(s, 4, 8, 12)
+	}
+	addSite(deployment, east, config.Primary, primaryShape)
 	standbyShapes := s.options.standbyShapes
 	if standbyShapes == nil {
 		standbyShapes = []siteShape{{}, {1, 1}, {1, 1}, {2, 1}, {3, 3}}

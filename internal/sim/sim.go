@@ -21,6 +21,8 @@ type Options struct {
 	Seed uint64
 	// standbyShapes, unless nil, replaces the shapes from which the standby's is drawn.
 	standbyShapes []siteShape
+	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
+	hasLargePrimary bool
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.
@@ -111,6 +113,11 @@ func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *proce
 		client.process.stop()
 	}
 	s.checkHistory(s.readFinalState(p))
+	for _, m := range s.machines {
+		if m.instance != nil {
+			m.instance.countWindowEvents()
+		}
+	}
 }
 
 // fail ends the run with a violation of check.

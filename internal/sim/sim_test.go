@@ -33,8 +33,18 @@ func TestRejoinWithDestroyedShards(t *testing.T) {
 	runSeeds(t, Options{}, (*simulation).destroyShards, min(60, 6*runtime.GOMAXPROCS(0)))
 }
 
+func TestOverloadedSites(t *testing.T) {
+	requiredCounts := []string{shedCountName, returnedCountName, windowWaitCountName}
+	// Those occur in about every second seed, and a refusal in every tenth.
+	if *seedCount >= 200 {
+		requiredCounts = append(requiredCounts, windowRefusalCountName)
+	}
+	runSeeds(t, Options{hasLargePrimary: true}, (*simulation).injectFaultsUnderOverload, min(max(3*runtime.GOMAXPROCS(0), 16), 60), requiredCounts...)
+}
+
 // runSeeds runs script on the seeds that the flags select, or else on defaultCount of them.
-func runSeeds(t *testing.T, options Options, script func(*simulation, *process), defaultCount int) {
+// Each of requiredCounts must be above zero in some seed.
+func runSeeds(t *testing.T, options Options, script func(*simulation, *process), defaultCount int, requiredCounts ...string) {
 	if *tracedSeed != 0 {
 		output := bufio.NewWriter(os.Stdout)
 		defer output.Flush()
@@ -67,6 +77,9 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 			for name, value := range result.Counts {
 				totals[name] += value
 			}
+			for _, name := range requiredCounts {
+				totals["seed with a "+name] += min(result.Counts[name], 1)
+			}
 			totals["seed"]++
 			if result.Violation != nil {
 				totals["failed seed"]++
@@ -79,13 +92,24 @@ func runSeeds(t *testing.T, options Options, script func(*simulation, *process),
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%9d %s", totals[name], name)
 	}
+	for _, name := range requiredCounts {
+		if totals[name] == 0 {
+			t.Errorf("the count %q is 0 after %d seeds", name, totals["seed"])
+		}
+	}
 }
 
 func TestSeedReproducesRun(t *testing.T) {
-	for seed := range uint64(8) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			first, second := Run(Options{Seed: seed}), Run(Options{Seed: seed})
+			runSeed := func() Result { return Run(Options{Seed: seed}) }
+			if seed == 8 {
+				runSeed = func() Result {
+					return runScript(Options{Seed: seed, hasLargePrimary: true}, (*simulation).injectFaultsUnderOverload)
+				}
+			}
+			first, second := runSeed(), runSeed()
 			if first.Digest == 0 || first.Digest != second.Digest || !maps.Equal(first.Counts, second.Counts) {
 				t.Fatalf("two runs gave %+v and %+v", first, second)
 			}
