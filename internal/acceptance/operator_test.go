@@ -48,6 +48,7 @@ type siteStatus struct {
 		CatchUpBytes int64 `json:"catch_up_bytes,string"`
 	}
 	Shards []struct {
+		Leader                         kv.NodeID
 		Voters, Learners, Synchronized []kv.NodeID
 	}
 	Standby struct {

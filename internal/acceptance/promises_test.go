@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	seedCount    = flag.Int("seeds", 0, "number of runs of TestPromisesUnderRandomFaults")
+	seedCount    = flag.Int("seeds", 0, "number of long runs of TestPromisesUnderRandomFaults and TestPromisesUnderOverload")
 	firstSeed    = flag.Uint64("first-seed", 1, "seed of the first run")
 	duration     = flag.Duration("duration", 2*time.Minute, "time after which a run starts no more faults")
 	rate         = flag.Float64("rate", 1000, "operations per second that a run offers")
@@ -103,16 +103,23 @@ func TestPromisesUnderRandomFaults(t *testing.T) {
 		t.Skip("needs -seeds N")
 	}
 	selected := listSelectedFaults(t)
+	runSeeds(t, chooseCluster, func(r *run) {
+		for r.getTime() < *duration {
+			selected[r.random.IntN(len(selected))](r)
+			r.waitForRecovery()
+		}
+	})
+}
+
+// runSeeds starts a long run for each seed that the flags select.
+func runSeeds(t *testing.T, getCluster func(seed uint64) localcluster.Options, injectFaults func(*run)) {
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount); seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			options := runOptions{cluster: chooseCluster(seed), seed: seed, rate: *rate, resolutionLimit: 5 * time.Second, maxHold: 4 * time.Second}
+			options := runOptions{cluster: getCluster(seed), seed: seed, rate: *rate, resolutionLimit: 5 * time.Second, maxHold: 4 * time.Second}
 			t.Logf("%+v", options)
 			r := startRun(t, options)
-			for r.getTime() < *duration {
-				selected[r.random.IntN(len(selected))](r)
-				r.waitForRecovery()
-			}
+			injectFaults(r)
 			r.finish()
 		})
 	}

@@ -72,7 +72,7 @@ func startRun(t *testing.T, options runOptions) *run {
 	}
 	r.timeline = r.waitForStandby().Timeline
 	r.history.FirstTimeline = r.timeline
-	r.stopWorkload = startWorkload(record, databases, options.seed, options.rate)
+	r.stopWorkload = startWorkload(record, databases, sessionGroups, options.seed, options.rate)
 	t.Cleanup(r.stopWorkload)
 	r.waitForRecovery()
 	return r

@@ -46,10 +46,10 @@ var sessionGroups = []sessionGroup{
 }
 
 // startWorkload offers about rate operations per second until the returned function is called.
-func startWorkload(record *recorder, databases []*client.Client, seed uint64, rate float64) (stop func()) {
+func startWorkload(record *recorder, databases []*client.Client, groups []sessionGroup, seed uint64, rate float64) (stop func()) {
 	stopping, cancel := context.WithCancel(context.Background())
 	var sessions sync.WaitGroup
-	for groupIndex, group := range sessionGroups {
+	for groupIndex, group := range groups {
 		meanPause := float64(time.Second) * float64(group.sessionCount) / (rate * group.rateShare)
 		for index := range group.sessionCount {
 			s := &session{record, databases[index%len(databases)], index % len(databases), rand.New(rand.NewPCG(seed, uint64(groupIndex<<16+index))), stopping}

@@ -29,6 +29,10 @@ var loadScenarios = []Scenario{
 		// The load generator needs more cores than the nodes have.
 		configure: func(options *localcluster.Options) { options.MaxProcs = cmp.Or(options.MaxProcs, 1) },
 	},
+	{
+		Name: "busy-node", Description: "overload one of 6 primary nodes until it sheds leaderships, and kill, pause and partition nodes meanwhile",
+		script: runBusyNode, configure: configureBusyNode,
+	},
 }
 
 // runOverload adds a second freight load, and doubles it until the site commits

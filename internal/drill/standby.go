@@ -11,16 +11,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
-const (
-	lossPercent          = 1
-	lossyLinkLagTargetMs = 1000
-)
+const lossyLinkLagTargetMs = 1000
 
 var standbyScenarios = []Scenario{
 	{Name: "slow-standby-shard", Description: "halve the receive rate of one standby shard, then stop it", script: runSlowStandbyShard},
 	{Name: "stalled-standby-apply", Description: "keep one standby node from applying what it receives", script: runStalledStandbyApply},
 	{Name: "cut-link", Description: "cut the link between the sites past the lag limit, both ways and then one way", script: runCutLink},
-	{Name: "lossy-link", Description: "lose 1% of the packets between the sites", script: runLossyLink},
+	{Name: "lossy-link", Description: "lose 1% of the packets between the sites", script: func(t *trial) { runLossyLink(t, 1) }},
+	{Name: "low-loss-link", Description: "lose 0.1% of the packets between the sites", script: func(t *trial) { runLossyLink(t, 0.1) }},
 	{Name: "suspend-standby", Description: "lift the lag limit, write with the standby down, and resume", script: runSuspendStandby},
 	{Name: "wipe-standby-node", Description: "restart a standby node with an empty disk, and try to promote before its refill", script: runWipeStandbyNode},
 	{Name: "replace-standby-node", Description: "kill a standby node for good, remove it and add a new one", script: runReplaceStandbyNode},
@@ -105,7 +103,7 @@ func (t *trial) setLinkLoss(percent float64) {
 	})
 }
 
-func runLossyLink(t *trial) {
+func runLossyLink(t *trial, lossPercent float64) {
 	t.report.lagTargetMs = lossyLinkLagTargetMs
 	t.setLinkLoss(lossPercent)
 	bytesBefore := t.countShippedBytes()
@@ -113,7 +111,7 @@ func runLossyLink(t *trial) {
 	status, err := t.cluster.FetchLinkStatus(t.ctx)
 	t.require(err)
 	if status.EastToWest.LossPercent != lossPercent || t.countShippedBytes() == bytesBefore {
-		t.fail("no data crossed a link with %d%% loss: %+v", lossPercent, status)
+		t.fail("no data crossed a link with %g%% loss: %+v", lossPercent, status)
 	}
 	t.setLinkLoss(0)
 }

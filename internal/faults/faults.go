@@ -38,6 +38,13 @@ type Set struct {
 	StreamBytesPerSecond map[kv.ShardID]int `json:"stream_bytes_per_second,omitempty"`
 	// ApplyStalled keeps a standby node from applying the changes that it has logged.
 	ApplyStalled bool `json:"apply_stalled,omitempty"`
+	// BatchDelayMilliseconds is added to every batch of a worker, as a wait for a core would be.
+	BatchDelayMilliseconds uint32 `json:"batch_delay_ms,omitempty"`
+	// RequestCostMicroseconds is the extra time for which each prepare, query and read occupies its worker.
+	RequestCostMicroseconds uint32 `json:"request_cost_us,omitempty"`
+	// RequestWeight is how many times each client request counts in the node's request
+	// rate, which paces its batches and permits leader shedding. Zero means one.
+	RequestWeight uint16 `json:"request_weight,omitempty"`
 }
 
 // String returns the JSON form of s.

@@ -3,6 +3,7 @@ package faults
 import (
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
@@ -13,7 +14,11 @@ import (
 // maxDelayedBatchCount bounds a slowed stream's queue. The stream recovers from dropped batches.
 const maxDelayedBatchCount = 1024
 
-// Worker is a shard worker whose standby replicas can be made slow to receive or to apply.
+// minSleepDuration is the shortest sleep that is accurate enough to stand for the cost of requests.
+const minSleepDuration = time.Millisecond
+
+// Worker is a shard worker that can be made slow to serve requests, and whose
+// standby replicas can be made slow to receive or to apply.
 type Worker struct {
 	actor.Actor
 	env     actor.Env
@@ -21,6 +26,10 @@ type Worker struct {
 	streams map[kv.ShardID]*slowStream
 	// deliverProgress delivers the last wire.SiteProgress that was withheld, if there is one.
 	deliverProgress func()
+	// requestCost is a time.Duration. It changes at once, so that the end of an overload does not wait behind its backlog.
+	requestCost atomic.Int64
+	// pendingCost is the cost of the requests since the last sleep.
+	pendingCost time.Duration
 }
 
 // slowStream is the queue in front of a link with limited bandwidth.
@@ -43,6 +52,7 @@ func WrapWorker(env actor.Env, worker actor.Actor) *Worker {
 
 // SetFaults replaces the worker's faults. Any goroutine may call it.
 func (w *Worker) SetFaults(set Set) {
+	w.requestCost.Store(int64(time.Duration(set.RequestCostMicroseconds) * time.Microsecond))
 	w.env.Post(func() {
 		w.set = set
 		w.Tick()
@@ -52,6 +62,11 @@ func (w *Worker) SetFaults(set Set) {
 // Receive implements actor.Actor.
 func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
+	case *wire.Prepare, *wire.Query, *wire.Read:
+		if w.pendingCost += time.Duration(w.requestCost.Load()); w.pendingCost >= minSleepDuration {
+			time.Sleep(w.pendingCost)
+			w.pendingCost = 0
+		}
 	case *wire.ChangeBatch:
 		if bytesPerSecond, isLimited := w.set.StreamBytesPerSecond[kv.ShardID(message.Shard)]; isLimited {
 			w.delayBatch(from, message, bytesPerSecond)
@@ -94,4 +109,10 @@ func (w *Worker) Tick() {
 		deliver()
 	}
 	w.Actor.Tick()
+}
+
+// Flush implements actor.Actor.
+func (w *Worker) Flush() {
+	time.Sleep(time.Duration(w.set.BatchDelayMilliseconds) * time.Millisecond)
+	w.Actor.Flush()
 }

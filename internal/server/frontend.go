@@ -37,6 +37,8 @@ type frontend struct {
 	unsentBytes    atomic.Int64
 	responseBudget int64
 	sendLimiter    *wakeup.Limiter
+	// requestWeight is faults.Set.RequestWeight.
+	requestWeight atomic.Uint32
 
 	// isDraining fails health checks. stopping is closed later, when streams must finish.
 	isDraining atomic.Bool
@@ -85,7 +87,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 	if err := f.queuedRequestBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	f.runtime.CountRequests(len(calls))
+	f.runtime.CountRequests(len(calls) * max(int(f.requestWeight.Load()), 1))
 	f.loop.Post(func() {
 		for _, call := range calls {
 			f.gateway.Submit(call)

@@ -272,6 +272,7 @@ func (s *server) applyFaults(set faults.Set) {
 	s.logger.Warn("setting injected faults", "faults", set)
 	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom})
 	s.log.SetFaults(set)
+	s.frontend.requestWeight.Store(uint32(set.RequestWeight))
 	s.runtime.GetLoop(actor.Gateway).Post(func() { s.node.Gateway.HoldCommits(set.HeldCommitCount) })
 	for _, worker := range s.faultyWorkers {
 		worker.SetFaults(set)
