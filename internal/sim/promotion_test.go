@@ -81,11 +81,12 @@ func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 	})
 }
 
-// A standby that has lost all of its disks restarts from the primary's checkpoints, which are older
-// than the cut from which the primary measured its lag. It is promoted before it has regained that cut.
+// A standby re-forms from a node that has missed the cut from which the primary measures its lag.
+// Its shards restart from the primary's checkpoints, and it is promoted before it has regained that cut.
 func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
-	runTwoSiteScript(t, siteShape{1, 1}, func(s *simulation, p *process) {
-		standby := s.listMachines(west)[0]
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		machines[2].crash(true)
 		// A large commit that another one follows ends a change batch, so every shard has one below lastTimestamp.
 		c := &client{sim: s, process: p, primarySite: east, knowsMembers: true}
 		for _, valueBytes := range []int{256 << 10, 0} {
@@ -99,16 +100,23 @@ func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
 				p.sleep(pollInterval)
 			}
 		}
+		p.sleep(time.Second)
+		lastTimestamp := machines[0].getStatus().Standby.Cut
+		// The refill must end within 5 s of those commits, before a checkpoint can pass them.
 		p.sleep(500 * time.Millisecond)
-		lastTimestamp := standby.getStatus().Standby.Cut
-		// The refill must begin within 5 s of those commits, before a checkpoint can pass them.
-		p.sleep(700 * time.Millisecond)
 		defer s.dropMessages(func(_, _ *machine, message wire.Message) bool {
 			batch, isBatch := message.(*wire.ChangeBatch)
 			return isBatch && batch.UpTo > lastTimestamp
 		})()
-		s.wipeDisks(standby)
-		p.sleep(7 * time.Second)
+		// A message that is still in flight would tell the restarted nodes the cut.
+		machines[0].crash(true)
+		machines[1].crash(true)
+		p.sleep(pollInterval)
+		s.wipeDisks(machines[:2]...)
+		machines[2].start()
+		for deadline := s.now + 5*time.Second; machines[0].getStatus().Standby.VisibleCut == 0 && s.now < deadline; {
+			p.sleep(pollInterval)
+		}
 		s.promoteWithoutLink(p)
 	})
 }
