@@ -237,8 +237,8 @@ func BenchmarkCommit(b *testing.B) {
 		if count%100 == 0 {
 			h.gateway.Flush()
 			h.answerEpochFetch()
-			for _, sent := range h.env.Sent {
-				prepare := sent.Message.(*wire.Prepare)
+			for _, sent := range actortest.Take[*wire.Prepare](h.env) {
+				prepare := sent.Message
 				h.gateway.Receive(2, newVote(getTransactionKey(prepare), prepare.Shard, prepared, 1))
 			}
 			h.env.Sent = h.env.Sent[:0]
