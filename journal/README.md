@@ -5,7 +5,7 @@ the choice. Figures date from when the entry was written. [docs/](../docs) descr
 
 | Area | Entries |
 |---|---|
-| Transactions | [Timestamps](timestamps.md), [commit protocol](commit-protocol.md), [bound reads](bound-reads.md), [hot rows](hot-rows.md), [admission](admission.md) |
+| Transactions | [Timestamps](timestamps.md), [commit protocol](commit-protocol.md), [reused IDs](reused-ids.md), [bound reads](bound-reads.md), [hot rows](hot-rows.md), [admission](admission.md) |
 | Standby site | [The cut](cut.md), [refills](standby-refill.md), [failover and reconciliation](failover.md) |
 | Node failures | [Failure detector](failure-detector.md), [old and damaged disks](old-disks.md), [re-formed groups](reforming.md), [slow disks](slow-disk.md), [a returning node](returning-node.md) |
 | Storage | [Layout](storage-layout.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [the log as the value store](value-log.md), [data larger than memory](larger-than-memory.md), [short scans](short-scans.md), [bounds on memory and disk](memory-and-disk-bounds.md) |

@@ -81,7 +81,7 @@ Raft group alone, which only the simulator can inject.
 | Commits were acknowledged with one intact node down and one log damaged. | A P1 violation | The test had damaged only the oldest segment, which the node no longer needed. It now damages all. |
 | An entry was still pending after two minutes. | An incomplete entry after a double failover | Probably contention: entries on hot rows apply one at a time, behind the workload's locks. Eight runs of double failovers had no incomplete entry. The last entries are now applied without load. |
 | Writes were refused for two minutes before a failover. | A stuck standby | The test's own retry had left a stream stopped. |
-| `init` on every node of the primary | An empty primary that diverges from its standby | It fences itself when it hears the standby's cut. |
+| `init` on every node of the primary | An empty primary that diverges from its standby | It fences itself when it hears the standby's cut, and [serves nothing until then](old-disks.md#init-on-every-node-of-the-primary). |
 
 After the last fix, on `25b3684`, all 40 runs of `-run RandomFaults -parallel 10 -seeds 40 -first-seed 2020` passed, and so did
 simulator seeds 1 to 20,000.

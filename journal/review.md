@@ -22,7 +22,7 @@ Each has a test that failed before the fix, unless noted.
 | The collector kept its sequence number across a leader change. | Replicas that checkpointed past the fork number their batches differently, so lost commits could be skipped (P8). | Start over; merging is idempotent. | `TestCollectorStartsOverWithNewLeader` |
 | Only leaders checked the memory budget. | A follower applied the whole retained log: 16.9 MB of delta with a budget of 2 MiB. | Over budget, it takes committed entries once in 2 s. | `TestFollowerCatchesUpFromLogWithinItsMemory` |
 | An overloaded leader refuses through its log. | With the log stalled and the limit lifted, each retry retained its request, without bound. | Refusals drop the request, and new requests are dropped at 100,000. | `TestLeaderWithStalledLogKeepsBoundedRequests` |
-| A shard trusted any commit timestamp. | An API caller that reused a committed ID with other keys made a shard commit below its closed timestamp, where the standby never sees it. | A commit below the vote aborts. | `TestCommitBelowVoteFromReusedIDAborts` |
+| A shard trusted any commit timestamp. | An API caller that reused a committed ID with other keys made a shard commit below its closed timestamp, where the standby never sees it. | A commit below the vote aborted, until [fingerprints](reused-ids.md) replaced that check. | `TestDecisionForOtherRequestLeavesPrepareUndecided` |
 | A replica that waits for a row diff cannot checkpoint. | Its entries pinned the shared log until the disk was full. | With low space it releases them; a restart then makes it a learner. | `TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow` |
 | The log named the groups that pin it, but nothing used the list. | One idle shard kept 60 s of all entries. | Such a shard checkpoints at the normal interval. | `TestIdleShardThatPinsTheLogCheckpointsEarly` |
 | The changed-key lists had a fixed 1 GiB. | By estimate, that is minutes at peak load. A standby whose copy takes longer would compare all rows again and again. | They may take 5% of the data. | `TestKeyHistoryGrowsWithTheData`, of the new option only |
