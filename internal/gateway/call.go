@@ -159,6 +159,9 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	if call.bindingCheck != nil {
 		g.stopRequest(&call.bindingCheck.request)
 	}
+	if get, isGet := call.operation.(*getOperation); isGet && get.lock.phase != lockPhaseDone {
+		get.lock.setPhase(g, call, lockPhaseDone)
+	}
 	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
 		pin.releaseAfterFailure(g, call)
 	}

@@ -86,6 +86,8 @@ type Gateway struct {
 
 	requests      map[uint64]*shardRequest
 	nextRequestID uint64
+	// woundableCalls has the Gets that are requesting several locks, by lock owner.
+	woundableCalls map[uint64]*Call
 
 	transactions map[transactionKey]*transaction
 	// Every element of transactions is in one of these queues.
@@ -104,19 +106,20 @@ func New(env actor.Env, config Config) *Gateway {
 	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, defaultMaxInFlightCalls)
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
 	g := &Gateway{
-		env:          env,
-		config:       config,
-		router:       router{env: env, routes: make([]route, config.ShardCount)},
-		backlog:      newBacklogLimiter(config.ShardCount, config.LagLimit),
-		overload:     newOverloadLimiter(config),
-		calls:        timeoutQueue[Call]{timeout: callTimeout},
-		pinCalls:     timeoutQueue[Call]{timeout: pinTimeout},
-		digestCalls:  timeoutQueue[Call]{timeout: digestTimeout},
-		heldCalls:    timeoutQueue[Call]{timeout: holdTimeout},
-		preparing:    timeoutQueue[transaction]{timeout: prepareTimeout},
-		querying:     timeoutQueue[transaction]{timeout: queryTimeout},
-		requests:     make(map[uint64]*shardRequest),
-		transactions: make(map[transactionKey]*transaction),
+		env:            env,
+		config:         config,
+		router:         router{env: env, routes: make([]route, config.ShardCount)},
+		backlog:        newBacklogLimiter(config.ShardCount, config.LagLimit),
+		overload:       newOverloadLimiter(config),
+		calls:          timeoutQueue[Call]{timeout: callTimeout},
+		pinCalls:       timeoutQueue[Call]{timeout: pinTimeout},
+		digestCalls:    timeoutQueue[Call]{timeout: digestTimeout},
+		heldCalls:      timeoutQueue[Call]{timeout: holdTimeout},
+		preparing:      timeoutQueue[transaction]{timeout: prepareTimeout},
+		querying:       timeoutQueue[transaction]{timeout: queryTimeout},
+		requests:       make(map[uint64]*shardRequest),
+		woundableCalls: make(map[uint64]*Call),
+		transactions:   make(map[transactionKey]*transaction),
 		// Random starting values keep answers to an earlier process from matching.
 		nextRequestID: env.Random(),
 	}
@@ -137,6 +140,8 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 		g.handleVote(from, message)
 	case *wire.ReadResult:
 		g.handleReadResult(from, message)
+	case *wire.Wound:
+		g.handleWound(message)
 	case *wire.DigestResult:
 		g.handleDigestResult(message)
 	case *wire.InDoubt:

@@ -142,7 +142,7 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.handleGrant(g, call)
 		return
 	case result.LeaderToken != 0:
-		get.lock.phase = lockPhaseDone
+		get.lock.setPhase(g, call, lockPhaseDone)
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())

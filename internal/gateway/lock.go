@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -10,9 +11,9 @@ import (
 )
 
 // A Get requests all of its advisory locks at once. If a leader refuses one because
-// of an older owner, the Get yields all of them, queues for that key alone, and
-// after the grant requests all again. It keeps its age, and the oldest owner is
-// never refused, so none starves. See locks.Advisory and journal/hot-rows.md.
+// of an older owner, or wounds it, the Get yields all of them, queues for that key alone,
+// and after the grant requests all again. It keeps its age, and the oldest owner never
+// yields, so none starves. See locks.Advisory and journal/hot-rows.md.
 
 // lockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
 const lockRenewalAge = 100 * time.Millisecond
@@ -47,10 +48,20 @@ func newLockState(request *pb.GetRequest) lockState {
 	}
 }
 
+func (lock *lockState) setPhase(g *Gateway, call *Call, phase lockPhase) {
+	lock.phase, lock.phaseStart = phase, g.env.Now()
+	if lock.keyCount > 1 && (phase == lockPhaseRequesting || phase == lockPhaseRenewing) {
+		g.woundableCalls[lock.owner] = call
+	} else if g.woundableCalls[lock.owner] == call {
+		delete(g.woundableCalls, lock.owner)
+	}
+}
+
 // requestLocks requests the locks of all parts. A bound read locks and reads in one exchange.
 func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 	lock := &get.lock
-	lock.phase, lock.phaseStart, lock.priority = phase, g.env.Now(), cmp.Or(lock.priority, uint64(g.epochs.newest.Timestamp()))
+	lock.setPhase(g, call, phase)
+	lock.priority = cmp.Or(lock.priority, uint64(g.epochs.newest.Timestamp()))
 	for index := range get.parts {
 		request, keys := &call.requests[index], get.parts[index].listLockedKeys()
 		var read *wire.Read
@@ -87,13 +98,24 @@ func (get *getOperation) handleGrant(g *Gateway, call *Call) {
 	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > lockRenewalAge:
 		get.requestLocks(g, call, lockPhaseRenewing)
 	default:
-		lock.phase = lockPhaseDone
+		lock.setPhase(g, call, lockPhaseDone)
 		g.acquireTimestamp(call)
 	}
 }
 
+// handleWound makes a Get that still lacks a lock yield, so that the older owner waits for no further turn.
+func (g *Gateway) handleWound(wound *wire.Wound) {
+	call := g.woundableCalls[wound.Owner]
+	if call == nil {
+		return
+	}
+	if index := slices.IndexFunc(call.requests, func(request shardRequest) bool { return request.shard == kv.ShardID(wound.Shard) }); index >= 0 {
+		call.operation.(*getOperation).handleLockRefusal(g, &call.requests[index], wire.Failure_FAILURE_CONFLICT, wound.Key)
+	}
+}
+
 // handleLockRefusal yields all locks. It then queues for the refused key, unless that queue is full.
-func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, failure wire.Failure, key []byte) {
 	call := request.call
 	for index := range call.requests {
 		g.cancelRequest(&call.requests[index])
@@ -101,15 +123,15 @@ func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, re
 	if get.lock.phase != lockPhaseQueued && get.lock.keyCount > 1 {
 		get.releaseLocks(g, call)
 	}
-	if result.Failure != wire.Failure_FAILURE_CONFLICT {
-		err := convertFailure(result.Failure, result.FailedKey)
+	if failure != wire.Failure_FAILURE_CONFLICT {
+		err := convertFailure(failure, key)
 		err.LockPriority = get.lock.priority
 		g.finishCall(call, err)
 		return
 	}
-	get.lock.phase = lockPhaseQueued
+	get.lock.setPhase(g, call, lockPhaseQueued)
 	g.registerRequest(request)
-	g.router.startExchange(&request.exchange, get.lock.newMessage(g, request, [][]byte{result.FailedKey}))
+	g.router.startExchange(&request.exchange, get.lock.newMessage(g, request, [][]byte{key}))
 }
 
 // releaseLocks sends each message once, because a lost one costs only the lock's expiry time.

@@ -86,11 +86,25 @@ func TestGetRenewsItsLocksOnceAfterLongWait(t *testing.T) {
 	h.requireLocks("")
 }
 
+func TestWoundMakesGetYieldOnlyWhileItLacksLock(t *testing.T) {
+	h := newHarness(t)
+	wound := &wire.Wound{Shard: 1, Owner: 5, Key: findKey(1)}
+	h.submitLockSet()
+	h.grantLocks(h.requireLocks("request 1, request 3")[0])
+	h.deliver(2, wound)
+	h.deliver(2, wound)
+	h.grantLocks(h.requireLocks("unlock 1, unlock 3, queue 1")[2])
+	h.grantLocks(h.requireLocks("request 1, request 3")...)
+	h.deliver(2, wound)
+	h.requireLocks("")
+}
+
 func TestCanceledLockWaitEndsGet(t *testing.T) {
 	h := newHarness(t)
 	result := h.submitLockSet()
 	lock := h.requireLocks("request 1, request 3")[0]
 	h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Failure: wire.Failure_FAILURE_CONFLICT})
 	h.requireError(result, pb.Error_CONFLICT, "")
+	requireEqual(t, "count of woundableCalls", len(h.gateway.woundableCalls), 0)
 	h.requireLocks("")
 }

@@ -83,7 +83,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	}
 	g.cancelRequest(request)
 	if get, isGet := request.call.operation.(*getOperation); isGet && len(result.FailedKey) > 0 {
-		get.handleLockRefusal(g, request, result)
+		get.handleLockRefusal(g, request, result.Failure, result.FailedKey)
 		return
 	}
 	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // Advisory grants expiring locks in the order of their owners' age, so that the
@@ -12,6 +14,7 @@ import (
 // Only an owner without other locks joins a queue, so no row is idle while its owner
 // is queued. One with other locks may wait for a single turn, as the successor of
 // a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
+// An owner with a successor yields instead of requesting more locks, so they form no chain either.
 type Advisory struct {
 	ttl  time.Duration
 	keys map[string]*advisoryLock
@@ -27,6 +30,8 @@ type Owner struct {
 	Token uint64
 	// Priority is lower for an older transaction.
 	Priority uint64
+	// Gateway sent the transaction's latest request.
+	Gateway kv.NodeID
 }
 
 func (o Owner) isOlderThan(other Owner) bool {
@@ -99,11 +104,15 @@ func (a *Advisory) CanSucceed(key []byte, owner Owner) bool {
 	return owner.isOlderThan(lock.owner) && (lock.successor == nil || owner.isOlderThan(lock.successor.Owner))
 }
 
-// SetSuccessor makes waiter, which has passed CanSucceed, the next owner of key. It returns the one that it replaces, or nil.
-func (a *Advisory) SetSuccessor(key []byte, waiter *Waiter) (replaced *Waiter) {
+// HasSuccessor reports whether key, which must be locked, has a successor.
+func (a *Advisory) HasSuccessor(key []byte) bool { return a.keys[string(key)].successor != nil }
+
+// SetSuccessor makes waiter, which has passed CanSucceed, the next owner of key.
+// It returns the current owner, and the successor that it replaces or nil.
+func (a *Advisory) SetSuccessor(key []byte, waiter *Waiter) (current Owner, replaced *Waiter) {
 	lock := a.keys[string(key)]
 	replaced, lock.successor = lock.successor, waiter
-	return replaced
+	return lock.owner, replaced
 }
 
 // Cancel removes waiter if it still waits for key.

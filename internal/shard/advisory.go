@@ -64,15 +64,18 @@ func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
 // acquireAdvisoryLocks takes or renews the locks of received. After a wait it is called again from the start.
 func (l *leader) acquireAdvisoryLocks(received lockRequest) {
 	request, now := received.request, l.env.Now()
-	owner := locks.Owner{Token: request.Owner, Priority: request.Priority}
+	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from}
 	for _, key := range request.Keys {
 		switch {
 		case l.advisory.TryAcquire(key, owner, now):
-			continue
-		case request.HoldsLocks && l.advisory.CanSucceed(key, owner):
-			if replaced := l.advisory.SetSuccessor(key, l.startAdvisoryWait(received, owner, key)); replaced != nil {
-				l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, key)
+			if !request.HoldsLocks || !l.advisory.HasSuccessor(key) {
+				continue
 			}
+			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, key)
+		case request.HoldsLocks && l.advisory.CanSucceed(key, owner):
+			// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
+			received.deadline = max(received.deadline, now+advisoryLockTTL)
+			l.waitAsSuccessor(key, l.startAdvisoryWait(received, owner, key))
 		case kv.ComputeLockTimeout(l.advisory.EstimateWait(key, owner)) > received.deadline-now:
 			l.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, key)
 		case request.HoldsLocks:
@@ -87,6 +90,15 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest) {
 		return
 	}
 	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
+}
+
+// waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
+func (l *leader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
+	if current, replaced := l.advisory.SetSuccessor(key, waiter); replaced != nil {
+		l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, key)
+	} else {
+		l.env.Send(current.Gateway, &wire.Wound{Shard: uint32(l.replica.shard), Owner: current.Token, Key: key})
+	}
 }
 
 func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key []byte) *locks.Waiter {

@@ -68,11 +68,24 @@ func TestOwnerOfOtherLocksWaitsOnlyAsOldestSuccessorOfYoungerOwner(t *testing.T)
 	c.lockKey(leader, &wire.Lock{Owner: 4, Priority: 8, HoldsLocks: true})
 	c.lockKey(leader, &wire.Lock{Owner: 5, Priority: 9, HoldsLocks: true})
 	c.requireLockAnswer(5, conflict)
-	c.lockKey(leader, &wire.Lock{Owner: 6, Priority: 7, HoldsLocks: true})
+	c.lockKey(leader, &wire.Lock{Owner: 6, Priority: 7, HoldsLocks: true, TimeoutMs: 1})
 	c.requireLockAnswer(4, conflict)
 	c.advance(400 * time.Millisecond)
 	c.requireNoResult()
 	c.requireTurns(leader, 1, 6, 2)
+}
+
+func TestOwnerWithSuccessorIsWoundedAndGetsNoFurtherLock(t *testing.T) {
+	c, leader := startWithQueue(t, 1)
+	renew := func() { c.lockKey(leader, &wire.Lock{Owner: 1, Priority: 10, HoldsLocks: true}) }
+	renew()
+	c.requireLockAnswer(1, noFailure)
+	c.lockKey(leader, &wire.Lock{Owner: 2, Priority: 9, HoldsLocks: true})
+	if wound := take[*wire.Wound](c); wound.GetOwner() != 1 || string(wound.Key) != "key" {
+		t.Fatalf(`the wound is {%v}, expected one for owner 1 and "key"`, wound)
+	}
+	renew()
+	c.requireLockAnswer(1, conflict)
 }
 
 func TestQueueThatTakesTooLongIsNotJoined(t *testing.T) {

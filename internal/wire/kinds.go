@@ -16,6 +16,7 @@ func init() {
 	register[ReadNotice](ToReplica, DataLane)
 	register[ReadResult](ToGateway, DataLane)
 	register[Lock](ToReplica, DataLane)
+	register[Wound](ToGateway, DataLane)
 	register[Pin](ToReplica, DataLane)
 	register[Digest](ToReplica, DataLane)
 	register[DigestResult](ToGateway, DataLane)
@@ -63,6 +64,9 @@ func (*ReadNotice) Kind() Kind { return 48 }
 
 // Kind implements Message.
 func (*Lock) Kind() Kind { return 6 }
+
+// Kind implements Message.
+func (*Wound) Kind() Kind { return 56 }
 
 // Kind implements Message.
 func (*Pin) Kind() Kind { return 7 }

@@ -599,6 +599,68 @@ func (x *Lock) GetTimeoutMs() uint32 {
 	return 0
 }
 
+// Wound tells the gateway that last requested owner's lock on key that an older owner
+// waits for it. It has no reply and is sent once.
+type Wound struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Owner         uint64                 `protobuf:"fixed64,2,opt,name=owner,proto3" json:"owner,omitempty"`
+	Key           []byte                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wound) Reset() {
+	*x = Wound{}
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wound) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wound) ProtoMessage() {}
+
+func (x *Wound) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wound.ProtoReflect.Descriptor instead.
+func (*Wound) Descriptor() ([]byte, []int) {
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Wound) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *Wound) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *Wound) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
 // Pin creates, extends or releases a pinned snapshot. It goes to every replica
 // of the shard, and each answers with an empty ReadResult once it holds the
 // snapshot, or with FAILURE_EXPIRED.
@@ -618,7 +680,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +692,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +705,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Pin) GetShard() uint32 {
@@ -703,7 +765,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +777,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +790,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Digest) GetShard() uint32 {
@@ -783,7 +845,7 @@ type DigestResult struct {
 
 func (x *DigestResult) Reset() {
 	*x = DigestResult{}
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +857,7 @@ func (x *DigestResult) String() string {
 func (*DigestResult) ProtoMessage() {}
 
 func (x *DigestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +870,7 @@ func (x *DigestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResult.ProtoReflect.Descriptor instead.
 func (*DigestResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DigestResult) GetShard() uint32 {
@@ -884,7 +946,7 @@ type Prepare struct {
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +958,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +971,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Prepare) GetShard() uint32 {
@@ -1032,7 +1094,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1106,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1119,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Query) GetShard() uint32 {
@@ -1115,7 +1177,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1189,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1202,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Vote) GetShard() uint32 {
@@ -1225,7 +1287,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1299,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1312,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Decide) GetShard() uint32 {
@@ -1319,7 +1381,7 @@ type InDoubt struct {
 
 func (x *InDoubt) Reset() {
 	*x = InDoubt{}
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1393,7 @@ func (x *InDoubt) String() string {
 func (*InDoubt) ProtoMessage() {}
 
 func (x *InDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1406,7 @@ func (x *InDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InDoubt.ProtoReflect.Descriptor instead.
 func (*InDoubt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *InDoubt) GetIdHigh() uint64 {
@@ -1405,7 +1467,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1479,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1492,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Leaders) GetShards() []uint32 {
@@ -1475,7 +1537,7 @@ type FreshEpochRequest struct {
 
 func (x *FreshEpochRequest) Reset() {
 	*x = FreshEpochRequest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1487,7 +1549,7 @@ func (x *FreshEpochRequest) String() string {
 func (*FreshEpochRequest) ProtoMessage() {}
 
 func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1500,7 +1562,7 @@ func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpochRequest.ProtoReflect.Descriptor instead.
 func (*FreshEpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FreshEpochRequest) GetWorker() uint32 {
@@ -1540,7 +1602,7 @@ type FreshEpoch struct {
 
 func (x *FreshEpoch) Reset() {
 	*x = FreshEpoch{}
-	mi := &file_internal_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1614,7 @@ func (x *FreshEpoch) String() string {
 func (*FreshEpoch) ProtoMessage() {}
 
 func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1627,7 @@ func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpoch.ProtoReflect.Descriptor instead.
 func (*FreshEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FreshEpoch) GetWorker() uint32 {
@@ -1656,7 +1718,11 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"holdsLocks\x12\x1a\n" +
 	"\bpriority\x18\b \x01(\x04R\bpriority\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"\xa2\x01\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"E\n" +
+	"\x05Wound\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
+	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xa2\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1784,7 +1850,7 @@ func file_internal_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_txn_proto_goTypes = []any{
 	(Failure)(0),                 // 0: plimsoll.wire.Failure
 	(TxnState)(0),                // 1: plimsoll.wire.TxnState
@@ -1792,31 +1858,32 @@ var file_internal_wire_txn_proto_goTypes = []any{
 	(*ReadNotice)(nil),           // 3: plimsoll.wire.ReadNotice
 	(*ReadResult)(nil),           // 4: plimsoll.wire.ReadResult
 	(*Lock)(nil),                 // 5: plimsoll.wire.Lock
-	(*Pin)(nil),                  // 6: plimsoll.wire.Pin
-	(*Digest)(nil),               // 7: plimsoll.wire.Digest
-	(*DigestResult)(nil),         // 8: plimsoll.wire.DigestResult
-	(*Prepare)(nil),              // 9: plimsoll.wire.Prepare
-	(*Query)(nil),                // 10: plimsoll.wire.Query
-	(*Vote)(nil),                 // 11: plimsoll.wire.Vote
-	(*Decide)(nil),               // 12: plimsoll.wire.Decide
-	(*InDoubt)(nil),              // 13: plimsoll.wire.InDoubt
-	(*Leaders)(nil),              // 14: plimsoll.wire.Leaders
-	(*FreshEpochRequest)(nil),    // 15: plimsoll.wire.FreshEpochRequest
-	(*FreshEpoch)(nil),           // 16: plimsoll.wire.FreshEpoch
-	(*plimsollv1.KeyRange)(nil),  // 17: plimsoll.v1.KeyRange
-	(*plimsollv1.Value)(nil),     // 18: plimsoll.v1.Value
-	(*plimsollv1.Row)(nil),       // 19: plimsoll.v1.Row
-	(*plimsollv1.Condition)(nil), // 20: plimsoll.v1.Condition
+	(*Wound)(nil),                // 6: plimsoll.wire.Wound
+	(*Pin)(nil),                  // 7: plimsoll.wire.Pin
+	(*Digest)(nil),               // 8: plimsoll.wire.Digest
+	(*DigestResult)(nil),         // 9: plimsoll.wire.DigestResult
+	(*Prepare)(nil),              // 10: plimsoll.wire.Prepare
+	(*Query)(nil),                // 11: plimsoll.wire.Query
+	(*Vote)(nil),                 // 12: plimsoll.wire.Vote
+	(*Decide)(nil),               // 13: plimsoll.wire.Decide
+	(*InDoubt)(nil),              // 14: plimsoll.wire.InDoubt
+	(*Leaders)(nil),              // 15: plimsoll.wire.Leaders
+	(*FreshEpochRequest)(nil),    // 16: plimsoll.wire.FreshEpochRequest
+	(*FreshEpoch)(nil),           // 17: plimsoll.wire.FreshEpoch
+	(*plimsollv1.KeyRange)(nil),  // 18: plimsoll.v1.KeyRange
+	(*plimsollv1.Value)(nil),     // 19: plimsoll.v1.Value
+	(*plimsollv1.Row)(nil),       // 20: plimsoll.v1.Row
+	(*plimsollv1.Condition)(nil), // 21: plimsoll.v1.Condition
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
-	17, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
+	18, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
 	0,  // 1: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
-	18, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
-	19, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
+	19, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
+	20, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
 	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
 	0,  // 5: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	17, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	20, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	18, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	21, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
 	1,  // 8: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
 	0,  // 9: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
 	0,  // 10: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
@@ -1839,7 +1906,7 @@ func file_internal_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_txn_proto_rawDesc), len(file_internal_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
