@@ -25,6 +25,8 @@ const (
 	retryDelay   = 50 * time.Millisecond
 	// assignmentTimeout stops a collector whose node no longer leads the control group.
 	assignmentTimeout = time.Second
+	// maxMergedDigestCount bounds the digests of one source. Further batches may be merged twice.
+	maxMergedDigestCount = 1024
 )
 
 // Collector is the actor on a node's gateway loop: the gateway, and the merging
@@ -39,6 +41,9 @@ type Collector struct {
 	visibleCut kv.Timestamp
 
 	sources []*source
+	// mergedDigests names the batches that have been merged in the current Mode. It outlives a
+	// source's position, so that no batch crosses the link again after a shard's leader has changed.
+	mergedDigests map[wire.LostSourceID][]uint64
 	// sweeper is nil unless the tombstones need attention.
 	sweeper     *sweeper
 	assignedAt  time.Duration
@@ -63,20 +68,23 @@ type source struct {
 	// may be discarded once the standby has reached it.
 	barrier         kv.Timestamp
 	barrierSequence uint64
+	// skippedDigests names the batches that were merged from earlier positions, until this one reaches the end.
+	skippedDigests []uint64
 
 	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
 	requestID      uint64
 	requestedCount uint32
 	// sequence is the last of batchCount batches that are being merged, or zero.
-	// rows are their uncommitted writes.
+	// rows are their uncommitted writes, and digests names those that have commits.
 	sequence   uint64
 	batchCount uint32
 	rows       []*pb.Mutation
+	digests    []uint64
 }
 
 // NewCollector returns the actor that wraps target, the gateway of node self.
 func NewCollector(env actor.Env, self kv.NodeID, target *gateway.Gateway) *Collector {
-	return &Collector{Gateway: target, env: env, self: self}
+	return &Collector{Gateway: target, env: env, self: self, mergedDigests: map[wire.LostSourceID][]uint64{}}
 }
 
 // Receive implements actor.Actor.
@@ -91,6 +99,7 @@ func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.SiteState:
 		if message.Mode.Version != c.state.GetMode().GetVersion() {
 			c.sources, c.sweeper, c.visibleCut = nil, nil, 0
+			clear(c.mergedDigests)
 		}
 		c.state = message
 	case *wire.SiteProgress:
@@ -125,7 +134,7 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 		s := known[assigned.ID()]
 		if s == nil || s.Leader != assigned.Leader {
 			// Replicas that had checkpointed past the fork number their batches differently.
-			s = &source{}
+			s = &source{skippedDigests: c.mergedDigests[assigned.ID()]}
 		}
 		s.LostSource, c.sources = assigned, append(c.sources, s)
 		// A stale source is finished only when it has been refilled.
@@ -161,7 +170,9 @@ func (c *Collector) advanceSources() {
 
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
-	request := &wire.FetchLost{Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale}
+	request := &wire.FetchLost{
+		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale, MergedDigests: s.skippedDigests,
+	}
 	if s.barrierSequence == s.mergedSequence {
 		request.Barrier = uint64(s.barrier)
 	}
@@ -181,7 +192,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 			c.decodeBatches(s, result.Lost)
 			return
 		}
-		s.mergedCount, s.nextStep = s.requestedCount, c.env.Now()+pollInterval
+		s.mergedCount, s.nextStep, s.skippedDigests = s.requestedCount, c.env.Now()+pollInterval, nil
 		if s.barrierSequence != s.mergedSequence {
 			c.placeBarrier(s)
 		}
@@ -190,17 +201,30 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 
 func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	var rows []*pb.Mutation
+	var digests []uint64
 	var err error
 	shard, timelines := s.Shard, c.state.Timelines
 	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
-	c.env.Go(func() { rows, err = convertBatches(shard, batches, timelines) }, func() {
+	c.env.Go(func() {
+		rows, err = convertBatches(shard, batches, timelines)
+		digests = listDigests(batches)
+	}, func() {
 		if err != nil {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
 			s.sequence, s.nextStep = 0, c.env.Now()+fetchTimeout
 		}
-		s.rows, s.isBusy = rows, false
+		s.rows, s.digests, s.isBusy = rows, digests, false
 		c.advanceSources()
 	})
+}
+
+func listDigests(batches []*wire.LostBatch) (digests []uint64) {
+	for _, lost := range batches {
+		if len(lost.Batch.GetCommits()) > 0 {
+			digests = append(digests, lost.ComputeDigest())
+		}
+	}
+	return digests
 }
 
 // convertBatches returns the rows for the commits in batches that timelines does not contain.
@@ -229,6 +253,8 @@ func (c *Collector) commitRows(s *source) {
 	if len(s.rows) == 0 {
 		s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
 		s.mergedCount += s.batchCount
+		merged := append(c.mergedDigests[s.ID()], s.digests...)
+		c.mergedDigests[s.ID()] = merged[:min(len(merged), maxMergedDigestCount)]
 		c.fetchBatch(s)
 		return
 	}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -11,7 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-func TestCollectorStartsOverWithNewLeader(t *testing.T) {
+func TestCollectorStartsOverWithNewLeaderAndNamesMergedBatches(t *testing.T) {
 	const timeline = 7
 	env := actortest.NewEnv(1)
 	collector := NewCollector(env, 1, gateway.New(env, gateway.Config{NodeID: 1, ShardCount: 1}))
@@ -20,20 +21,35 @@ func TestCollectorStartsOverWithNewLeader(t *testing.T) {
 		collector.Receive(1, &wire.LostSources{Timeline: timeline, Sources: []*wire.LostSource{{Leader: leader, BatchCount: 9}}})
 		collector.Tick()
 	}
-	requireFetch := func(expectedSequence uint64) *wire.FetchLost {
+	requireFetch := func(expectedSequence uint64, expectedDigests ...uint64) *wire.FetchLost {
 		t.Helper()
 		env.Flush(collector)
 		fetches := actortest.Take[*wire.FetchLost](env)
 		if len(fetches) != 1 || fetches[0].Message.AfterSequence != expectedSequence {
 			t.Fatalf("the collector sent %v, expected one fetch after sequence %d", fetches, expectedSequence)
 		}
+		if digests := fetches[0].Message.MergedDigests; !slices.Equal(digests, expectedDigests) {
+			t.Fatalf("the fetch has merged_digests %v, expected %v", digests, expectedDigests)
+		}
 		return fetches[0].Message
 	}
 
 	assignLeader(2)
 	request := requireFetch(0)
-	collector.Receive(2, &wire.FetchLostResult{RequestId: request.RequestId, Lost: []*wire.LostBatch{{Sequence: 3, Batch: &wire.ChangeBatch{}}}})
+	// The commit is below the fork, so merging it needs no gateway call.
+	commits := new(wire.Scratch).Compress(nil, wire.AppendCommit(nil, kv.Commit{Timestamp: 1}))
+	lost := &wire.LostBatch{Sequence: 3, ForkTimestamp: 2, Batch: &wire.ChangeBatch{Commits: commits}}
+	collector.Receive(2, &wire.FetchLostResult{RequestId: request.RequestId, Lost: []*wire.LostBatch{lost}})
 	requireFetch(3)
+	assignLeader(3)
+	requireFetch(0, lost.ComputeDigest())
+
+	// A new control leader of the other site lists no source at first.
+	collector.Receive(1, &wire.LostSources{Timeline: timeline})
+	assignLeader(3)
+	requireFetch(0, lost.ComputeDigest())
+
+	collector.Receive(1, &wire.SiteState{Mode: &wire.Mode{Version: 2, Role: wire.Role_ROLE_PRIMARY, Timeline: timeline}})
 	assignLeader(3)
 	requireFetch(0)
 }

@@ -157,9 +157,14 @@ func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 	const maxResultBytes = 256 << 10
 	byteCount := 0
 	for _, batch := range lost {
-		if batch.Sequence > request.AfterSequence && byteCount < maxResultBytes {
-			result.Lost, byteCount = append(result.Lost, batch), byteCount+batch.SizeVT()
+		if batch.Sequence <= request.AfterSequence || byteCount >= maxResultBytes {
+			continue
 		}
+		byteCount += batch.SizeVT()
+		if len(request.MergedDigests) > 0 && slices.Contains(request.MergedDigests, batch.ComputeDigest()) {
+			batch = &wire.LostBatch{Sequence: batch.Sequence, Batch: &wire.ChangeBatch{}}
+		}
+		result.Lost = append(result.Lost, batch)
 	}
 	l.env.Send(from, result)
 }

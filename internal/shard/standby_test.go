@@ -165,6 +165,25 @@ func TestForkRollsBackAndSavesEachSitesTail(t *testing.T) {
 	c.requireLostKeys(c.standby, "counter")
 }
 
+func TestNewLeaderOmitsLostBatchesThatAreMerged(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isCutFrozen = true
+	for _, key := range []string{"merged", "pending"} {
+		c.commit(newPut(key, "1"))
+		c.advance(time.Second)
+	}
+	c.failOver()
+	leader := c.waitForLeader(c.standby)
+	c.send(leader, &wire.FetchLost{})
+	digest := take[*wire.FetchLostResult](c).Lost[0].ComputeDigest()
+	c.crash(leader)
+	c.send(c.waitForLeader(c.standby), &wire.FetchLost{MergedDigests: []uint64{digest}})
+	batches := take[*wire.FetchLostResult](c).Lost
+	if len(batches) != 2 || len(batches[0].Batch.Commits) > 0 || !slices.Equal(c.decodeLostKeys(batches[1]), []string{"pending"}) {
+		t.Fatalf("fetched %v, expected an empty batch and the one with the key pending", batches)
+	}
+}
+
 func TestPromotedStandbyKnowsRecentOutcomes(t *testing.T) {
 	c := newCluster(t, 1)
 	request := c.newPrepare(newPut("key", "1"))

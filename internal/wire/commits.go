@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -52,4 +54,12 @@ func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
 		commits, data = append(commits, commit), rest
 	}
 	return commits, nil
+}
+
+// ComputeDigest identifies the content of lost, whichever sequence number a replica has given it.
+func (lost *LostBatch) ComputeDigest() uint64 {
+	return xxhash.Sum64(Marshal(&LostBatch{
+		ForkTimestamp: lost.ForkTimestamp, OutcomeUnknown: lost.OutcomeUnknown,
+		Batch: &ChangeBatch{Timeline: lost.Batch.Timeline, Commits: lost.Batch.Commits},
+	}))
 }

@@ -308,7 +308,9 @@ type FetchLost struct {
 	// Asks a leader with a stale base for the pages of its lost rows instead, which have their own sequence.
 	BaseStale bool `protobuf:"varint,5,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
 	// If not zero, above the commits that have merged everything up to after_sequence.
-	Barrier       uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
+	// The digests of batches that are merged already. The result has those with an empty change batch.
+	MergedDigests []uint64 `protobuf:"fixed64,7,rep,packed,name=merged_digests,json=mergedDigests,proto3" json:"merged_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +385,13 @@ func (x *FetchLost) GetBarrier() uint64 {
 		return x.Barrier
 	}
 	return 0
+}
+
+func (x *FetchLost) GetMergedDigests() []uint64 {
+	if x != nil {
+		return x.MergedDigests
+	}
+	return nil
 }
 
 type FetchLostResult struct {
@@ -474,7 +483,7 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
-	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\xc4\x01\n" +
+	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\xeb\x01\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -483,7 +492,8 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\rdiscard_up_to\x18\x04 \x01(\x04R\vdiscardUpTo\x12\x1d\n" +
 	"\n" +
 	"base_stale\x18\x05 \x01(\bR\tbaseStale\x12\x18\n" +
-	"\abarrier\x18\x06 \x01(\x04R\abarrier\"t\n" +
+	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12%\n" +
+	"\x0emerged_digests\x18\a \x03(\x06R\rmergedDigests\"t\n" +
 	"\x0fFetchLostResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

@@ -102,6 +102,11 @@ func (m *FetchLost) CloneVT() *FetchLost {
 	r.DiscardUpTo = m.DiscardUpTo
 	r.BaseStale = m.BaseStale
 	r.Barrier = m.Barrier
+	if rhs := m.MergedDigests; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MergedDigests = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -384,6 +389,15 @@ func (m *FetchLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MergedDigests) > 0 {
+		for iNdEx := len(m.MergedDigests) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MergedDigests[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MergedDigests)*8))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if m.Barrier != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Barrier))
 		i--
@@ -589,6 +603,9 @@ func (m *FetchLost) SizeVT() (n int) {
 	}
 	if m.Barrier != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Barrier))
+	}
+	if len(m.MergedDigests) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MergedDigests)*8)) + len(m.MergedDigests)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1280,6 +1297,58 @@ func (m *FetchLost) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MergedDigests = append(m.MergedDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MergedDigests) == 0 {
+					m.MergedDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MergedDigests = append(m.MergedDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedDigests", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -2087,6 +2156,58 @@ func (m *FetchLost) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 7:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.MergedDigests = append(m.MergedDigests, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.MergedDigests) == 0 {
+					m.MergedDigests = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.MergedDigests = append(m.MergedDigests, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MergedDigests", wireType)
 			}
 		default:
 			iNdEx = preIndex
