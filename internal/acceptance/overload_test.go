@@ -122,7 +122,7 @@ func (r *run) startOverload(shard hotShard, fault faults.Set) (stop func()) {
 	r.logStep("overloading node %d, which leads shard %d: %v", node, shard.id, fault)
 	r.setFaults(fault, node)
 	groups := []sessionGroup{{surgeSessionCount, 1, []transaction{addToCounter}}}
-	stopSurge := startWorkload(r.recorder, []*client.Client{r.database}, groups, r.random.Uint64(), surgeRate)
+	stopSurge := startWorkload(r.recorder, []*client.Client{r.database}, r.sites, groups, r.random.Uint64(), surgeRate)
 	r.t.Cleanup(stopSurge)
 	return func() {
 		r.setFaults(faults.Set{}, node)

@@ -32,6 +32,7 @@ func TestPromises(t *testing.T) {
 		resolutionLimit: time.Minute,
 		maxHold:         time.Second,
 	})
+	r.contendForRows()
 	failOver := func(r *run) { r.failOver(failoverOptions{stopsOneStream: true, cutsLink: true, killsPrimary: true}) }
 	repeatInit := func(r *run) { r.loseDiskOfWitness((*run).reinitializeDisk) }
 	for _, injectFault := range []func(*run){

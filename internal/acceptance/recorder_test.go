@@ -136,12 +136,15 @@ func (a *attempt) readKey(key string, get func([]byte) (client.Value, error)) (c
 	return value, err
 }
 
-func (a *attempt) readKeys(keys ...string) error {
+func (a *attempt) readKeys(keys ...string) error { return a.readKeysWith(a.reader.GetMany, keys) }
+
+// readKeysWith reads keys with get, which is GetMany or GetManyForUpdate.
+func (a *attempt) readKeysWith(get func([][]byte) ([]client.Value, error), keys []string) error {
 	arguments := make([][]byte, len(keys))
 	for index, key := range keys {
 		arguments[index] = []byte(key)
 	}
-	values, err := a.reader.GetMany(arguments)
+	values, err := get(arguments)
 	if err != nil {
 		return err
 	}

@@ -59,7 +59,7 @@ func startRun(t *testing.T, options runOptions) *run {
 	record := &recorder{startTime: time.Now()}
 	r := &run{
 		operator: operator{t, cluster},
-		session:  &session{record, databases[0], 0, rand.New(rand.NewPCG(options.seed, 1<<32)), t.Context()},
+		session:  &session{record, databases[0], 0, connectToSites(t, cluster), rand.New(rand.NewPCG(options.seed, 1<<32)), t.Context()},
 		options:  options,
 		history:  history.History{StartTime: record.startTime, LagLimit: options.cluster.LagLimit, ResolutionLimit: options.resolutionLimit},
 		primary:  localcluster.East,
@@ -72,7 +72,7 @@ func startRun(t *testing.T, options runOptions) *run {
 	}
 	r.timeline = r.waitForStandby().Timeline
 	r.history.FirstTimeline = r.timeline
-	r.stopWorkload = startWorkload(record, databases, sessionGroups, options.seed, options.rate)
+	r.stopWorkload = startWorkload(record, databases, r.sites, sessionGroups, options.seed, options.rate)
 	t.Cleanup(r.stopWorkload)
 	r.waitForRecovery()
 	return r

@@ -33,7 +33,9 @@ type session struct {
 	*recorder
 	database    *client.Client
 	clientIndex int
-	random      *rand.Rand
+	// sites is for the requests that a Client never sends.
+	sites  []apiSite
+	random *rand.Rand
 	// stopping ends with the workload. It interrupts pauses, and no call of the client.
 	stopping context.Context
 }
@@ -49,6 +51,7 @@ func (s *session) chooseRegister() string { return s.chooseKey(hotPrefix, "regis
 func (s *session) chooseAccount() string  { return s.chooseKey(hotPrefix, "account", accountCount) }
 func (s *session) chooseMember() string   { return s.chooseKey(hotPrefix, "set", memberCount) }
 func (s *session) chooseColdKey() string  { return s.chooseKey("cold/", "row", coldKeyCount) }
+func (s *session) chooseCounter() string  { return s.chooseKey("cold/", "counter", coldKeyCount) }
 
 // getSiblingRange returns the range of all keys with the tag and kind of key.
 func getSiblingRange(key string) client.Range {

@@ -29,7 +29,7 @@ type transaction func(*session, context.Context)
 // groups keep reading while writes are refused, and keep writing while the standby is down.
 type sessionGroup struct {
 	sessionCount int
-	// rateShare is the group's part of the operations per second.
+	// rateShare is the group's operations per second, as a multiple of the run's rate.
 	rateShare    float64
 	transactions []transaction
 }
@@ -43,16 +43,19 @@ var sessionGroups = []sessionGroup{
 	{9, 0.2, []transaction{(*session).readKeysOnPrimary, (*session).readKeysOnPrimary, (*session).submitRead, (*session).scanOnPrimary}},
 	{6, 0.09, []transaction{(*session).readOnStandby}},
 	{6, 0.01, []transaction{(*session).readOwnCommitOnStandby, (*session).readPinnedSnapshot}},
+	{6, 0.02, []transaction{(*session).rewriteRandomLockSet}},
+	{6, 0.03, []transaction{(*session).reuseTransactionID}},
 }
 
 // startWorkload offers about rate operations per second until the returned function is called.
-func startWorkload(record *recorder, databases []*client.Client, groups []sessionGroup, seed uint64, rate float64) (stop func()) {
+func startWorkload(record *recorder, databases []*client.Client, sites []apiSite, groups []sessionGroup, seed uint64, rate float64) (stop func()) {
 	stopping, cancel := context.WithCancel(context.Background())
 	var sessions sync.WaitGroup
 	for groupIndex, group := range groups {
 		meanPause := float64(time.Second) * float64(group.sessionCount) / (rate * group.rateShare)
 		for index := range group.sessionCount {
-			s := &session{record, databases[index%len(databases)], index % len(databases), rand.New(rand.NewPCG(seed, uint64(groupIndex<<16+index))), stopping}
+			random := rand.New(rand.NewPCG(seed, uint64(groupIndex<<16+index)))
+			s := &session{record, databases[index%len(databases)], index % len(databases), sites, random, stopping}
 			sessions.Go(func() {
 				for sleep(stopping, time.Duration(s.random.ExpFloat64()*meanPause)) {
 					s.runTransaction(group.transactions[s.random.IntN(len(group.transactions))])
@@ -226,7 +229,7 @@ func (s *session) commitColdRows(ctx context.Context) *history.Operation {
 	return s.commit(ctx, "write cold rows", func(a *attempt, _ *client.OneShot) {
 		a.put(s.chooseColdKey())
 		a.delete(s.chooseColdKey())
-		a.add(s.chooseKey("cold/", "counter", coldKeyCount), 1, false)
+		a.add(s.chooseCounter(), 1, false)
 	})
 }
 
@@ -256,7 +259,7 @@ func (s *session) scanOnPrimary(ctx context.Context) {
 
 func (s *session) readRandomKeys(a *attempt) error {
 	for range 1 + s.random.IntN(2) {
-		keys := []string{s.chooseRegister(), s.chooseAccount(), s.chooseColdKey(), s.chooseKey("cold/", "counter", coldKeyCount)}
+		keys := []string{s.chooseRegister(), s.chooseAccount(), s.chooseColdKey(), s.chooseCounter()}
 		if err := a.readKeys(keys[:1+s.random.IntN(len(keys))]...); err != nil {
 			return err
 		}
