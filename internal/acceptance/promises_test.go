@@ -21,15 +21,17 @@ var (
 	faultPattern = flag.String("faults", "", "regular expression that selects the faults by name")
 )
 
+// promisedResolutionLimit is the limit of P3.
+const promisedResolutionLimit = 5 * time.Second
+
 // TestPromises runs a fixed sequence with one fault of each main kind.
 func TestPromises(t *testing.T) {
 	t.Parallel()
 	r := startRun(t, runOptions{
-		cluster: localcluster.Options{ShardCount: 4, LagLimit: 3 * time.Second},
-		seed:    1,
-		rate:    300,
-		// The 5 s of P3 would be a speed threshold on a loaded machine. The long runs enforce them.
-		resolutionLimit: time.Minute,
+		cluster:         localcluster.Options{ShardCount: 4, LagLimit: 3 * time.Second},
+		seed:            1,
+		rate:            300,
+		resolutionLimit: promisedResolutionLimit,
 		maxHold:         time.Second,
 	})
 	r.contendForRows()
@@ -117,7 +119,7 @@ func runSeeds(t *testing.T, getCluster func(seed uint64) localcluster.Options, i
 	for seed := *firstSeed; seed < *firstSeed+uint64(*seedCount); seed++ {
 		t.Run(fmt.Sprint("seed-", seed), func(t *testing.T) {
 			t.Parallel()
-			options := runOptions{cluster: getCluster(seed), seed: seed, rate: *rate, resolutionLimit: 5 * time.Second, maxHold: 4 * time.Second}
+			options := runOptions{cluster: getCluster(seed), seed: seed, rate: *rate, resolutionLimit: promisedResolutionLimit, maxHold: 4 * time.Second}
 			t.Logf("%+v", options)
 			r := startRun(t, options)
 			injectFaults(r)
