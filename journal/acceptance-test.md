@@ -23,7 +23,9 @@ the weakest correct condition, and it needed no change when bound reads replaced
 
 No check has a timing margin. "No acknowledgment without a majority" and "none past the lag limit" consider only
 commits that were both sent and acknowledged inside the fault, so a slow machine can only make them check less. P3 is
-the exception, and the short run allows it 60 s.
+the exception. The short run first allowed it 60 s, on the guess that 5 s would fail on a small or busy machine. Measured, its longest probe
+took 0.35 to 0.79 s in ten runs on 2 cores, 0.55 s within `go test ./...` on 2 cores, and 0.43 s within it on 32, while other work kept
+the load average at 60 to 120. It now enforces the 5 s.
 
 ## Bugs found
 
@@ -109,4 +111,4 @@ On `554805c`, 39 of the 40 runs of `-run RandomFaults -parallel 14 -seeds 40 -fi
 Seed 4004 failed that byte limit again, and nothing else. Simulator seeds 1 to 1,000 passed. `scripts/break-rules.sh` caught 26 of 26 on `8cdd46d`.
 
 Those 40 runs had the form of `failover-then-disk` that waits for the third voter. That avoids the failure instead of fixing it,
-so the wait is removed again. The fault can hang until a promoted site waits for its third voter, or does not need it.
+so the wait is removed again. A promoted site now [waits for its third voter](failover.md#a-promotion-with-two-voters).

@@ -78,6 +78,64 @@ While the flag is set, a requested checkpoint runs as soon as it may. In the sim
 against the site's replica count. A follower counted until it had applied the fork that made its base stale; heartbeat
 responses now carry the applied index. And a standby announced a higher replica count before it had the replicas.
 
+## A promotion with two voters
+
+A current majority was not enough. A re-formed group grows from one voter, so the wait ended at two voters and a learner. Every commit
+was then on two disks, but the loss of either left one vote of two, and no leader for good. The acceptance fault `failover-then-disk`
+hung in 8 of 19 runs, and in 3 of 3 more on a busy machine.
+
+| Option | Verdict |
+|---|---|
+| Wait until every live replica is current | One slow follower would delay an ordinary promotion, and a standby disk that is being rebuilt would delay it by the whole copy. It is also more than needed: a voter without a base votes and stores the log. Not built. |
+| Make the learner a voter at once while the count is even | Safe, because the quorum is two either way, and no wait. But a node with an empty disk would vote before it has caught up, which P10 rules out. After a lost disk, the shard would also stand still until the copy ends. Not built. |
+| Let the survivor of two voters re-form the group | It has every commit. But a primary would then re-form without an operator, on the word of a node that says its disk is empty, and would again have one copy. It does nothing for a voter that is merely down. Not built. |
+| Add both voters in one joint change | The same wait, and a second kind of membership change in re-forming and in the startup check. Not built. |
+| **Wait for the missing voters, except on nodes that have failed** | Chosen. A group that has kept its voters waits for nothing new. The copies run at the same time, so the third adds little to the second. |
+
+"Failed" was first to be the detector's verdict. But a node that is copying is the likeliest to be called slow for a moment, and a restart looks like
+a death. So a node must have been dead or draining for 5 s. A node that keeps restarting can still hold the wait; the command names it.
+
+The same window existed elsewhere. Each row has a script in `sim/redundancy_test.go` that failed before the change.
+
+| Where | Cause | Fix |
+|---|---|---|
+| The control group | The wait covered only shards. | It counts too. |
+| A promotion during a membership change | The replica count was ignored, because it might be only a target. | The change records the lower of both counts. |
+| A switchover during `site set-replicas 3` | The standby announced three replicas once the third was placed. | It announces that lower count. |
+| The end of `site set-replicas 3` | The leader had applied the third voter, and its followers still counted votes among two. | A leader reports a membership only when a majority, and every current voter, has applied it. This replaces a wait of two heartbeats. |
+
+Three cases are left as they are. A wiped node's group has two voters for one heartbeat, between the removal of the old ID and the addition of
+the new one; a loss then is the second before the first is repaired. So is a loss while a node that was down at the promotion is being copied.
+`node remove` adds the new voter before it removes the old one, so it never goes below three.
+
+All runs are of `-run RandomFaults -faults '^failover-then-disk$' -duration 40s -parallel 3`, at load averages of 60 to 120 on 32 cores.
+
+| Version | Seeds | Passed | Hung | Promotions | Their median and longest time |
+|---|---|---|---|---|---|
+| With the wait for the third voter | 1 to 24 | 23 | 0 | 113 | 1.1 s, 2.6 s |
+| With the next section's fix too | 1 to 30 | 30 | 0 | 151 | 0.9 s, 3.1 s |
+
+Ordinary procedures still meet their targets. With `--rate 2000 --scale 0.01 --standby-replicas 3 --trials 3` at such a load,
+`drill forced-failover` committed 299, 355 and 338 ms after the command, and `drill switchover` paused writes for 730, 589 and 617 ms.
+
+## The loss window after a refill
+
+The one failed run above reported a window from 2.8 to 13.1 s, and lost commits from 18 s. A refill moves a shard's timestamp, but wall times came
+only with change batches, so a shard that had had none since dated its new timestamp by its old one.
+
+Sending the primary's wall times with the rows fixes it, but reading on showed a second way to the same error. The primary measures lag from the
+newest cut that it has heard of. A standby that has lost its disks restarts from older checkpoints, and can be promoted before it has regained that
+cut. A script confirmed it (`TestLossWindowCoversCutThatWasLostWithDisks`). The random seeds had not, probably because their first batch covers the gap.
+
+| Option | Verdict |
+|---|---|
+| No end for the window after any refill | Nothing tells the standby when it has regained the lost cut. Not built. |
+| The primary repeats its confirmed cut, and the standby replicates it | A state change per beacon, or a second cut in the control group. Not built. |
+| **The refill carries the time at which it began** | Chosen. Every lost cut is older, and the shard's checkpoint keeps the time. It widens the window only until the shard has caught up. |
+
+The script's first two versions promoted too late or told a restarted node the cut by a message in flight, and the promotion was rightly refused.
+The final one passes on 25 deployments, and fails on 15 of them without the refill's time.
+
 ## Forced promotion
 
 Stopping the streams at once gives the fastest promotion. Waiting 400 ms for a live primary to fence and ship

@@ -28,6 +28,12 @@ rows asks for a timestamp that no cut will reach first. To look for others I ran
 On a local cluster with 64 shards, from 48 to 68 s after the standby was killed, a node wrote 2.7 MB of log before the
 change and 0 bytes after it. The first commit came 1.0 and 0.9 s after the standby's restart. These are single runs.
 
+It missed a second consumer too. `status` names the shard that is furthest behind the others, and paused shards stop at different
+timestamps. From 6 s into a one-way cut of the link, it called one of them "slow to close timestamps", and likewise when one standby
+shard had stalled. A report now says that its shard is paused, which rules it out. That alone would have left a standby whose
+acknowledgments are lost without a cause, or blaming a shard as "slow to receive". So each beacon also says whether its sender hears the
+other site (`TestStatusNamesCauseOfLongOutage`).
+
 ## Outcomes
 
 A shard forgets an outcome only below the watermark. With one shard down and the limit lifted, the others fill their
