@@ -201,7 +201,7 @@ func (g *Gateway) describeWait(call *Call) string {
 	if g.epochs.isAwaited(call) {
 		return "the sequencer"
 	}
-	switch call.waitLink.list {
+	switch call.waitLink.getList() {
 	case &g.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"
 	case &g.lagWaiters:

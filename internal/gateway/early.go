@@ -50,7 +50,7 @@ func (commit *commitOperation) ensureLateParticipant(g *Gateway) {
 // sendLatePrepares takes an epoch from a fetch that was sent after the commit arrived.
 func (commit *commitOperation) sendLatePrepares(g *Gateway, epoch kv.Epoch) {
 	t := &commit.transaction
-	if t.link.list != &g.preparing.list {
+	if t.link.getList() != &g.preparing.list {
 		// The transaction has been aborted, or queries have replaced its prepares.
 		return
 	}

@@ -83,14 +83,14 @@ func (f *epochFetcher) countInFlight() uint64 { return f.sequence - f.servedSequ
 // isAwaited reports whether call waits for an epoch.
 func (f *epochFetcher) isAwaited(call *Call) bool {
 	for index := range f.fetches {
-		if call.waitLink.list == &f.fetches[index].calls {
+		if call.waitLink.getList() == &f.fetches[index].calls {
 			return true
 		}
 	}
-	return call.waitLink.list == &f.waiting
+	return call.waitLink.getList() == &f.waiting
 }
 
-func (f *epochFetcher) countWaitingCalls() int { return f.waiting.length + len(f.waitingCommits) }
+func (f *epochFetcher) countWaitingCalls() int { return f.waiting.Len() + len(f.waitingCommits) }
 
 func (f *epochFetcher) hasDemand(now time.Duration) bool {
 	return !f.isPaused && (f.countWaitingCalls() > 0 || slices.ContainsFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {

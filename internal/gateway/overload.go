@@ -117,7 +117,7 @@ func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit
 func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
 	callLimit, byteLimit := g.overload.getLimits(call.priority)
 	// Held commits are a fault injection, not load.
-	switch callCount, queueDelay := g.overload.callCount-g.heldCalls.length, g.env.Now()-call.arrivalTime; {
+	switch callCount, queueDelay := g.overload.callCount-g.heldCalls.Len(), g.env.Now()-call.arrivalTime; {
 	case callCount >= callLimit:
 		err = errTooManyCalls
 	case g.overload.byteCount >= byteLimit:

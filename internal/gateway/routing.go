@@ -34,7 +34,7 @@ type exchange struct {
 	timeoutCount      uint
 }
 
-func (e *exchange) isPending() bool { return e.link.list != nil }
+func (e *exchange) isPending() bool { return e.link.getList() != nil }
 
 func (e *exchange) stop() { e.link.unlink() }
 
@@ -73,7 +73,7 @@ func (r *router) startExchange(e *exchange, message wire.Message) {
 
 func (r *router) scheduleRetransmission(e *exchange) {
 	r.routes[e.shard].exchanges.pushBack(&e.link, e)
-	e.link.deadline = r.env.Now() + retransmitTimeout
+	e.link.Value.deadline = r.env.Now() + retransmitTimeout
 }
 
 func (r *router) transmit(e *exchange) {

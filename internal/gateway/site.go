@@ -83,9 +83,8 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 			g.activateRoute(kv.ShardID(shard))
 		}
 	}
-	for element := g.digestCalls.front; element != nil; {
-		call := element.owner
-		element = element.next
+	for node := range g.digestCalls.All {
+		call := node.Value.owner
 		call.operation.resume(g, call)
 	}
 }

@@ -204,7 +204,7 @@ func (g *Gateway) handleMissingVote(from kv.NodeID, t *transaction, p *participa
 	case !p.isPending():
 	case failure == wire.Failure_FAILURE_NOT_LEADER:
 		g.invalidateRoute(p.shard, from)
-	case t.link.list == &g.preparing.list:
+	case t.link.getList() == &g.preparing.list:
 		// A fenced shard refuses prepares but still answers queries.
 		t.defaultFailure = failure
 		g.sendQueries(t)
@@ -215,7 +215,7 @@ func (g *Gateway) handleMissingVote(from kv.NodeID, t *transaction, p *participa
 
 // decide sends the decision to the participants that may be undecided, and reports it.
 func (g *Gateway) decide(t *transaction, result outcome) {
-	if t.link.list == &g.querying.list {
+	if t.link.getList() == &g.querying.list {
 		g.stats.ResolutionCount.Add(1)
 	} else {
 		g.windowSchedule.recordLatency(g.env.Now() - t.prepareTime)

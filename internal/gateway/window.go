@@ -98,7 +98,7 @@ func (g *Gateway) tickWindows() {
 	schedule.intervalStart = now
 	for shard := range g.router.routes {
 		route := &g.router.routes[shard]
-		route.window.finishInterval(elapsed, route.waiters.length > 0)
+		route.window.finishInterval(elapsed, route.waiters.Len() > 0)
 		g.resumeRouteWaiters(kv.ShardID(shard))
 	}
 }
@@ -113,7 +113,7 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 		switch {
 		case !route.isActive:
 			route.waiters.pushBack(&call.waitLink, call)
-		case route.waiters.length < maxWaitingWindowCount*route.window.size:
+		case route.waiters.Len() < maxWaitingWindowCount*route.window.size:
 			g.stats.WindowWaitCount.Add(1)
 			route.waiters.pushBack(&call.waitLink, call)
 		default:
@@ -128,8 +128,8 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 // resumeRouteWaiters resumes, in arrival order, the commits for which shard's window has room.
 func (g *Gateway) resumeRouteWaiters(shard kv.ShardID) {
 	route := &g.router.routes[shard]
-	for route.waiters.front != nil && route.isActive && !route.window.isFull() {
-		call := route.waiters.front.owner
+	for route.waiters.Len() > 0 && route.isActive && !route.window.isFull() {
+		call := route.waiters.Front().Value.owner
 		call.waitLink.unlink()
 		call.operation.resume(g, call)
 	}

@@ -87,7 +87,7 @@ func TestSilentShardIsNotLimited(t *testing.T) {
 	requireEqual(t, "the window is full", m.gateway.router.routes[0].window.isFull(), true)
 	m.capacityPerTick = 0
 	m.runTicks(int((maxSampleDuration + 2*minWindowInterval) / actor.TickInterval))
-	requireEqual(t, "waiting commits", m.gateway.router.routes[0].waiters.length, 0)
+	requireEqual(t, "waiting commits", m.gateway.router.routes[0].waiters.Len(), 0)
 }
 
 func TestBacklogPostponesOnlyResolutionWithLiveCoordinator(t *testing.T) {

@@ -93,13 +93,13 @@ func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdic
 		return AddOverflows, holder
 	case highest.isBelow(operand.Minimum) || lowest.isAbove(operand.Maximum):
 		return AddOutOfBounds, holder
-	case holds.count == 0:
+	case holds.Len() == 0:
 		return AddSafe, holder
 	}
 	canOverflow := widen(value).add(adds.negativeSum).isBelow(math.MinInt64) || widen(value).add(adds.positiveSum).isAbove(math.MaxInt64)
 	if mustWait := canOverflow || !adds.isAlwaysInBounds(value, operand); mustWait || hasBoundedHolder {
-		for h := range holds.iterateForward {
-			if mustWait || !adds.isAlwaysInBounds(value, h.operand) {
+		for node := range holds.All {
+			if h := &node.Value; mustWait || !adds.isAlwaysInBounds(value, h.operand) {
 				return AddUndecided, h.holder
 			}
 		}

@@ -68,8 +68,8 @@ func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: map[string]*keyLock
 // Grant is the locks of one holder, from Acquire until Release.
 type Grant[H Holder] struct {
 	// member is in Table.holders.
-	member    hold[H]
-	keyHolds  []hold[H]
+	member    holdNode[H]
+	keyHolds  []holdNode[H]
 	hasRanges bool
 }
 
@@ -77,26 +77,26 @@ type Grant[H Holder] struct {
 func (t *Table[H]) Acquire(holder H) *Grant[H] {
 	claim, grant := holder.GetClaim(), t.freeGrants.take()
 	for _, key := range claim.ReadKeys {
-		grant.keyHolds = append(grant.keyHolds, hold[H]{holder: holder, lock: t.ensureLock(key), mode: shared})
+		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.ensureLock(key), mode: shared}})
 	}
 	for mutation := range claim.Mutations.All() {
 		h := hold[H]{holder: holder, lock: t.ensureLock(mutation.Key), mode: getMode(mutation)}
 		if h.mode == additive {
 			h.operand = mutation.Operand()
 		}
-		grant.keyHolds = append(grant.keyHolds, h)
+		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: h})
 	}
 	// The holds are linked only now, because append moves them.
 	for index := range grant.keyHolds {
-		h := &grant.keyHolds[index]
-		h.lock.updateSummary(h, +1)
-		h.lock.holds.add(h)
+		node := &grant.keyHolds[index]
+		node.Value.lock.updateSummary(&node.Value, +1)
+		node.Value.lock.holds.PushBack(node)
 	}
 	if grant.hasRanges = len(claim.ReadRanges) > 0; grant.hasRanges {
 		t.rangeHolders = append(t.rangeHolders, holder)
 	}
-	grant.member.holder = holder
-	t.holders.add(&grant.member)
+	grant.member.Value.holder = holder
+	t.holders.PushBack(&grant.member)
 	return grant
 }
 
@@ -123,19 +123,22 @@ func (l *keyLock[H]) updateSummary(h *hold[H], sign int) {
 func (t *Table[H]) Release(grant *Grant[H]) {
 	const maxRecycledHoldCount = 8
 	for index := range grant.keyHolds {
-		h := &grant.keyHolds[index]
-		lock := h.lock
-		lock.updateSummary(h, -1)
-		if lock.holds.remove(h); lock.holds.count == 0 {
+		node := &grant.keyHolds[index]
+		lock := node.Value.lock
+		lock.updateSummary(&node.Value, -1)
+		if lock.holds.Remove(node); lock.holds.Len() == 0 {
 			delete(t.keys, lock.key)
 			lock.key = ""
 			t.freeLocks.put(lock)
 		}
 	}
 	if grant.hasRanges {
-		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == grant.member.holder })
+		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == grant.member.Value.holder })
 	}
-	t.holders.remove(&grant.member)
+	t.holders.Remove(&grant.member)
+	// A recycled grant must not retain its holder.
+	grant.member = holdNode[H]{}
+	clear(grant.keyHolds)
 	if grant.keyHolds = grant.keyHolds[:0]; cap(grant.keyHolds) <= maxRecycledHoldCount {
 		t.freeGrants.put(grant)
 	}
@@ -167,12 +170,12 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 
 func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found bool) {
 	lock := t.keys[string(key)]
-	if lock == nil || requested != exclusive && lock.modeCounts[requested] == lock.holds.count {
+	if lock == nil || requested != exclusive && lock.modeCounts[requested] == lock.holds.Len() {
 		return holder, false
 	}
 	// The newest holder is likely to finish last.
-	for h := range lock.holds.iterateBackward {
-		if requested == exclusive || h.mode != requested {
+	for node := range lock.holds.Backward {
+		if h := &node.Value; requested == exclusive || h.mode != requested {
 			return h.holder, true
 		}
 	}
@@ -191,8 +194,8 @@ func (t *Table[H]) findRangeReader(key []byte) (holder H, found bool) {
 // FindWriter returns a holder that writes key and may commit at or below at.
 func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool) {
 	if lock := t.keys[string(key)]; lock != nil {
-		for h := range lock.holds.iterateBackward {
-			if h.mode != shared && h.holder.GetVote() <= at {
+		for node := range lock.holds.Backward {
+			if h := &node.Value; h.mode != shared && h.holder.GetVote() <= at {
 				return h.holder, true
 			}
 		}
@@ -202,8 +205,8 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 
 // FindRangeWriter returns a holder that writes into ranges and may commit at or below at.
 func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
-	for h := range t.holders.iterateBackward {
-		writer := h.holder
+	for node := range t.holders.Backward {
+		writer := node.Value.holder
 		if writer.GetVote() > at {
 			continue
 		}
