@@ -55,6 +55,14 @@ func (r *Replica) hasLiveLeader() bool {
 		r.host.env.Now()-r.election.lastLeaderContact < leaderSilenceTimeout
 }
 
+// wouldDisruptElection reports whether message is from a leader that can no longer hear
+// its majority to one of those nodes. It may still arrive, and would turn a pre-candidate back into
+// a follower, so that no pre-vote that takes longer than heartbeatInterval could succeed.
+func (r *Replica) wouldDisruptElection(message *raftpb.Message) bool {
+	kind := message.GetType()
+	return (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && r.host.IsDead(NodeOfReplica(message.GetTo())) && !r.hasLiveQuorum()
+}
+
 // maybeCampaign starts an election if the leader is lost and it is this voter's turn.
 func (r *Replica) maybeCampaign() {
 	if r.hasLiveLeader() {

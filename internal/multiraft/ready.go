@@ -189,6 +189,9 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
 	}
+	if r.wouldDisruptElection(message) {
+		return
+	}
 	encoded := encodeRaftMessage(r.group, message)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		// The library uses neither field of this message.
