@@ -13,8 +13,12 @@ import (
 )
 
 // A frame is a header followed by a payload. The header holds the payload's
-// length and its CRC-32C, each as a little-endian uint32.
-const frameHeaderBytes = 8
+// length and its CRC-32C, each as a little-endian uint32. With compressedFlag in
+// the length, that is the compressed length, and the CRC is of the original payload.
+const (
+	frameHeaderBytes = 8
+	compressedFlag   = 1 << 31
+)
 
 var (
 	crcTable = crc32.MakeTable(crc32.Castagnoli)
@@ -28,14 +32,24 @@ func startFrame(buffer []byte) []byte { return append(buffer, make([]byte, frame
 // finishFrame fills in the header of a frame that startFrame began.
 func finishFrame(frame []byte) {
 	payload := frame[frameHeaderBytes:]
-	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
+	putFrameHeader(frame, uint32(len(payload)), payload)
+}
+
+func putFrameHeader(frame []byte, length uint32, payload []byte) {
+	binary.LittleEndian.PutUint32(frame, length)
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, crcTable))
+}
+
+func decodeFrameLength(header []byte) (length uint32, isCompressed bool) {
+	length = binary.LittleEndian.Uint32(header)
+	return length &^ compressedFlag, length&compressedFlag != 0
 }
 
 // frameReader reads frames from a stream.
 type frameReader struct {
-	source io.Reader
-	header [frameHeaderBytes]byte
+	source     io.Reader
+	header     [frameHeaderBytes]byte
+	dictionary dictionary
 }
 
 // readPayload returns the next payload in a new buffer, which decoded messages may alias.
@@ -43,13 +57,19 @@ func (r *frameReader) readPayload(maxBytes uint32) ([]byte, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return nil, err
 	}
-	length := binary.LittleEndian.Uint32(r.header[:])
+	length, isCompressed := decodeFrameLength(r.header[:])
 	if length > maxBytes {
 		return nil, fmt.Errorf("%w: frame of %d bytes exceeds the limit of %d", errProtocol, length, maxBytes)
 	}
 	payload := make([]byte, length)
 	if _, err := io.ReadFull(r.source, payload); err != nil {
 		return nil, err
+	}
+	if isCompressed {
+		var err error
+		if payload, err = r.dictionary.decompressPayload(payload); err != nil {
+			return nil, fmt.Errorf("%w: compressed frame of %d bytes: %w", errProtocol, length, err)
+		}
 	}
 	if crc32.Checksum(payload, crcTable) != binary.LittleEndian.Uint32(r.header[4:]) {
 		return nil, fmt.Errorf("%w: checksum mismatch in a frame of %d bytes", errProtocol, length)
@@ -72,7 +92,8 @@ func (r *frameReader) readMessages(delivery *Delivery) (int, error) {
 		delivery.Sizes = append(delivery.Sizes, len(remaining)-len(rest))
 		remaining = rest
 	}
-	return frameHeaderBytes + len(payload), nil
+	length, _ := decodeFrameLength(r.header[:])
+	return frameHeaderBytes + int(length), nil
 }
 
 // isFrameBuffered reports whether the next frame can be read without blocking.
@@ -81,5 +102,6 @@ func isFrameBuffered(reader *bufio.Reader) bool {
 		return false
 	}
 	header, _ := reader.Peek(frameHeaderBytes) // Buffered bytes cannot fail.
-	return int(binary.LittleEndian.Uint32(header)) <= reader.Buffered()-frameHeaderBytes
+	length, _ := decodeFrameLength(header)
+	return int(length) <= reader.Buffered()-frameHeaderBytes
 }

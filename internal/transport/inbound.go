@@ -184,7 +184,7 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 			byteCount += length
 		}
 		if !t.isDroppingFrom(key.from) {
-			t.dialForDelivery(delivery, byteCount)
+			t.dialForDelivery(delivery)
 			receive(delivery)
 		}
 		t.stats[key.lane].ReceivedBytes.Add(uint64(byteCount))

@@ -63,6 +63,8 @@ type session struct {
 	stream io.ReadWriter
 	// ended is done when the socket's reader has returned. Its cause is the reader's error.
 	ended context.Context
+	// dictionary belongs to the sending goroutine.
+	dictionary dictionary
 }
 
 // frameQueue holds frames in chunks of about maxRetainedBufferBytes. Growing one
@@ -288,7 +290,7 @@ func (c *outbound) sendFrames(current *session) error {
 			return errMoved
 		}
 		if frames = c.swapQueue(frames.last[:0]); frames.byteCount > 0 {
-			if err := c.writeFrames(current.stream, frames); err != nil {
+			if err := c.writeFrames(current, frames); err != nil {
 				return err
 			}
 		}
@@ -303,19 +305,23 @@ func (c *outbound) sendFrames(current *session) error {
 	}
 }
 
-func (c *outbound) writeFrames(stream io.Writer, frames frameQueue) error {
+func (c *outbound) writeFrames(current *session, frames frameQueue) error {
 	for index := range len(frames.full) + 1 {
 		chunk := frames.last
 		if index < len(frames.full) {
 			chunk = frames.full[index]
 		}
-		if _, err := stream.Write(chunk); err != nil {
+		encoded := chunk
+		if c.peer.profile == &crossSiteProfile && len(chunk) <= maxCompressibleBytes && !c.transport.crossSiteLoad.isHeavy() {
+			encoded = current.dictionary.compressFrames(chunk)
+		}
+		if _, err := current.stream.Write(encoded); err != nil {
 			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
 			return err
 		}
 		frames.byteCount -= len(chunk)
 		c.stats.WriteCount.Add(1)
-		c.stats.SentBytes.Add(uint64(len(chunk)))
+		c.stats.SentBytes.Add(uint64(len(encoded)))
 	}
 	return nil
 }

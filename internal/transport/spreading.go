@@ -17,7 +17,7 @@ const (
 	// lightBytesPerSecond is less than one connection carries at a 120 ms round trip and 1% loss.
 	lightBytesPerSecond = 128 << 10
 	// lightBurstBytes is several times the cost of all handshakes with one peer.
-	lightBurstBytes = 512 << 10
+	lightBurstBytes = 1 << 20
 	// heavyLoadDuration is how long the load counts as heavy after it has exceeded these limits.
 	heavyLoadDuration = time.Second
 	// maxFallbackBytes bounds what the first connection carries for one that is being
@@ -79,10 +79,14 @@ func (c *outbound) maybeDial() bool {
 
 // dialForDelivery opens the connections of the shards in delivery if the load is heavy. Only
 // the receiver knows that when the sender is a follower, or has just started, and sends probes.
-func (t *Transport) dialForDelivery(delivery Delivery, byteCount int) {
+func (t *Transport) dialForDelivery(delivery Delivery) {
 	p := t.findPeer(delivery.From)
 	if p == nil || !p.isSpread(delivery.Lane) {
 		return
+	}
+	byteCount := 0
+	for _, size := range delivery.Sizes {
+		byteCount += size
 	}
 	t.crossSiteLoad.recordBytes(byteCount)
 	for _, message := range delivery.Messages {

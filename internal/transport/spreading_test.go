@@ -103,7 +103,7 @@ func TestShardUsesFirstConnectionWhileItsOwnIsDialed(t *testing.T) {
 	sender, receiver := startPair(t, false, true)
 	exchangeBatches(t, sender, receiver, 0)
 	sender.SetPeer(2, listenOnLoopback(t).Addr().String(), true)
-	for range 4 {
+	for range 3 {
 		exchangeBatches(t, sender, receiver, lightBurstBytes/testShardCount)
 	}
 }
