@@ -171,7 +171,8 @@ func (c *Collector) advanceSources() {
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
 	request := &wire.FetchLost{
-		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale, MergedDigests: s.skippedDigests,
+		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
+		MergedDigests: s.skippedDigests, Timeline: c.state.Mode.Timeline,
 	}
 	if s.barrierSequence == s.mergedSequence {
 		request.Barrier = uint64(s.barrier)

@@ -25,8 +25,8 @@ func TestCollectorStartsOverWithNewLeaderAndNamesMergedBatches(t *testing.T) {
 		t.Helper()
 		env.Flush(collector)
 		fetches := actortest.Take[*wire.FetchLost](env)
-		if len(fetches) != 1 || fetches[0].Message.AfterSequence != expectedSequence {
-			t.Fatalf("the collector sent %v, expected one fetch after sequence %d", fetches, expectedSequence)
+		if len(fetches) != 1 || fetches[0].Message.Timeline != timeline || fetches[0].Message.AfterSequence != expectedSequence {
+			t.Fatalf("the collector sent %v, expected one fetch on timeline %d after sequence %d", fetches, timeline, expectedSequence)
 		}
 		if digests := fetches[0].Message.MergedDigests; !slices.Equal(digests, expectedDigests) {
 			t.Fatalf("the fetch has merged_digests %v, expected %v", digests, expectedDigests)

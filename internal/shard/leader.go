@@ -72,6 +72,7 @@ type leader struct {
 	// lostRowsBarrier is zero until the primary has merged the lost rows of a stale base,
 	// and then above those commits. A refill as of it keeps the rows in this site too.
 	lostRowsBarrier kv.Timestamp
+	mergedLost      mergedPosition
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration

@@ -140,6 +140,16 @@ func (r *replica) getFreeBacklogBytes() int {
 	return r.worker.budgets.backlogBytes/len(r.worker.replicas) - r.state.BacklogBytes()
 }
 
+// mergedPosition is the last lost batch that a collector has reported as merged into
+// the reconciliation log of timeline. Its successor on another node starts from the first.
+type mergedPosition struct{ timeline, sequence uint64 }
+
+func (p *mergedPosition) recordRequest(request *wire.FetchLost) {
+	if request.Timeline != p.timeline || request.AfterSequence > p.sequence {
+		*p = mergedPosition{request.Timeline, request.AfterSequence}
+	}
+}
+
 // fetchLost serves the commits that forks have saved for the reconciliation log.
 func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 	if request.BaseStale != l.replica.state.IsStale() {
@@ -153,6 +163,7 @@ func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 	if len(lost) > 0 && lost[0].Sequence <= request.DiscardUpTo {
 		l.appendRecords().AddDiscardLost(request.DiscardUpTo)
 	}
+	l.mergedLost.recordRequest(request)
 	result := &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId}
 	const maxResultBytes = 256 << 10
 	byteCount := 0
@@ -161,7 +172,7 @@ func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
 			continue
 		}
 		byteCount += batch.SizeVT()
-		if len(request.MergedDigests) > 0 && slices.Contains(request.MergedDigests, batch.ComputeDigest()) {
+		if batch.Sequence <= l.mergedLost.sequence || len(request.MergedDigests) > 0 && slices.Contains(request.MergedDigests, batch.ComputeDigest()) {
 			batch = &wire.LostBatch{Sequence: batch.Sequence, Batch: &wire.ChangeBatch{}}
 		}
 		result.Lost = append(result.Lost, batch)

@@ -40,8 +40,9 @@ func (c *testCluster) failOver() {
 // listLostKeys returns the keys that the site's lost commits write, in order.
 func (c *testCluster) listLostKeys(site *testSite) (keys []string) {
 	c.t.Helper()
-	for sequence := uint64(0); ; {
-		c.send(c.waitForLeader(site), &wire.FetchLost{AfterSequence: sequence})
+	// A leader omits what an earlier collector of the same timeline has fetched.
+	for timeline, sequence := uint64(c.issueTimestamp()), uint64(0); ; {
+		c.send(c.waitForLeader(site), &wire.FetchLost{Timeline: timeline, AfterSequence: sequence})
 		batches := take[*wire.FetchLostResult](c).Lost
 		if len(batches) == 0 {
 			return keys
@@ -165,7 +166,7 @@ func TestForkRollsBackAndSavesEachSitesTail(t *testing.T) {
 	c.requireLostKeys(c.standby, "counter")
 }
 
-func TestNewLeaderOmitsLostBatchesThatAreMerged(t *testing.T) {
+func TestLeaderOmitsLostBatchesThatAreMerged(t *testing.T) {
 	c := newCluster(t, 1)
 	c.isCutFrozen = true
 	for _, key := range []string{"merged", "pending"} {
@@ -173,15 +174,27 @@ func TestNewLeaderOmitsLostBatchesThatAreMerged(t *testing.T) {
 		c.advance(time.Second)
 	}
 	c.failOver()
-	leader := c.waitForLeader(c.standby)
-	c.send(leader, &wire.FetchLost{})
-	digest := take[*wire.FetchLostResult](c).Lost[0].ComputeDigest()
-	c.crash(leader)
-	c.send(c.waitForLeader(c.standby), &wire.FetchLost{MergedDigests: []uint64{digest}})
-	batches := take[*wire.FetchLostResult](c).Lost
-	if len(batches) != 2 || len(batches[0].Batch.Commits) > 0 || !slices.Equal(c.decodeLostKeys(batches[1]), []string{"pending"}) {
-		t.Fatalf("fetched %v, expected an empty batch and the one with the key pending", batches)
+	requireFetchedKeys := func(request *wire.FetchLost, expected ...string) []*wire.LostBatch {
+		t.Helper()
+		c.send(c.waitForLeader(c.standby), request)
+		batches := take[*wire.FetchLostResult](c).Lost
+		var keys []string
+		for _, lost := range batches {
+			keys = append(keys, c.decodeLostKeys(lost)...)
+		}
+		if !slices.Equal(keys, expected) {
+			t.Fatalf("{%v} fetched the keys %q, expected %q", request, keys, expected)
+		}
+		return batches
 	}
+	merged := requireFetchedKeys(&wire.FetchLost{Timeline: secondTimeline}, "merged", "pending")[0]
+	requireFetchedKeys(&wire.FetchLost{Timeline: secondTimeline, AfterSequence: merged.Sequence}, "pending")
+	// A new collector starts over. On another timeline, the merged rows may have been lost.
+	requireFetchedKeys(&wire.FetchLost{Timeline: secondTimeline}, "pending")
+	requireFetchedKeys(&wire.FetchLost{Timeline: secondTimeline + 1}, "merged", "pending")
+
+	c.crash(c.waitForLeader(c.standby))
+	requireFetchedKeys(&wire.FetchLost{Timeline: secondTimeline, MergedDigests: []uint64{merged.ComputeDigest()}}, "pending")
 }
 
 func TestPromotedStandbyKnowsRecentOutcomes(t *testing.T) {

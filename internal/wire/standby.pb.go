@@ -311,6 +311,8 @@ type FetchLost struct {
 	Barrier uint64 `protobuf:"varint,6,opt,name=barrier,proto3" json:"barrier,omitempty"`
 	// The digests of batches that are merged already. The result has those with an empty change batch.
 	MergedDigests []uint64 `protobuf:"fixed64,7,rep,packed,name=merged_digests,json=mergedDigests,proto3" json:"merged_digests,omitempty"`
+	// The collector's timeline. Batches that an earlier collector of it has merged are empty too.
+	Timeline      uint64 `protobuf:"fixed64,8,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -392,6 +394,13 @@ func (x *FetchLost) GetMergedDigests() []uint64 {
 		return x.MergedDigests
 	}
 	return nil
+}
+
+func (x *FetchLost) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 type FetchLostResult struct {
@@ -483,7 +492,7 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
-	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\xeb\x01\n" +
+	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -493,7 +502,8 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
 	"base_stale\x18\x05 \x01(\bR\tbaseStale\x12\x18\n" +
 	"\abarrier\x18\x06 \x01(\x04R\abarrier\x12%\n" +
-	"\x0emerged_digests\x18\a \x03(\x06R\rmergedDigests\"t\n" +
+	"\x0emerged_digests\x18\a \x03(\x06R\rmergedDigests\x12\x1a\n" +
+	"\btimeline\x18\b \x01(\x06R\btimeline\"t\n" +
 	"\x0fFetchLostResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

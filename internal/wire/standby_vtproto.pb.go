@@ -102,6 +102,7 @@ func (m *FetchLost) CloneVT() *FetchLost {
 	r.DiscardUpTo = m.DiscardUpTo
 	r.BaseStale = m.BaseStale
 	r.Barrier = m.Barrier
+	r.Timeline = m.Timeline
 	if rhs := m.MergedDigests; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -389,6 +390,12 @@ func (m *FetchLost) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Timeline != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
+		i--
+		dAtA[i] = 0x41
+	}
 	if len(m.MergedDigests) > 0 {
 		for iNdEx := len(m.MergedDigests) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -606,6 +613,9 @@ func (m *FetchLost) SizeVT() (n int) {
 	}
 	if len(m.MergedDigests) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.MergedDigests)*8)) + len(m.MergedDigests)*8
+	}
+	if m.Timeline != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1350,6 +1360,16 @@ func (m *FetchLost) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MergedDigests", wireType)
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2209,6 +2229,16 @@ func (m *FetchLost) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MergedDigests", wireType)
 			}
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timeline", wireType)
+			}
+			m.Timeline = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
