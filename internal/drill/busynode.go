@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
@@ -15,8 +16,9 @@ const (
 	sheddingRequestRate = 20_000
 	// busyBatchDelayMs keeps a worker busy, in batches that are short enough for heartbeats.
 	busyBatchDelayMs = 80
-	// saturatingCostShare is a request's cost over the time between a node's commits. A commit makes several requests.
-	saturatingCostShare = 0.25
+	// saturatingCostShare is a request's cost over the time between a shard's commits. A commit makes
+	// several requests, so each shard saturates its worker, whatever their number.
+	saturatingCostShare = 0.5
 )
 
 func configureBusyNode(options *localcluster.Options) {
@@ -45,13 +47,25 @@ func runBusyNode(t *trial) {
 		// Until then, a resumed node reports the leaderships that it has lost.
 		t.waitUntilHealthy()
 	}
+	cost := saturatingCostShare * float64(t.database.ShardCount()) / t.options.Rate
+	t.saturateNode(node, faults.Set{RequestCostMicroseconds: uint32(math.Ceil(cost * 1e6)), RequestWeight: weight})
+}
 
-	// A queue that grows this fast may cost the node its leaderships by an election, before it can shed them.
-	t.waitUntilLeading(node)
-	t.setFaults(faults.Set{RequestCostMicroseconds: uint32(math.Ceil(saturatingCostShare * 1e6 / nodeRate)), RequestWeight: weight}, node)
+// saturateNode gives node overload until it has lost a leadership. The queue may grow so fast that an election precedes the shedding.
+func (t *trial) saturateNode(node kv.NodeID, overload faults.Set) {
+	observer := t.listPeers(node)[0]
+	isLed := func(shard *pb.ShardStatus) bool { return kv.NodeID(shard.Leader) == node }
+	before := t.waitForStatus(observer, "the node's leadership", func(status *pb.SiteStatus) bool { return slices.ContainsFunc(status.Shards, isLed) })
+	t.setFaults(overload, node)
+	t.waitForStatus(observer, "another node to lead one of its shards", func(status *pb.SiteStatus) bool {
+		return slices.ContainsFunc(status.Shards, func(shard *pb.ShardStatus) bool {
+			return isLed(before.Shards[shard.Shard]) && shard.Leader != 0 && !isLed(shard)
+		})
+	})
+	t.measureResolution(t.getTime(), observer)
 	t.sleep(t.options.FaultDuration)
-	t.measureResolution(t.getTime(), t.listPeers(node)[0])
 	t.setFaults(faults.Set{}, node)
+	t.waitUntilHealthy()
 	t.waitUntilLeading(node)
 }
 
