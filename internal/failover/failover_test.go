@@ -311,3 +311,10 @@ func TestSwitchoverWaitsForNewsOfStandbyReplicas(t *testing.T) {
 		t.Fatalf("the error is %v, expected a TransientError", err)
 	}
 }
+
+// A primary without a commit would offer the handover at once, and a fenced standby gets no first cut.
+func TestSwitchoverWaitsForFirstCut(t *testing.T) {
+	primary, _ := newSites(t)
+	primary.cut = 0
+	primary.requireRefusal(pb.ProcedureKind_SWITCHOVER, "has not confirmed a cut")
+}

@@ -56,6 +56,8 @@ func (t *transition) requireCurrentStandby() error {
 		return errors.New(wire.AwaitingStandbyReason)
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
+	case t.Cut == 0:
+		return errors.New("the standby has not confirmed a cut yet")
 	case t.Lag > maxSwitchoverLag || t.MayWait && t.Lag > preferredSwitchoverLag:
 		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
 	case t.RemoteUnreadyCount > 0:
