@@ -112,24 +112,13 @@ func (r *Replica) maybeRequestJoin() {
 func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	switch {
 	case !r.IsLeading() || r.isMember(request.From) || len(r.placement) == 0:
-	case r.hasDiverged(request):
-		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term(), Diverged: true})
+	case request.AppliedTerm < r.Term() && r.contradictsLog(logEnd{request.AppliedTerm, request.AppliedIndex}):
+		r.orderRebuild(request.From)
 	case r.isPlaced(request.From):
 		r.leader.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
 		r.host.env.Send(NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term(), LastIndex: r.lastIndex})
 	}
-}
-
-// hasDiverged reports whether an applicant has applied an entry that this leader's
-// log contradicts, which is possible only after the group was re-formed. Raft
-// would never overwrite that entry. A snapshot replaces what precedes the log.
-func (r *Replica) hasDiverged(request *wire.JoinRequest) bool {
-	if request.AppliedTerm >= r.Term() {
-		return false
-	}
-	term, err := r.log.Term(request.AppliedIndex)
-	return request.AppliedIndex > r.lastIndex || err == nil && term != request.AppliedTerm
 }
 
 func (r *Replica) receiveRemoval(removal *wire.Removal) {

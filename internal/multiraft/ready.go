@@ -197,6 +197,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 		// The library uses neither field of this message.
 		encoded.Reject, encoded.Index = r.lacksState || r.isSuspect(), r.applied.Index
 	}
+	r.addAcknowledgedTerm(encoded)
 	r.addOfferFields(encoded)
 	r.host.env.Send(NodeOfReplica(encoded.To), encoded)
 }

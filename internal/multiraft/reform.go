@@ -184,26 +184,6 @@ func (r *Replica) assessMajority(reports []*wire.LogReport) majorityState {
 	}
 }
 
-// queryMissingReplicas asks the placed nodes that host no synchronized member which replica they have.
-func (r *Replica) queryMissingReplicas() {
-	for _, node := range r.placement {
-		isOnNode := func(id uint64) bool { return NodeOfReplica(id) == kv.NodeID(node) && r.IsSynchronized(id) }
-		isMissing := !slices.ContainsFunc(r.applied.Voters, isOnNode) && !slices.ContainsFunc(r.applied.Learners, isOnNode)
-		if isMissing && kv.NodeID(node) != r.host.self && !r.host.IsDead(kv.NodeID(node)) {
-			r.host.env.Send(kv.NodeID(node), &wire.LogQuery{Shard: uint32(r.group), From: r.id})
-		}
-	}
-}
-
-// removeRivalLeader handles a node that has returned with the disk it had before
-// the group was re-formed. Its replica leads a group of its own, so it never asks to join.
-func (r *Replica) removeRivalLeader(report *wire.LogReport) {
-	if r.IsLeading() && report.IsLeader && report.Term < r.Term() && !r.isMember(report.From) &&
-		!slices.ContainsFunc(report.Applied.GetVoters(), r.isMember) {
-		r.host.env.Send(NodeOfReplica(report.From), &wire.Removal{Shard: report.Shard, To: report.From, Term: r.Term(), Diverged: true})
-	}
-}
-
 // GetReformTerm returns the term in which Reform restarts the group. It is above the site's state version too.
 func (r *Replica) GetReformTerm() uint64 {
 	known := max(r.Term(), r.host.stateVersion)

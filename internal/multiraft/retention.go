@@ -83,10 +83,8 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		r.retention.noticeFrom, r.retention.noticeAt = NodeOfReplica(notice.From), r.host.env.Now()
 		return
 	}
-	// A snapshot has been installed. Applied entries are committed, so they match the leader's.
-	r.host.env.Send(NodeOfReplica(notice.From), &wire.Raft{
-		Shard: notice.Shard, Type: uint32(raftpb.MsgAppResp), From: r.id, To: notice.From, Term: r.Term(), Index: r.applied.Index,
-	})
+	// A snapshot has been installed.
+	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: &notice.From, Term: &notice.Term, Index: &r.applied.Index})
 }
 
 // GetSnapshotSource returns the node to fetch a snapshot from, or false if the

@@ -152,23 +152,14 @@ func (r *Replica) admitMessage(message *wire.Raft) bool {
 			message.Commit = 0
 		}
 	case raftpb.MsgApp:
-		if r.contradictsApplied(message) {
-			r.joining.hasDiverged = true
-			return false
-		}
 		if r.MayAnswer() && r.contradictsAcknowledgment(message) {
 			r.suspectDisk(message.Term, r.acknowledged.index)
 		}
+	case raftpb.MsgAppResp:
+		return r.MayAnswer() && r.verifyAcknowledgment(message)
 	default:
 	}
 	return r.MayAnswer()
-}
-
-// contradictsApplied reports whether message shows that the leader lacks the last applied
-// entry, which is possible only on a disk from before the group was re-formed.
-func (r *Replica) contradictsApplied(message *wire.Raft) bool {
-	return message.Term >= r.Term() &&
-		(message.Index == r.applied.Index && message.LogTerm != r.applied.Term || message.Index < r.applied.Index && message.LogTerm > r.applied.Term)
 }
 
 // contradictsAcknowledgment reports whether the entry before those of message is

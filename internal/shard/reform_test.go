@@ -297,3 +297,28 @@ func TestStartupCheckForgetsMembershipOfLostDisk(t *testing.T) {
 	c.start(third)
 	c.waitForVoters(c.standby, 4, 5, 6)
 }
+
+// The library acknowledges its commit index for any append that starts below it, without comparing the entries.
+func TestLearnerThatIsAheadOfRestoredSoleVoterIsRebuilt(t *testing.T) {
+	c := newCluster(t, 1)
+	voter, learner := c.getNode(4), c.getNode(5)
+	c.updateSite(c.standby, func(state *wire.SiteState) { state.Shards[0].Nodes = []uint32{4, 5} })
+	c.waitUntil("the learner has entries", 10*time.Second, func() bool {
+		group, _ := learner.log.GetGroup(0)
+		return group.LastIndex > 1
+	})
+	restore := c.saveDisk(voter)
+	c.advance(150 * time.Millisecond)
+	diverged, _ := learner.log.GetGroup(0)
+	// No later batch reveals that the logs differ.
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isBatch := message.(*wire.ChangeBatch)
+		return isBatch
+	}
+	restore(true)
+	c.start(voter)
+	c.waitUntil("the learner is promoted", 10*time.Second, func() bool { return len(voter.report.GetVoters()) == 2 })
+	if group, _ := learner.log.GetGroup(0); group.ReplicaID == diverged.ReplicaID {
+		t.Fatalf("replica %x is a voter, although the leader lacks entries that it has applied", group.ReplicaID)
+	}
+}

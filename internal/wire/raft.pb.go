@@ -24,18 +24,19 @@ const (
 // Raft carries one message of the Raft library. The library's own type has a
 // pointer per field and is several times slower to encode.
 type Raft struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	Type       uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
-	From       uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
-	To         uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
-	Term       uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
-	LogTerm    uint64                 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	Index      uint64                 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
-	Commit     uint64                 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
-	Reject     bool                   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
-	RejectHint uint64                 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
-	Context    []byte                 `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	Type  uint32                 `protobuf:"varint,2,opt,name=type,proto3" json:"type,omitempty"`
+	From  uint64                 `protobuf:"fixed64,3,opt,name=from,proto3" json:"from,omitempty"`
+	To    uint64                 `protobuf:"fixed64,4,opt,name=to,proto3" json:"to,omitempty"`
+	Term  uint64                 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
+	// An acknowledgment has the term of its last entry, unless that is the leader's.
+	LogTerm    uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	Index      uint64 `protobuf:"varint,7,opt,name=index,proto3" json:"index,omitempty"`
+	Commit     uint64 `protobuf:"varint,8,opt,name=commit,proto3" json:"commit,omitempty"`
+	Reject     bool   `protobuf:"varint,9,opt,name=reject,proto3" json:"reject,omitempty"`
+	RejectHint uint64 `protobuf:"varint,10,opt,name=reject_hint,json=rejectHint,proto3" json:"reject_hint,omitempty"`
+	Context    []byte `protobuf:"bytes,11,opt,name=context,proto3" json:"context,omitempty"`
 	// The first entry has the index that follows the index field.
 	Entries []*RaftEntry `protobuf:"bytes,12,rep,name=entries,proto3" json:"entries,omitempty"`
 	// A heartbeat says that the leader intends to hand over to its recipient.
