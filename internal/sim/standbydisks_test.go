@@ -25,18 +25,20 @@ type standbyBackups map[*machine][]*disk
 func (s *simulation) loseStandbyDisks(p *process) {
 	backups := standbyBackups{}
 	p.sleep(s.drawDuration(0, 2*time.Second))
-	s.faults.hasLostStandbyData, s.monitor.timelineOrder[0].wasUnprotected = true, true
+	if s.drawChance(0.25) {
+		// Some backups are of an earlier timeline.
+		s.saveStandbyDisks(backups)
+		for _, site := range []string{east, west} {
+			s.requireProcedure(p, s.drawMachine(site), pb.ProcedureKind_SWITCHOVER)
+			s.waitForRoles(p)
+		}
+	}
 	var otherKinds []faultKind
 	if s.drawChance(0.5) {
 		otherKinds = append(s.drawFaultKinds(transientFaultKinds), faultKind{"wall clock jump", (*simulation).jumpWallClock})
 	}
 	for range 4 + s.random.IntN(20) {
-		for _, m := range s.listMachines(west) {
-			if s.drawChance(0.5) {
-				m.logger.Info("saving the disk", "backup_index", len(backups[m]))
-				backups[m] = append(backups[m], m.disk.clone())
-			}
-		}
+		s.saveStandbyDisks(backups)
 		switch machines := s.drawStandbyMachines(); drawElement(s, "none", "none", "empty", "empty", "restore", "restore", "restore", "crash", "other") {
 		case "empty":
 			for _, m := range machines {
@@ -71,6 +73,15 @@ func (s *simulation) loseStandbyDisks(p *process) {
 		s.deferDiskLoss(loss)
 	}
 	p.sleep(time.Second)
+}
+
+func (s *simulation) saveStandbyDisks(backups standbyBackups) {
+	for _, m := range s.listMachines(west) {
+		if s.drawChance(0.5) {
+			m.logger.Info("saving the disk", "backup_index", len(backups[m]))
+			backups[m] = append(backups[m], m.disk.clone())
+		}
+	}
 }
 
 // drawStandbyMachines returns one machine, or a random subset that may be the whole site.
