@@ -73,7 +73,8 @@ func (a *Agent) maybeReformGroup() {
 	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
 }
 
-func isStandby(state *wire.SiteState) bool { return state.Mode.Role == wire.Role_ROLE_STANDBY }
+// isStandby includes a fenced standby, which has issued no epochs either.
+func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() }
 
 // maybeProposeAdoptedState brings a standby's group from an old disk up to the state that the
 // site's other nodes have. A primary's group must not do so: it lacks the epochs that were reserved since.

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/node"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // wipeDisks restarts machines with empty disks.
@@ -115,6 +116,20 @@ func TestBaseWithModeOfLostStateFollowsRestoredSite(t *testing.T) {
 		diskLoss{machine: machines[1], kind: diskLogLost}.replaceDisk()
 		restoreFirst()
 		machines[1].start()
+	})
+}
+
+// A standby is fenced while it follows a new timeline, which a restored one does without an operator.
+func TestFencedStandbyReformsItsControlGroup(t *testing.T) {
+	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+		machines := s.listMachines(west)
+		restoreAll := saveDisks(machines...)
+		s.switchOverAndBack(p)
+		restoreAll()
+		for machines[0].instance.node.Agent.GetState().Mode.Role != wire.Role_ROLE_FENCED_STANDBY {
+			p.sleep(time.Millisecond)
+		}
+		s.wipeDisks(machines[1:]...)
 	})
 }
 

@@ -28,10 +28,7 @@ func (s *simulation) loseStandbyDisks(p *process) {
 	if s.drawChance(0.25) {
 		// Some backups are of an earlier timeline.
 		s.saveStandbyDisks(backups)
-		for _, site := range []string{east, west} {
-			s.requireProcedure(p, s.drawMachine(site), pb.ProcedureKind_SWITCHOVER)
-			s.waitForRoles(p)
-		}
+		s.switchOverAndBack(p)
 	}
 	var otherKinds []faultKind
 	if s.drawChance(0.5) {
@@ -73,6 +70,13 @@ func (s *simulation) loseStandbyDisks(p *process) {
 		s.deferDiskLoss(loss)
 	}
 	p.sleep(time.Second)
+}
+
+func (s *simulation) switchOverAndBack(p *process) {
+	for _, site := range []string{east, west} {
+		s.requireProcedure(p, s.drawMachine(site), pb.ProcedureKind_SWITCHOVER)
+		s.waitForRoles(p)
+	}
 }
 
 func (s *simulation) saveStandbyDisks(backups standbyBackups) {
