@@ -62,11 +62,13 @@ func (r *Replica) queryMissingReplicas() {
 	}
 }
 
-// removeRivalLeader handles a node that has returned with the disk it had before
-// the group was re-formed. Its replica leads a group of its own, so it never asks to join.
+// removeRivalLeader handles a node that has returned with the disk it had before the group was
+// re-formed. Its replica leads a group of its own, so it never asks to join. Raft deposes
+// a rival whose group shares a member with this one, unless both lead in the same term.
 func (r *Replica) removeRivalLeader(report *wire.LogReport) {
-	if r.IsLeading() && report.IsLeader && report.Term < r.Term() && !r.isMember(report.From) &&
-		!slices.ContainsFunc(report.Applied.GetVoters(), r.isMember) {
+	isSeparate := !r.isMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), r.isMember)
+	outranks := r.IsLeading() && report.Term < r.Term() && isSeparate || r.isRaftLeader() && report.Term == r.Term() && report.From < r.id
+	if report.IsLeader && outranks {
 		r.orderRebuild(report.From)
 	}
 }

@@ -10,6 +10,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
+func isJoinRequest(_ *testNode, message wire.Message) bool {
+	_, matches := message.(*wire.JoinRequest)
+	return matches
+}
+
 // The replica has the ID of a current voter, and has applied entries that the re-formed group lacks.
 func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
 	c := newCluster(t, 1)
@@ -239,8 +244,7 @@ func TestVotersOfReformedGroupElectNoRivalLeader(t *testing.T) {
 		if _, isReport := message.(*wire.ShardReports); isReport && from.site == c.standby {
 			leaders[from.id] = true
 		}
-		_, isJoinRequest := message.(*wire.JoinRequest)
-		return isJoinRequest
+		return isJoinRequest(from, message)
 	}
 	c.advance(10 * time.Second)
 	if len(leaders) != 1 {
@@ -284,10 +288,7 @@ func TestStartupCheckForgetsMembershipOfLostDisk(t *testing.T) {
 	c.waitForVoters(c.standby, 4, 5, 6)
 	c.crash(third)
 	restoreWaiting(true)
-	c.drops = func(_ *testNode, message wire.Message) bool {
-		_, isJoinRequest := message.(*wire.JoinRequest)
-		return isJoinRequest
-	}
+	c.drops = isJoinRequest
 	c.start(waiting)
 	c.advance(100 * time.Millisecond)
 	restoreSource(false)
@@ -321,4 +322,32 @@ func TestLearnerThatIsAheadOfRestoredSoleVoterIsRebuilt(t *testing.T) {
 	if group, _ := learner.log.GetGroup(0); group.ReplicaID == diverged.ReplicaID {
 		t.Fatalf("replica %x is a voter, although the leader lacks entries that it has applied", group.ReplicaID)
 	}
+}
+
+// The old voters learn the term of the re-formed group from its only voter, and both groups elect a leader in the next.
+func TestOneOfTwoLeadersInOneTermIsRebuilt(t *testing.T) {
+	c := newCluster(t, 3)
+	sole, second, third := c.getNode(4), c.getNode(5), c.getNode(6)
+	restoreSecond, restoreThird := c.saveDisk(second), c.saveDisk(third)
+	c.drops = isJoinRequest
+	for _, n := range []*testNode{second, third} {
+		c.wipe(n)
+		c.start(n)
+	}
+	c.advance(5 * time.Second)
+	c.waitForVoters(c.standby, 4)
+	c.crash(sole)
+	restoreSecond(false)
+	restoreThird(false)
+	c.start(second)
+	c.start(third)
+	// No later handover ends the term.
+	c.advance(5 * time.Second)
+	c.start(sole)
+	c.advance(2 * time.Second)
+	c.drops = nil
+	c.advance(5 * time.Second)
+	c.waitForVoters(c.standby, 4, 5, 6)
+	c.writeRows(0, 10)
+	c.requireEqualReplicas(10, 1, 4, 5, 6)
 }
