@@ -136,6 +136,20 @@ cut. A script confirmed it (`TestLossWindowCoversCutThatWasLostWithDisks`). The 
 The script's first two versions promoted too late or told a restarted node the cut by a message in flight, and the promotion was rightly refused.
 The final one passes on 25 deployments, and fails on 15 of them without the refill's time.
 
+## The loss window after a restore
+
+The review found a third way to a window that ends too early. The whole standby went back to a copy of its disks while the primary
+died, and reported the old cut plus the lag limit. A commit that was acknowledged 7 s after that end was lost.
+
+| Option | Verdict |
+|---|---|
+| No end if a control replica's disk is known to be a copy | It needs a durable mark that outlasts the startup check, from every node, and misses the rollback that no node can detect. Not built. |
+| No end after any restart, until the primary has been heard | A power loss of both sites would lose the bound. Not built. |
+| **Count the lag limit from the control leader's election, if that is later than the cut** | Chosen. Every cut that the site has forgotten was confirmed by an earlier leader. It needs no state and no detection. |
+
+The price is a longer window than necessary if the standby elects a leader during the outage. A standby clock that is behind gives the old end.
+`TestLossWindowCoversCutThatWasLostByRestore` fails without the rule.
+
 ## Forced promotion
 
 Stopping the streams at once gives the fastest promotion. Waiting 400 ms for a live primary to fence and ship

@@ -72,3 +72,10 @@ Reading the API's caveats for similar holes found these.
 
 Two remain. A caller that asks for a bound read and then removes the binding from its read point cannot be recognized. And a lost
 commit whose ID has the 48 bits that mark the reconciliation log's own transactions gets no entry.
+
+## What the review added
+
+- The first fix expired an old timeline's ID only for a request that named no timeline. One that named the new timeline committed
+  again, and `reconcile apply` then added the lost copy. An ID now expires with its timeline in every case.
+- The rule that a commit below the vote aborts had been removed as unreachable. A repeat after `node recover` reaches it, so it is back.
+- "The standby has no cut" did not prove that it is empty: an unfinished first copy has rows and no cut. The beacon now says so itself.

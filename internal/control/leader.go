@@ -152,10 +152,10 @@ func (l *leader) observe() failover.Observation {
 		Shards: l.shards, Redundancy: l.redundancy, Cut: kv.Timestamp(l.progress.Cut),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
-		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()),
-		Lag:                l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
-		ProcedureTime: now - l.procedureSeenAt,
-		NextEpoch:     l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
+		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.beacon.GetEmpty(),
+		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
+		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
+		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),
 	}
 }

@@ -155,6 +155,7 @@ func (l *leader) maybeSendBeacon() {
 			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
 		}
 		beacon.UnreadyGroupCount = uint32(max(l.shards.PendingCount+l.redundancy.DeficientGroupCount, len(l.shards.Leaderless)))
+		beacon.Empty = l.shards.PendingCount == 0 && !l.shards.HasData
 	} else {
 		beacon.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark}
 	}

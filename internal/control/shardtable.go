@@ -79,6 +79,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		}
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
+		shards.HasData = shards.HasData || entry.CompleteTimestamp != 0 || entry.LastCommitTimestamp != 0
 		shards.LostBatchCount += int(entry.LostBatchCount)
 		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
 		if entry.Refill == wire.Refill_REFILL_FETCHING {

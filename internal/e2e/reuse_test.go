@@ -157,6 +157,15 @@ func TestReusedTransactionIDAcrossForcedFailover(t *testing.T) {
 		}
 		return status.Code(err) == codes.OutOfRange, err.Error()
 	})
+	begin, err := west.Begin(t.Context(), &pb.BeginRequest{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	onNewTimeline := first.CloneVT()
+	onNewTimeline.ReadPoint = &pb.ReadPoint{Timeline: begin.ReadPoint.Timeline}
+	if _, err := west.Commit(t.Context(), onNewTimeline); status.Code(err) != codes.OutOfRange {
+		t.Fatalf("the repeat of a lost request on the new timeline returned %v, expected the code OutOfRange", err)
+	}
 
 	c.run("local", "link", "--heal")
 	c.waitForOutput("", "rejoin")

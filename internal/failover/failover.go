@@ -17,7 +17,7 @@
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires.
 //   - A primary that learns of a descendant or sibling timeline fences itself.
 //   - A newly initialized primary serves nothing until its standby has reported
-//     that it has no cut, or an operator has suspended the standby.
+//     that it is empty, or an operator has suspended the standby.
 package failover
 
 import (
@@ -58,6 +58,8 @@ type Shards struct {
 	// has. A standby shard with a stale base counts as zero.
 	Complete     kv.Timestamp
 	SlowestShard kv.ShardID
+	// HasData means that some shard has a resolved or received timestamp, or a commit.
+	HasData bool
 	// Applied is a standby's lowest applied timestamp.
 	Applied kv.Timestamp
 	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
@@ -95,6 +97,8 @@ type Observation struct {
 	LinkSilence   time.Duration
 	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
 	RemoteUnreadyCount int
+	// IsStandbyEmpty means that no shard of the standby has received anything.
+	IsStandbyEmpty bool
 	// MayWait means that the request being started is repeated after a TransientError.
 	MayWait bool
 	// Lag is a lower bound on the standby's lag. IsLagMeasured means that it is also an estimate.
@@ -103,6 +107,8 @@ type Observation struct {
 	LagLimit      time.Duration
 	// ProcedureTime is how long this leader has seen the current site procedure.
 	ProcedureTime time.Duration
+	// LeadershipTime is how long this leader has led.
+	LeadershipTime time.Duration
 	// NextEpoch is above every epoch that this site has issued, or zero if unknown.
 	NextEpoch kv.Epoch
 	// EpochCeiling is the highest epoch that either site is known to have reserved.

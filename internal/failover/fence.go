@@ -58,7 +58,7 @@ func (t *transition) reactToStandby() {
 	case t.NextEpoch != 0 && t.Cut.Epoch() >= t.NextEpoch, t.state.IsAwaitingStandby() && t.Cut != 0:
 		// The standby holds epochs that this site never used: it has lost its disks.
 		t.supersede(wire.Fence_SUPERSEDED)
-	case t.state.IsAwaitingStandby() && fence == nil && t.Remote.GetRole() == wire.Role_ROLE_STANDBY:
+	case t.state.IsAwaitingStandby() && fence == nil && t.Remote.GetRole() == wire.Role_ROLE_STANDBY && t.IsStandbyEmpty:
 		t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
 	}
 }

@@ -69,7 +69,7 @@ func (s *testSite) observe() Observation {
 		observation.Shards = Shards{PendingCount: 1}
 	}
 	if s.silence < LinkTimeout {
-		observation.Remote = s.remote
+		observation.Remote, observation.IsStandbyEmpty = s.remote, s.other.complete == 0 && s.other.lastCommit == 0
 	}
 	return observation
 }

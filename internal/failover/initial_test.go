@@ -27,6 +27,15 @@ func TestNewPrimaryAwaitsEmptyStandby(t *testing.T) {
 	east.requireLimit(wire.LimitState_LIMIT_ENFORCED)
 }
 
+func TestNewPrimaryRejectsStandbyWithPartialCopy(t *testing.T) {
+	east, west := newUnconnectedSites(t)
+	east.initialize()
+	west.lastCommit = 1
+	east.setLinkCut(false)
+	east.runBoth(time.Second)
+	east.requireLimit(wire.LimitState_LIMIT_AWAITING_STANDBY)
+}
+
 func TestSuspensionEndsWaitForStandby(t *testing.T) {
 	east, _ := newUnconnectedSites(t)
 	east.initialize()

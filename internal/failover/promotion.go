@@ -172,7 +172,9 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
 	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0:
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
-		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, t.Shards.CompleteWallTime).Add(t.LagLimit).UnixMilli()+1
+		// If the site's disks have been rolled back, it can be above Complete too, but it precedes this leader.
+		cutWallTime := max(t.Shards.CompleteWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
+		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.LagLimit).UnixMilli()+1
 	}
 	return window
 }

@@ -57,7 +57,7 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 		g.finishCall(call, nil)
 	case running != nil:
 		running.addWaiter(call)
-	case commit.hasID && g.isIDExpired(t.id, call.readPoint):
+	case commit.hasID && g.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
 		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
@@ -67,10 +67,10 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	}
 }
 
-// isIDExpired reports whether id is too old for a first prepare. A request that names no
-// timeline expires with that of its ID: later ones lack its refusals and its lost commit.
-func (g *Gateway) isIDExpired(id kv.TxnID, point *pb.ReadPoint) bool {
-	return id.Epoch() < g.epochs.expired || point.GetTimeline() == 0 && uint64(id.Epoch()) <= g.site.EpochFloor
+// isIDExpired reports whether id is too old for a first prepare. An ID expires with its
+// timeline, whichever one the request names: later ones lack its refusals and its lost commit.
+func (g *Gateway) isIDExpired(id kv.TxnID) bool {
+	return id.Epoch() < g.epochs.expired || uint64(id.Epoch()) <= g.site.EpochFloor
 }
 
 // prepare sends the prepares if the commit is admitted. It first waits for every

@@ -37,6 +37,11 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 			t.isUnresolvable = true
 		}
 	case t != nil && t.vote != 0 && t.isCrossShard():
+		if commitTimestamp < t.vote {
+			// Only the repeat of a request whose commit `node recover` has dropped here gets a commit
+			// below the vote. It would change what has been read, shipped or checkpointed.
+			commitTimestamp = 0
+		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)

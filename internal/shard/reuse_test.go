@@ -59,6 +59,14 @@ func TestDecisionForOtherRequestLeavesPrepareUndecided(t *testing.T) {
 	}
 }
 
+func TestCommitBelowVoteAborts(t *testing.T) {
+	c := newCluster(t, 1)
+	prepare := c.newCrossShardPrepare(newPut("key", "1"))
+	c.decide(prepare, c.requireVote(c.requestVote(prepare), prepared, noFailure)-1)
+	c.requireVote(c.requestVote(newQuery(prepare)), aborted, noFailure)
+	c.requireValue("key", "")
+}
+
 func TestOtherRequestDoesNotGetVoteInProgress(t *testing.T) {
 	c := newCluster(t, 1)
 	first, second := c.newPreparesWithOneID()

@@ -120,3 +120,33 @@ func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
 		s.promoteWithoutLink(p)
 	})
 }
+
+func TestLossWindowCoversCutThatWasLostByRestore(t *testing.T) {
+	for _, kind := range []string{diskRestored, diskRolledBack} {
+		runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
+			p.sleep(time.Second)
+			var losses []diskLoss
+			for _, m := range s.listMachines(west) {
+				losses = append(losses, diskLoss{m, kind, m.disk.clone()})
+			}
+			p.sleep(s.scenario.deployment.LagLimit.Duration + 2*time.Second)
+			c := &client{sim: s, process: p, primarySite: east, knowsMembers: true}
+			for !c.commit(&pb.CommitRequest{Mutations: []*pb.Mutation{newPut(formatKey(paddingPrefix, 0), nil)}}) {
+				p.sleep(pollInterval)
+			}
+			defer s.dropMessages(isBetweenSites)()
+			// The primary may have checkpointed the commits that the standby has confirmed and now loses.
+			s.monitor.timelineOrder[0].wasUnprotected = true
+			for _, loss := range losses {
+				loss.replaceDisk()
+			}
+			// A message that is still in flight would tell the restarted nodes the cut.
+			p.sleep(time.Second)
+			for _, loss := range losses {
+				loss.machine.start()
+			}
+			p.sleep(3 * time.Second)
+			s.promoteWithoutLink(p)
+		})
+	}
+}

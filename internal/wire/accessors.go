@@ -50,8 +50,8 @@ func (state *SiteState) IsAwaitingStandby() bool {
 }
 
 // AwaitingStandbyReason explains why such a primary serves nothing.
-const AwaitingStandbyReason = "the site is newly initialized and has not heard from its standby, which may hold an earlier primary's commits; " +
-	"start the standby or, if the deployment is new, run `plimsoll standby suspend`"
+const AwaitingStandbyReason = "the site is newly initialized and has not heard from its standby that it holds no earlier primary's commits; " +
+	"start all of the standby's nodes or, if the deployment is new, run `plimsoll standby suspend`"
 
 // ListLocalNodes returns the members of the state's own site.
 func (state *SiteState) ListLocalNodes() []kv.NodeID { return state.listNodes(true) }

@@ -589,6 +589,8 @@ type Beacon struct {
 	UnreadyGroupCount uint32 `protobuf:"varint,6,opt,name=unready_group_count,json=unreadyGroupCount,proto3" json:"unready_group_count,omitempty"`
 	// The sender has heard nothing from the receiver's site for the link's timeout.
 	LinkSilent bool `protobuf:"varint,7,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
+	// From a standby: every shard has reported, and none has received anything.
+	Empty bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
 	// All nodes of the sender's site are idle.
 	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -677,6 +679,13 @@ func (x *Beacon) GetUnreadyGroupCount() uint32 {
 func (x *Beacon) GetLinkSilent() bool {
 	if x != nil {
 		return x.LinkSilent
+	}
+	return false
+}
+
+func (x *Beacon) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
 	}
 	return false
 }
@@ -1280,7 +1289,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x81\x03\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x97\x03\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -1291,7 +1300,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
 	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
-	"linkSilent\x12\x12\n" +
+	"linkSilent\x12\x14\n" +
+	"\x05empty\x18\b \x01(\bR\x05empty\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xad\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +

@@ -177,6 +177,7 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.Details = m.Details.CloneVT()
 	r.UnreadyGroupCount = m.UnreadyGroupCount
 	r.LinkSilent = m.LinkSilent
+	r.Empty = m.Empty
 	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -880,6 +881,16 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.Empty {
+		i--
+		if m.Empty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.LinkSilent {
 		i--
@@ -1650,6 +1661,9 @@ func (m *Beacon) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnreadyGroupCount))
 	}
 	if m.LinkSilent {
+		n += 2
+	}
+	if m.Empty {
 		n += 2
 	}
 	if m.KnownSummaryVersion != 0 {
@@ -3181,6 +3195,26 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Empty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Empty = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
@@ -5678,6 +5712,26 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Empty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Empty = bool(v != 0)
 		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownSummaryVersion", wireType)
