@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -56,7 +57,8 @@ type Error struct {
 	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
 	keepsLocks bool
 	// lockPriority keeps the position of a retry in a full lock queue.
-	lockPriority uint64
+	lockPriority  uint64
+	minRetryDelay time.Duration
 }
 
 func (e *Error) Error() string {

@@ -17,9 +17,9 @@ const (
 	escalationConflictCount = 2
 	maxContendedKeyCount    = 16
 
-	// lateLockRetryTimeout ends the retries of a lock queue that is too long for the caller's deadline.
-	// They can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
-	lateLockRetryTimeout = 100 * time.Millisecond
+	// lateLockRetryDelay precedes the only retry of a lock queue that is too long for the caller's deadline.
+	// That can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
+	lateLockRetryDelay = 100 * time.Millisecond
 )
 
 // advisoryLocks tracks the GetForUpdate locks of an Update.

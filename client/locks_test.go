@@ -98,4 +98,10 @@ func TestFullLockQueueIsRetriedWithItsPriorityUnlessDeadlineIsNear(t *testing.T)
 	defer cancel()
 	err := requireErrorKind(t, lockKey(ctx, "overloaded"), ErrThrottled)
 	requireEqual(t, "the error matches context.DeadlineExceeded", errors.Is(err, context.DeadlineExceeded), false)
+	requests := cluster.listRequests(func(request *pb.Request) bool {
+		return isLockingGet(request) && string(request.Get.Keys[0]) == "overloaded"
+	})
+	if len(requests) > 2 {
+		t.Fatalf("the client sent %d requests, expected at most 2", len(requests))
+	}
 }

@@ -120,8 +120,10 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			return nil, failure
 		}
 		if failure.isLockQueueFull() && request.Get != nil {
-			if computeMaxLockWait(ctx) < kv.MaxLockWait && time.Since(lockStart) > lateLockRetryTimeout {
-				return nil, failure
+			if maxWait := computeMaxLockWait(ctx); maxWait < kv.MaxLockWait {
+				if failure.minRetryDelay = min(lateLockRetryDelay, maxWait); time.Since(lockStart) >= failure.minRetryDelay {
+					return nil, failure
+				}
 			}
 			request.Get.LockPriority = failure.lockPriority
 		}

@@ -66,7 +66,7 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 			return failure
 		}
 	}
-	mayRetry := sleep(ctx, delay) && (!r.hasToken || r.acquireToken(ctx))
+	mayRetry := sleep(ctx, max(delay, failure.minRetryDelay)) && (!r.hasToken || r.acquireToken(ctx))
 	if ctx.Err() == nil && r.client.pool.ctx.Err() != nil {
 		return newClientClosedError()
 	}
