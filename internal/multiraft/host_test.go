@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 )
 
 func TestCommitNeedsDurableMajority(t *testing.T) {
@@ -95,4 +96,23 @@ func TestRestoredDiskDoesNotVoteUntilAllVotersAnswer(t *testing.T) {
 	g.heal()
 	g.advance(5 * settleTime)
 	g.requireApplied(nodeIDs, "a")
+}
+
+// A node that is leaving its site creates no new replica, so nothing else replaces its report.
+func TestReportOfLostReplicaDoesNotPreventElection(t *testing.T) {
+	g := startGroup(t)
+	leader := g.nodes[1]
+	leader.isIsolated = true
+	g.propose(1, "lost")
+	g.startNode(2, g.nodes[2].log)
+	report := leader.replica.buildLogReport()
+	report.Nonce = g.nodes[2].replica.check.nonce
+	g.nodes[2].Receive(1, report)
+
+	leader.CloseReplica(leader.replica)
+	leader.Host, leader.isIsolated = NewHost(leader.env, memlog.New(), 1), false
+	g.advance(5 * settleTime)
+	if !g.nodes[2].replica.IsLeading() && !g.nodes[3].replica.IsLeading() {
+		t.Fatal("the nodes 2 and 3 elected no leader after node 1 had lost its log")
+	}
 }

@@ -261,6 +261,10 @@ func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 	if !slices.Contains(check.answeredNodes, from) {
 		check.answeredNodes = append(check.answeredNodes, from)
 	}
+	if !check.isSuspect {
+		// A replica that its node has lost or replaced can neither lead nor be caught up with.
+		check.reports = slices.DeleteFunc(check.reports, func(old logReport) bool { return old.from != report.From && NodeOfReplica(old.from) == from })
+	}
 	// Terms come first, because a re-formed group may have a shorter log.
 	hasNewerMembership := getLogEnd(check.membership).isBefore(getLogEnd(report.Applied))
 	showsOtherVoters := hasNewerMembership && !r.isSoleVoter(report.Applied)
@@ -271,12 +275,6 @@ func (r *Replica) receiveLogReport(from kv.NodeID, report *wire.LogReport) {
 		}
 		r.maybeAcceptReports()
 		return
-	}
-	if !check.isSuspect {
-		// A replica that its node has replaced can neither lead nor be caught up with.
-		check.reports = slices.DeleteFunc(check.reports, func(old logReport) bool {
-			return old.from != report.From && NodeOfReplica(old.from) == NodeOfReplica(report.From)
-		})
 	}
 	end := logEnd{report.LastTerm, report.LastIndex}
 	if i := slices.IndexFunc(check.reports, func(old logReport) bool { return old.from == report.From }); i >= 0 {
