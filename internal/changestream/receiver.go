@@ -1,6 +1,7 @@
 package changestream
 
 import (
+	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
@@ -24,8 +25,9 @@ const (
 	// restartTimeout is the silence after which the batches in flight are taken
 	// as lost. It is long, because on a slow link they are only late.
 	restartTimeout = 2 * time.Second
-	// minRestartInterval lets the batches of the previous stream drain.
-	minRestartInterval = 300 * time.Millisecond
+	// gapTimeout is how long a missing batch may be late. A stream that moves to another
+	// connection overtakes its own batches, and a restart would send its whole window again.
+	gapTimeout = 300 * time.Millisecond
 )
 
 // Receiver is the standby's end of a stream, within one timeline.
@@ -39,6 +41,12 @@ type Receiver struct {
 	isTruncated bool
 	source      kv.NodeID
 	streamID    uint64
+
+	// early holds the batches that arrived before their predecessors, up to about one window.
+	early      []*wire.ChangeBatch
+	earlyBytes int
+	// gapSince is when the wait for the next batch began, if early is not empty.
+	gapSince time.Duration
 
 	refillTimestamp kv.Timestamp
 
@@ -54,20 +62,50 @@ func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.T
 	return r
 }
 
-func (r *Receiver) restart() { r.streamID, r.lastRestart, r.nextAck = r.env.Random(), r.env.Now(), 0 }
+func (r *Receiver) restart() {
+	r.streamID, r.lastRestart, r.nextAck = r.env.Random(), r.env.Now(), 0
+	r.early, r.earlyBytes = nil, 0
+}
 
-// Accept reports whether batch continues the stream. If so, the caller must append it to the log.
-func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) bool {
+// Accept returns the batches that continue the stream once batch has arrived, in order.
+// The caller must append them to the log.
+func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*wire.ChangeBatch) {
 	if batch.Timeline != r.timeline {
-		return false
+		return nil
 	}
 	r.source, r.lastBatch = from, r.env.Now()
-	if kv.Timestamp(batch.After) > r.accepted {
-		if r.env.Now()-r.lastRestart >= minRestartInterval {
-			r.restart()
-		}
-		return false
+	if !r.hasPredecessor(batch) {
+		r.holdBatch(batch)
+		return nil
 	}
+	for {
+		if r.advance(batch) {
+			accepted, r.gapSince = append(accepted, batch), r.env.Now()
+		}
+		index := slices.IndexFunc(r.early, r.hasPredecessor)
+		if index < 0 {
+			return accepted
+		}
+		batch = r.early[index]
+		r.early, r.earlyBytes = slices.Delete(r.early, index, index+1), r.earlyBytes-batch.SizeVT()
+	}
+}
+
+func (r *Receiver) hasPredecessor(batch *wire.ChangeBatch) bool {
+	return kv.Timestamp(batch.After) <= r.accepted
+}
+
+func (r *Receiver) holdBatch(batch *wire.ChangeBatch) {
+	if len(r.early) == 0 {
+		r.gapSince = r.env.Now()
+	}
+	if r.earlyBytes < maxWindowBytes {
+		r.early, r.earlyBytes = append(r.early, batch), r.earlyBytes+batch.SizeVT()
+	}
+}
+
+// advance reports whether batch, which has its predecessor, extends the stream.
+func (r *Receiver) advance(batch *wire.ChangeBatch) bool {
 	if batch.Truncated && kv.Timestamp(batch.After) == r.accepted {
 		r.isTruncated = true
 	}
@@ -94,7 +132,7 @@ func (r *Receiver) GetSource() kv.NodeID { return r.source }
 // log. freeBytes is what remains of the backlog's budget.
 func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
 	now := r.env.Now()
-	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout {
+	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
 		r.restart()
 	}
 	if isSiteIdle {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
@@ -129,15 +130,38 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 			}
 			for _, batch := range actortest.Take[*wire.ChangeBatch](s.env) {
 				// An accepted batch may overlap the previous one.
-				if previousEnd := s.receiver.GetAccepted(); s.receiver.Accept(primaryNode, batch.Message) {
+				previousEnd := s.receiver.GetAccepted()
+				for _, accepted := range s.receiver.Accept(primaryNode, batch.Message) {
 					isOld := func(commit kv.Commit) bool { return commit.Timestamp <= previousEnd }
-					logged = append(logged, slices.DeleteFunc(decodeCommits(t, batch.Message), isOld)...)
+					logged = append(logged, slices.DeleteFunc(decodeCommits(t, accepted), isOld)...)
+					previousEnd = kv.Timestamp(accepted.UpTo)
 				}
 			}
 		}
 		if !slices.EqualFunc(logged, s.source.commits, func(left, right kv.Commit) bool { return left.ID == right.ID }) {
 			t.Errorf("seed %d: logged %d commits, expected the source's %d in order", seed, len(logged), len(s.source.commits))
 		}
+	}
+}
+
+func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
+	s := newStream(1)
+	deliverBatch := func(after uint64) []*wire.ChangeBatch {
+		return s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline, After: after, UpTo: after + 1})
+	}
+	getStreamIDAfter := func(duration time.Duration) uint64 {
+		s.env.Clock += duration
+		s.receiver.Tick(s.receiver.GetAccepted(), maxWindowBytes, []kv.NodeID{primaryNode}, false)
+		return actortest.Take[*wire.StreamAck](s.env)[0].Message.StreamId
+	}
+	streamID := getStreamIDAfter(time.Second)
+	deliverBatch(2)
+	deliverBatch(1)
+	if getStreamIDAfter(gapTimeout/2) != streamID || len(deliverBatch(0)) != 3 || getStreamIDAfter(gapTimeout) != streamID {
+		t.Fatalf("batches in reverse order were accepted up to %d, expected 3 and no restart", s.receiver.GetAccepted())
+	}
+	if deliverBatch(4); getStreamIDAfter(gapTimeout) == streamID {
+		t.Error("the stream did not restart after a gap of gapTimeout")
 	}
 }
 
@@ -193,7 +217,7 @@ func TestTruncationIsReportedDespiteClosedWindow(t *testing.T) {
 	s.sender.ReceiveAck(standbyNode, newAck(0, 0))
 	report := s.requireBatchEnds(t, 0, 0)[1]
 	s.requireBatchEnds(t)
-	if s.receiver.Accept(primaryNode, report) || !s.receiver.IsTruncated() {
+	if s.receiver.Accept(primaryNode, report) != nil || !s.receiver.IsTruncated() {
 		t.Errorf("expected the receiver to take %v as a truncation and not as a batch", report)
 	}
 }
@@ -205,7 +229,7 @@ func TestBothEndsIgnoreOtherTimeline(t *testing.T) {
 	ack.Timeline++
 	s.sender.ReceiveAck(standbyNode, ack)
 	s.requireBatchEnds(t)
-	if s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline + 1, UpTo: 1}) {
+	if s.receiver.Accept(primaryNode, &wire.ChangeBatch{Timeline: testTimeline + 1, UpTo: 1}) != nil {
 		t.Error("the receiver accepted a batch of another timeline")
 	}
 }
@@ -228,7 +252,7 @@ func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
 	s.source.resolveNext(1, 10)
 	s.receiver.Tick(0, 0, []kv.NodeID{primaryNode}, false)
 	s.sender.ReceiveAck(standbyNode, actortest.Take[*wire.StreamAck](s.env)[0].Message)
-	if batch := s.requireBatchEnds(t, 0)[0]; s.receiver.Accept(primaryNode, batch) || s.receiver.GetSource() != primaryNode {
+	if batch := s.requireBatchEnds(t, 0)[0]; s.receiver.Accept(primaryNode, batch) != nil || s.receiver.GetSource() != primaryNode {
 		t.Errorf("after the batch {%v} the source is node %d, expected node %d and nothing to log", batch, s.receiver.GetSource(), primaryNode)
 	}
 }

@@ -114,8 +114,10 @@ func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
 	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || l.replica.isInstallingRefill() {
 		return
 	}
-	if l.receiver.Accept(from, batch) && !l.replica.state.IsStale() {
-		l.appendRecords().AddChangeBatch(batch)
+	for _, accepted := range l.receiver.Accept(from, batch) {
+		if !l.replica.state.IsStale() {
+			l.appendRecords().AddChangeBatch(accepted)
+		}
 	}
 }
 
