@@ -99,7 +99,7 @@ Its cost was measured with the drills at 1,000 transactions a second and 64 shar
 ### Wrong guesses
 
 - Every restored voter skipped terms at first, even beside a working leader. The election timeout doubled per term since the last
-  leader, so one restored disk left a primary's groups without leaders for 3 s, and broke P3 in 4 of 1,900 seeds. The timeout now counts changes of the term.
+  leader, so one restored disk left a primary's groups without leaders for 3 s, and broke P3. The timeout now counts changes of the term.
 - The second pair of leaders in one term had been predicted, and judged too rare to matter. It took a reviewer 400 seeds.
 - A leader whose term was one below the minimum never stepped down, because the library ignored the message that should depose it.
 
@@ -113,7 +113,7 @@ Seeds play out differently after every change to the code or the script.
 | Before | Plus undeclared ones, and an old disk for the new primary | 1-400 | 1: the primary became a standby |
 | Before | Aimed at repair steps; declared restores, and that disk | 1-700 | 16: 11 on the new primary, 5 stalls |
 | Promotion terms, the new survey, the Mode's version | Plus undeclared ones | 1-400 | 1: a repeated term |
-| Skipped terms | The same | 1-1,900 | 5: 4 from the election timeout, 1 Mode of a lost state |
+| Skipped terms | The same | 1-1,900 | 5: 4 of P3, of which 2 were traced to the election timeout; 1 Mode of a lost state |
 | That timeout | The same | 1-1,200 | 2: two leaders, an unfinished check |
 | Those and the Mode | The same | 1,201-3,700 | 3: 1 diverged learner; 2 in the script, which read the first timeline too early |
 | The same | Earlier timelines in every seed | 1-300 | 1: a switchover before the first cut |
