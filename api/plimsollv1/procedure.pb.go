@@ -40,21 +40,24 @@ const (
 	ProcedureKind_ADD_NODES         ProcedureKind = 7
 	ProcedureKind_REMOVE_NODES      ProcedureKind = 8
 	ProcedureKind_SET_REPLICA_COUNT ProcedureKind = 9
+	// On the primary: raise the deployment version to the highest that all nodes support.
+	ProcedureKind_FINALIZE_UPGRADE ProcedureKind = 10
 )
 
 // Enum value maps for ProcedureKind.
 var (
 	ProcedureKind_name = map[int32]string{
-		0: "PROCEDURE_KIND_UNSPECIFIED",
-		1: "SUSPEND_STANDBY",
-		2: "RESUME_STANDBY",
-		3: "ATTACH_STANDBY",
-		4: "SWITCHOVER",
-		5: "PROMOTE",
-		6: "REJOIN",
-		7: "ADD_NODES",
-		8: "REMOVE_NODES",
-		9: "SET_REPLICA_COUNT",
+		0:  "PROCEDURE_KIND_UNSPECIFIED",
+		1:  "SUSPEND_STANDBY",
+		2:  "RESUME_STANDBY",
+		3:  "ATTACH_STANDBY",
+		4:  "SWITCHOVER",
+		5:  "PROMOTE",
+		6:  "REJOIN",
+		7:  "ADD_NODES",
+		8:  "REMOVE_NODES",
+		9:  "SET_REPLICA_COUNT",
+		10: "FINALIZE_UPGRADE",
 	}
 	ProcedureKind_value = map[string]int32{
 		"PROCEDURE_KIND_UNSPECIFIED": 0,
@@ -67,6 +70,7 @@ var (
 		"ADD_NODES":                  7,
 		"REMOVE_NODES":               8,
 		"SET_REPLICA_COUNT":          9,
+		"FINALIZE_UPGRADE":           10,
 	}
 )
 
@@ -607,7 +611,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\xcd\x01\n" +
+	"OPEN_ENDED\x10\x04*\xe3\x01\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -620,7 +624,9 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x06REJOIN\x10\x06\x12\r\n" +
 	"\tADD_NODES\x10\a\x12\x10\n" +
 	"\fREMOVE_NODES\x10\b\x12\x15\n" +
-	"\x11SET_REPLICA_COUNT\x10\tB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x11SET_REPLICA_COUNT\x10\t\x12\x14\n" +
+	"\x10FINALIZE_UPGRADE\x10\n" +
+	"B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_procedure_proto_rawDescOnce sync.Once

@@ -22,6 +22,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -33,6 +34,8 @@ type Config struct {
 	InitialState *wire.SiteState
 	// LagLimit is the deployment's limit on standby lag.
 	LagLimit time.Duration
+	// BinaryVersion is the highest deployment version that the node announces. Zero means version.Latest.
+	BinaryVersion version.Deployment
 	// GetCounters, which may be nil, returns the node's counters for the status.
 	GetCounters func() Counters
 }
@@ -45,7 +48,9 @@ type Agent struct {
 	env    actor.Env
 	log    wal.Log
 	config Config
-	host   *multiraft.Host
+	// settings is what the node announces about itself.
+	settings *wire.NodeSettings
+	host     *multiraft.Host
 	// group is nil on a node without a replica of the control group.
 	group *group
 	// leader is nil unless group is leading.
@@ -81,7 +86,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{env: env, log: log, config: config, host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
+	a := &Agent{env: env, log: log, config: config, settings: newNodeSettings(config), host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
 	if known != nil {
 		a.state, a.hasState = known.State, true
 	}

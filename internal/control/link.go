@@ -26,8 +26,10 @@ const (
 // it, so that a new leader starts with it.
 type link struct {
 	// beacon and details are nil before the first ones arrive.
-	beacon       *wire.Beacon
-	details      *wire.BeaconDetails
+	beacon  *wire.Beacon
+	details *wire.BeaconDetails
+	// settings has the live nodes in the last details that listed the members.
+	settings     []*wire.NodeSettings
 	heardAt      time.Duration
 	epochCeiling uint64
 	// olderSince is when the current run of older summaries began, or zero.
@@ -100,6 +102,9 @@ func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duratio
 	k.beacon, k.heardAt, k.olderSince, k.isReset = beacon, now, 0, beacon.Summary.Version < knownVersion
 	if beacon.Details != nil {
 		k.details = beacon.Details
+	}
+	if len(beacon.Details.GetMembers()) > 0 {
+		k.settings = extractSettings(beacon.Details)
 	}
 }
 
@@ -186,6 +191,7 @@ func (l *leader) takeBeaconDetails() *wire.BeaconDetails {
 	details := &wire.BeaconDetails{Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
 		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+membersInterval, l.state.Version
+		details.Settings = l.listLocalSettings()
 	}
 	return details
 }

@@ -81,7 +81,7 @@ func (a *Agent) maybeConfirmState() {
 // the same request with every heartbeat, but node may have joined since this node's state.
 func (a *Agent) requestState(node kv.NodeID, version uint64) {
 	if version > a.getStateVersion() {
-		a.env.Send(node, &wire.Heartbeat{StateVersion: a.getStateVersion()})
+		a.env.Send(node, &wire.Heartbeat{StateVersion: a.getStateVersion(), Settings: a.settings})
 	}
 }
 

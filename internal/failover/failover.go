@@ -99,6 +99,7 @@ type Observation struct {
 	RemoteUnreadyCount int
 	// IsStandbyEmpty means that no shard of the standby has received anything.
 	IsStandbyEmpty bool
+	Binaries       Binaries
 	// MayWait means that the request being started is repeated after a TransientError.
 	MayWait bool
 	// Lag is a lower bound on the standby's lag. IsLagMeasured means that it is also an estimate.
@@ -131,6 +132,7 @@ type transition struct {
 func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t := &transition{Observation: observation, state: state}
 	t.recordRemote()
+	t.advanceVersion()
 	t.recordDrainedFence()
 	t.recordRedundancy()
 	if t.state.Remote != nil {
@@ -176,6 +178,8 @@ func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Obse
 		start = t.startPromotion
 	case pb.ProcedureKind_REJOIN:
 		start = t.startRejoin
+	case pb.ProcedureKind_FINALIZE_UPGRADE:
+		start = t.finalizeUpgrade
 	default:
 		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
 	}
@@ -193,6 +197,7 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		Version: state.SummaryVersion, Role: state.Mode.Role, Timelines: state.Timelines,
 		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
+		DeploymentVersion: state.DeploymentVersion,
 	}
 	switch t := (&transition{state: state}); {
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():

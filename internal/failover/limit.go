@@ -16,6 +16,9 @@ const (
 )
 
 func (t *transition) setLimit(limit wire.LimitState, reason string) {
+	if t.state.IsAwaitingStandby() && t.getRole() == wire.Role_ROLE_PRIMARY {
+		t.chooseFirstVersion()
+	}
 	if t.state.LimitState != limit || t.state.LimitLiftedReason != reason {
 		state := t.edit()
 		state.LimitState, state.LimitLiftedReason = limit, reason

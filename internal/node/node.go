@@ -16,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -27,7 +28,9 @@ type Config struct {
 	// InitialState is the result of control.NewInitialState for the node's site.
 	InitialState *wire.SiteState
 	LagLimit     time.Duration
-	WorkerCount  int
+	// BinaryVersion is control.Config.BinaryVersion.
+	BinaryVersion version.Deployment
+	WorkerCount   int
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
 	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
@@ -93,6 +96,7 @@ func New(config Config, host Host) (*Node, error) {
 func (n *Node) createAgent(config Config, host Host) (err error) {
 	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
+		BinaryVersion: config.BinaryVersion,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

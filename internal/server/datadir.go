@@ -20,13 +20,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/node"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
 
 // The contents of a data directory. The identity file is written before any data.
 const (
-	directoryFormatVersion = 1
-
 	identityFileName = "identity.json"
 	lockFileName     = "LOCK"
 	logDirectoryName = "wal"
@@ -42,11 +41,12 @@ var ErrAlreadyInitialized = errors.New("already initialized")
 
 // identity binds a data directory to one node of one deployment.
 type identity struct {
-	FormatVersion int       `json:"format_version"`
-	DeploymentID  string    `json:"deployment_id"`
-	Node          kv.NodeID `json:"node_id"`
-	Site          string    `json:"site"`
-	ShardCount    int       `json:"shard_count"`
+	// FormatVersion is the highest deployment version whose formats the directory may contain.
+	FormatVersion version.Deployment `json:"format_version"`
+	DeploymentID  string             `json:"deployment_id"`
+	Node          kv.NodeID          `json:"node_id"`
+	Site          string             `json:"site"`
+	ShardCount    int                `json:"shard_count"`
 }
 
 // dataDirectory is a locked data directory whose identity has been checked.
@@ -54,7 +54,10 @@ type dataDirectory struct {
 	path string
 	lock *flock.Flock
 	// isNew reports that the directory had no identity before it was opened.
-	isNew bool
+	isNew    bool
+	identity identity
+	// gate follows identity.FormatVersion.
+	gate *version.Gate
 }
 
 // Initialize creates the data directory of an initial member, with its replicas
@@ -98,12 +101,27 @@ func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirect
 	} else if !locked {
 		return nil, fmt.Errorf("data directory %s is in use by another process", d.path)
 	}
-	expected := identity{directoryFormatVersion, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount}
+	expected := identity{version.V1, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount}
 	if err := d.establishIdentity(expected); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", d.path, err)
 	}
+	d.gate = version.NewGate(d.identity.FormatVersion)
 	return d, nil
+}
+
+// raiseVersion makes older binaries refuse the directory, and then allows the formats of target.
+func (d *dataDirectory) raiseVersion(target version.Deployment) error {
+	if d.gate.Allows(target) {
+		return nil
+	}
+	raised := d.identity
+	raised.FormatVersion = target
+	if err := d.writeIdentity(raised); err != nil {
+		return fmt.Errorf("raise data directory %s to format version %d: %w", d.path, target, err)
+	}
+	d.gate.Raise(target)
+	return nil
 }
 
 func (d *dataDirectory) joinPath(name string) string { return filepath.Join(d.path, name) }
@@ -115,7 +133,7 @@ func (d *dataDirectory) establishIdentity(expected identity) error {
 	text, err := os.ReadFile(d.joinPath(identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
 		d.isNew = true
-		return d.writeIdentity(expected)
+		return d.createIdentity(expected)
 	} else if err != nil {
 		return err
 	}
@@ -124,8 +142,8 @@ func (d *dataDirectory) establishIdentity(expected identity) error {
 		return fmt.Errorf("%s is damaged (%w); empty the directory to refill the node from its peers", identityFileName, err)
 	}
 	switch {
-	case found.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("its format version is %d, and this binary supports version %d", found.FormatVersion, expected.FormatVersion)
+	case found.FormatVersion < version.V1 || found.FormatVersion > version.Latest:
+		return fmt.Errorf("its format version is %d, and this binary supports versions %d to %d", found.FormatVersion, version.V1, version.Latest)
 	case found.DeploymentID != expected.DeploymentID:
 		return fmt.Errorf("it belongs to deployment %q, not %q", found.DeploymentID, expected.DeploymentID)
 	case found.Node != expected.Node || found.Site != expected.Site:
@@ -133,15 +151,21 @@ func (d *dataDirectory) establishIdentity(expected identity) error {
 	case found.ShardCount != expected.ShardCount:
 		return fmt.Errorf("it was created with shard_count %d, which cannot change to %d", found.ShardCount, expected.ShardCount)
 	}
+	d.identity = found
 	return nil
 }
 
-func (d *dataDirectory) writeIdentity(value identity) error {
+func (d *dataDirectory) createIdentity(value identity) error {
 	for _, name := range []string{logDirectoryName, baseDirectoryName} {
 		if _, err := os.Stat(d.joinPath(name)); err == nil {
 			return fmt.Errorf("it contains %s but no %s, so its owner is unknown", name, identityFileName)
 		}
 	}
+	return d.writeIdentity(value)
+}
+
+func (d *dataDirectory) writeIdentity(value identity) error {
+	d.identity = value
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err

@@ -41,8 +41,8 @@ func TestDataDirectoryRefusalNamesTheCause(t *testing.T) {
 		"shard_count 4":         func(_ *testing.T, d *config.Config) error { d.ShardCount = 8; return nil },
 		"owner is unknown":      func(_ *testing.T, d *config.Config) error { return os.Remove(getIdentityPath(d)) },
 		"is damaged":            func(_ *testing.T, d *config.Config) error { return os.Truncate(getIdentityPath(d), 5) },
-		"format version is 2": func(_ *testing.T, d *config.Config) error {
-			return os.WriteFile(getIdentityPath(d), []byte(`{"format_version": 2}`), 0o600)
+		"format version is 99": func(_ *testing.T, d *config.Config) error {
+			return os.WriteFile(getIdentityPath(d), []byte(`{"format_version": 99}`), 0o600)
 		},
 		"in use by another process": func(t *testing.T, d *config.Config) error {
 			directory, err := openDataDirectory(d, d.Nodes[0])

@@ -162,7 +162,7 @@ func (s *server) createRuntime() {
 	s.runtime = eventloop.New(eventloop.Config{
 		Node: s.self.ID, WorkerCount: s.budgets.WorkerCount, Logger: s.logger,
 		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
-		ObserveSiteState: s.addMemberAddresses,
+		ObserveSiteState: s.observeSiteState,
 	})
 	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, Wakeups: &s.runtime.Wakeups}
 	if s.credentials != nil {
@@ -174,6 +174,14 @@ func (s *server) createRuntime() {
 			s.transport.SetPeer(peer.ID, peer.PeerAddressFrom(s.self.Site), peer.Site != s.self.Site)
 		}
 	}
+}
+
+// observeSiteState runs on the agent's loop, before any other actor receives state.
+func (s *server) observeSiteState(state *wire.SiteState) {
+	if err := s.directory.raiseVersion(wire.ToDeploymentVersion(state.DeploymentVersion)); err != nil {
+		s.runtime.GetLoop(actor.Agent).Fail(err)
+	}
+	s.addMemberAddresses(state)
 }
 
 // addMemberAddresses adds the members that joined after the configuration file

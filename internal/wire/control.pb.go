@@ -315,8 +315,10 @@ type Heartbeat struct {
 	Idle bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	// How much later than usual the next heartbeat may come.
 	ExtraIntervalMs uint32 `protobuf:"varint,21,opt,name=extra_interval_ms,json=extraIntervalMs,proto3" json:"extra_interval_ms,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first release does not send it.
+	Settings      *NodeSettings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -440,6 +442,67 @@ func (x *Heartbeat) GetExtraIntervalMs() uint32 {
 	return 0
 }
 
+func (x *Heartbeat) GetSettings() *NodeSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
+type NodeSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// The highest version.Deployment that the binary supports.
+	BinaryVersion uint32 `protobuf:"varint,2,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeSettings) Reset() {
+	*x = NodeSettings{}
+	mi := &file_internal_wire_control_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSettings) ProtoMessage() {}
+
+func (x *NodeSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSettings.ProtoReflect.Descriptor instead.
+func (*NodeSettings) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *NodeSettings) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *NodeSettings) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
 // NodeReports forwards a node's shard reports to the control leader.
 type NodeReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -450,7 +513,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +525,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[4]
+	mi := &file_internal_wire_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +538,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeReports) GetReports() []*ShardReport {
@@ -503,7 +566,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -515,7 +578,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -528,7 +591,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SiteUpdate) GetTerm() uint64 {
@@ -599,7 +662,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -611,7 +674,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -624,7 +687,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Beacon) GetSite() string {
@@ -703,15 +766,17 @@ type BeaconDetails struct {
 	// Sometimes set: the nodes of the sender's site.
 	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
 	// From a standby: absent while its cut advances.
-	Pin           *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
-	LostSources   []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
+	Pin         *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
+	LostSources []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
+	// Set with members, except by the first release: those of them that are alive.
+	Settings      []*NodeSettings `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BeaconDetails) Reset() {
 	*x = BeaconDetails{}
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -723,7 +788,7 @@ func (x *BeaconDetails) String() string {
 func (*BeaconDetails) ProtoMessage() {}
 
 func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -736,7 +801,7 @@ func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconDetails.ProtoReflect.Descriptor instead.
 func (*BeaconDetails) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeaconDetails) GetMembers() []*Member {
@@ -760,6 +825,13 @@ func (x *BeaconDetails) GetLostSources() []*LostSource {
 	return nil
 }
 
+func (x *BeaconDetails) GetSettings() []*NodeSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // CutPin names what holds the cut back.
 type CutPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -772,7 +844,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +856,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +869,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -836,7 +908,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +920,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +933,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -913,7 +985,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +997,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1010,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -976,7 +1048,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1060,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1073,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1045,7 +1117,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1129,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1142,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1143,7 +1215,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1227,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1240,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1203,7 +1275,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1287,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1300,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1264,7 +1336,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xed\x03\n" +
+	"\x16ControlSnapshotRequest\"\xa6\x04\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1279,7 +1351,11 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\x12*\n" +
-	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\"C\n" +
+	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\x127\n" +
+	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\"I\n" +
+	"\fNodeSettings\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
+	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
@@ -1302,11 +1378,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xad\x01\n" +
+	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xe6\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
-	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSourcesJ\x04\b\x04\x10\x05\"H\n" +
+	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x127\n" +
+	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettingsJ\x04\b\x04\x10\x05\"H\n" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
@@ -1366,59 +1443,62 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                  // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),               // 1: plimsoll.wire.ControlRecord
 	(*ControlSnapshot)(nil),             // 2: plimsoll.wire.ControlSnapshot
 	(*ControlSnapshotRequest)(nil),      // 3: plimsoll.wire.ControlSnapshotRequest
 	(*Heartbeat)(nil),                   // 4: plimsoll.wire.Heartbeat
-	(*NodeReports)(nil),                 // 5: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                  // 6: plimsoll.wire.SiteUpdate
-	(*Beacon)(nil),                      // 7: plimsoll.wire.Beacon
-	(*BeaconDetails)(nil),               // 8: plimsoll.wire.BeaconDetails
-	(*CutPin)(nil),                      // 9: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 10: plimsoll.wire.LostSource
-	(*LostSources)(nil),                 // 11: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),               // 12: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                   // 13: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),               // 14: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 15: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 16: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 17: plimsoll.wire.LogPosition
-	(*ShardReport)(nil),                 // 18: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 19: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 20: plimsoll.wire.SiteSummary
-	(*Member)(nil),                      // 21: plimsoll.wire.Member
-	(Timeline_TombstoneState)(0),        // 22: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil), // 23: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 24: plimsoll.v1.Procedure
+	(*NodeSettings)(nil),                // 5: plimsoll.wire.NodeSettings
+	(*NodeReports)(nil),                 // 6: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                  // 7: plimsoll.wire.SiteUpdate
+	(*Beacon)(nil),                      // 8: plimsoll.wire.Beacon
+	(*BeaconDetails)(nil),               // 9: plimsoll.wire.BeaconDetails
+	(*CutPin)(nil),                      // 10: plimsoll.wire.CutPin
+	(*LostSource)(nil),                  // 11: plimsoll.wire.LostSource
+	(*LostSources)(nil),                 // 12: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),               // 13: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                   // 14: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),               // 15: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 16: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 17: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 18: plimsoll.wire.LogPosition
+	(*ShardReport)(nil),                 // 19: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 20: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 21: plimsoll.wire.SiteSummary
+	(*Member)(nil),                      // 22: plimsoll.wire.Member
+	(Timeline_TombstoneState)(0),        // 23: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil), // 24: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 25: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	16, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	17, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	16, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	17, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	18, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	17, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
-	18, // 4: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	19, // 5: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	16, // 6: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	20, // 7: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	19, // 8: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	8,  // 9: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	21, // 10: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	9,  // 11: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	10, // 12: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	10, // 13: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	22, // 14: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	10, // 15: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	22, // 16: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	23, // 17: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	24, // 18: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	5,  // 4: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
+	19, // 5: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	20, // 6: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	17, // 7: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	21, // 8: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	20, // 9: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	9,  // 10: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	22, // 11: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	10, // 12: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	11, // 13: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 14: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	11, // 15: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	23, // 16: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	11, // 17: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	23, // 18: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	24, // 19: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	25, // 20: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1434,7 +1514,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

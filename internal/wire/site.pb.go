@@ -615,6 +615,8 @@ type SiteState struct {
 	LimitState       LimitState `protobuf:"varint,10,opt,name=limit_state,json=limitState,proto3,enum=plimsoll.wire.LimitState" json:"limit_state,omitempty"`
 	// The current timeline's epochs are above this value.
 	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
+	// A version.Deployment that every node of both sites supports. See Allows.
+	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The latest that the other site has said about itself.
@@ -759,6 +761,13 @@ func (x *SiteState) GetLimitState() LimitState {
 func (x *SiteState) GetEpochFloor() uint64 {
 	if x != nil {
 		return x.EpochFloor
+	}
+	return 0
+}
+
+func (x *SiteState) GetDeploymentVersion() uint32 {
+	if x != nil {
+		return x.DeploymentVersion
 	}
 	return 0
 }
@@ -930,10 +939,11 @@ type SiteSummary struct {
 	PromotionId      uint64 `protobuf:"varint,8,opt,name=promotion_id,json=promotionId,proto3" json:"promotion_id,omitempty"`
 	DeclinedHandover uint64 `protobuf:"varint,9,opt,name=declined_handover,json=declinedHandover,proto3" json:"declined_handover,omitempty"`
 	// The ID of a rejoin that has not rolled the site back yet, and the other site's as this site knows it.
-	RejoinId      uint64 `protobuf:"varint,10,opt,name=rejoin_id,json=rejoinId,proto3" json:"rejoin_id,omitempty"`
-	KnownRejoinId uint64 `protobuf:"varint,11,opt,name=known_rejoin_id,json=knownRejoinId,proto3" json:"known_rejoin_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RejoinId          uint64 `protobuf:"varint,10,opt,name=rejoin_id,json=rejoinId,proto3" json:"rejoin_id,omitempty"`
+	KnownRejoinId     uint64 `protobuf:"varint,11,opt,name=known_rejoin_id,json=knownRejoinId,proto3" json:"known_rejoin_id,omitempty"`
+	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
@@ -1039,6 +1049,13 @@ func (x *SiteSummary) GetRejoinId() uint64 {
 func (x *SiteSummary) GetKnownRejoinId() uint64 {
 	if x != nil {
 		return x.KnownRejoinId
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetDeploymentVersion() uint32 {
+	if x != nil {
+		return x.DeploymentVersion
 	}
 	return 0
 }
@@ -1996,7 +2013,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xc2\b\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xf1\b\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2014,7 +2031,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	" \x01(\x0e2\x19.plimsoll.wire.LimitStateR\n" +
 	"limitState\x12\x1f\n" +
 	"\vepoch_floor\x18\v \x01(\x04R\n" +
-	"epochFloor\x12*\n" +
+	"epochFloor\x12-\n" +
+	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
 	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
@@ -2040,7 +2058,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
-	"\aSIBLING\x10\x05\"\xdd\x03\n" +
+	"\aSIBLING\x10\x05\"\x8c\x04\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2054,7 +2072,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x11declined_handover\x18\t \x01(\x04R\x10declinedHandover\x12\x1b\n" +
 	"\trejoin_id\x18\n" +
 	" \x01(\x04R\brejoinId\x12&\n" +
-	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\"\xca\x01\n" +
+	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\x12-\n" +
+	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\"\xca\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +

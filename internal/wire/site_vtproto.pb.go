@@ -120,6 +120,7 @@ func (m *SiteState) CloneVT() *SiteState {
 	r.HasStartedShards = m.HasStartedShards
 	r.LimitState = m.LimitState
 	r.EpochFloor = m.EpochFloor
+	r.DeploymentVersion = m.DeploymentVersion
 	r.Fence = m.Fence.CloneVT()
 	r.Remote = m.Remote.CloneVT()
 	r.SummaryVersion = m.SummaryVersion
@@ -219,6 +220,7 @@ func (m *SiteSummary) CloneVT() *SiteSummary {
 	r.DeclinedHandover = m.DeclinedHandover
 	r.RejoinId = m.RejoinId
 	r.KnownRejoinId = m.KnownRejoinId
+	r.DeploymentVersion = m.DeploymentVersion
 	if rhs := m.Timelines; rhs != nil {
 		tmpContainer := make([]*Timeline, len(rhs))
 		for k, v := range rhs {
@@ -814,6 +816,13 @@ func (m *SiteState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DeploymentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeploymentVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.HasStartedShards {
 		i--
 		if m.HasStartedShards {
@@ -1170,6 +1179,13 @@ func (m *SiteSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeploymentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeploymentVersion))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.KnownRejoinId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRejoinId))
@@ -2314,6 +2330,9 @@ func (m *SiteState) SizeVT() (n int) {
 	if m.HasStartedShards {
 		n += 3
 	}
+	if m.DeploymentVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeploymentVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2389,6 +2408,9 @@ func (m *SiteSummary) SizeVT() (n int) {
 	}
 	if m.KnownRejoinId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownRejoinId))
+	}
+	if m.DeploymentVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeploymentVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4072,6 +4094,25 @@ func (m *SiteState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStartedShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4543,6 +4584,25 @@ func (m *SiteSummary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownRejoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7995,6 +8055,25 @@ func (m *SiteState) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasStartedShards = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8466,6 +8545,25 @@ func (m *SiteSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.KnownRejoinId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
