@@ -21,7 +21,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
-// Options configures Run. All fields but SettleTime, Cluster, DataParent and KeepData are required.
+// Options configures Run. All fields but SettleTime, ProbeTimeout, Cluster, DataParent and KeepData are required.
 type Options struct {
 	// Rate is the offered freight load in commits per second, and Scale its data size.
 	Rate, Scale float64
@@ -33,6 +33,8 @@ type Options struct {
 	WarmUp time.Duration
 	// FaultDuration is how long a fault lasts, unless it depends on the lag limit.
 	FaultDuration time.Duration
+	// ProbeTimeout is the time after which a request of the light probe counts as failed. Zero means 2 s.
+	ProbeTimeout time.Duration
 	// PreparedCount is the number of transactions that orphaned-prepares holds.
 	PreparedCount int
 	TrialCount    int

@@ -42,7 +42,7 @@ func RunSmallTrial(t *testing.T, scenario drill.Scenario) (drill.Report, string)
 	directory := t.TempDir()
 	report, err := drill.Run(t.Context(), scenario, drill.Options{
 		Rate: 200, Scale: 0.004, Seed: 1, WarmUp: time.Second, FaultDuration: 2 * time.Second, PreparedCount: 2000, TrialCount: 1,
-		DataParent: directory, Progress: &progress,
+		ProbeTimeout: time.Minute, DataParent: directory, Progress: &progress,
 		Cluster: localcluster.Options{
 			Binary: localclustertest.BuildBinary(t), ShardCount: 6, LagLimit: 4 * time.Second, MaxProcs: 1,
 			Budgets: config.Budgets{Memory: 256 * config.MiB},
