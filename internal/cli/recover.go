@@ -14,6 +14,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 )
 
@@ -82,14 +83,14 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 		return err
 	}
 	site := survivors[0].Status
-	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, formatIDs(r.lostNodes))
+	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
 	nextStep := "Use `plimsoll node remove` to replace the lost replicas"
 	if len(plan.DestroyedShards) > 0 && site.Role != pb.SiteRole_STANDBY {
 		if !r.isSuperseded(ctx, site) {
-			return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", formatShardList(plan.DestroyedShards))
+			return fmt.Errorf("no replica of %s survives: promote the standby or restore a backup", health.FormatShardList(plan.DestroyedShards))
 		}
 		r.skippedShards = plan.DestroyedShards
-		nextStep = fmt.Sprintf("No replica of %s survives: run `plimsoll rejoin --lost` with the same nodes", formatShardList(plan.DestroyedShards))
+		nextStep = fmt.Sprintf("No replica of %s survives: run `plimsoll rejoin --lost` with the same nodes", health.FormatShardList(plan.DestroyedShards))
 		outcome = "the other groups have leaders. " + nextStep
 	}
 	switch description := r.describeRecovery(plan); {
@@ -170,7 +171,7 @@ func (r *recoverCommand) sendOrder(ctx context.Context, endpoint string, isDry b
 func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string {
 	var groups []string
 	if shards := slices.Concat(plan.MinorityShards, placement.Subtract(plan.DestroyedShards, r.skippedShards)); len(shards) > 0 {
-		groups = append(groups, formatShardList(shards))
+		groups = append(groups, health.FormatShardList(shards))
 	}
 	if plan.ControlGroup {
 		groups = append(groups, "the control group")

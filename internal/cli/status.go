@@ -13,17 +13,18 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-// maxListedShards bounds the shard IDs in one line of text.
-const maxListedShards = 8
 
 // deploymentStatus combines the replies of all nodes.
 type deploymentStatus struct {
 	// IsHealthy means that Problems is empty.
-	IsHealthy bool     `json:"healthy"`
-	Problems  []string `json:"problems"`
+	IsHealthy bool `json:"healthy"`
+	// Problems and Warnings are the messages of Findings.
+	Problems []string         `json:"problems"`
+	Warnings []string         `json:"warnings"`
+	Findings []health.Finding `json:"findings"`
 	// Sites has the most current reply of each site that replied.
 	Sites     []jsonMessage    `json:"sites"`
 	Endpoints []endpointStatus `json:"endpoints"`
@@ -40,16 +41,20 @@ type endpointStatus struct {
 }
 
 func newStatusCommand(a *app) *cobra.Command {
-	var showShards, requireHealthy bool
+	var showShards, requireHealthy, isStrict bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show both sites: nodes, shards, standby lag and what pins the cut",
 		Long: `Show both sites: nodes, shards, standby lag and what pins the cut.
 
 Every node is asked directly, so this answers within 2 seconds even without a
-quorum. It fails only if no node replies, or with --check if there is a problem.`,
+quorum. It fails only if no node replies, or with --check if there is a problem.
+Warnings fail only --check --strict. Each finding is listed with its next step.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if isStrict && !requireHealthy {
+				return errors.New("--strict requires --check")
+			}
 			clientConfig, err := a.loadClientConfig()
 			if err != nil {
 				return err
@@ -71,18 +76,21 @@ quorum. It fails only if no node replies, or with --check if there is a problem.
 				return errors.New("no node replied")
 			case requireHealthy && !status.IsHealthy:
 				return fmt.Errorf("not healthy: %s", strings.Join(status.Problems, "; "))
+			case isStrict && len(status.Warnings) > 0:
+				return fmt.Errorf("there are warnings: %s", strings.Join(status.Warnings, "; "))
 			}
 			return nil
 		},
 	}
 	command.Flags().BoolVar(&showShards, "shards", false, "list every shard")
 	command.Flags().BoolVar(&requireHealthy, "check", false, "exit with an error if any problem is reported")
+	command.Flags().BoolVar(&isStrict, "strict", false, "with --check, exit with an error on warnings too")
 	return command
 }
 
 // combineReplies takes nodes, which is empty or parallel to replies, to name those that did not reply.
 func combineReplies(replies []adminclient.Reply, nodes []config.Node) deploymentStatus {
-	status := deploymentStatus{Problems: []string{}, Sites: []jsonMessage{}}
+	status := deploymentStatus{Findings: []health.Finding{}, Sites: []jsonMessage{}}
 	for index, reply := range replies {
 		endpoint := endpointStatus{Address: reply.Endpoint}
 		if reply.Err == nil {
@@ -100,15 +108,13 @@ func combineReplies(replies []adminclient.Reply, nodes []config.Node) deployment
 	slices.SortStableFunc(status.sites, func(a, b *plimsollv1.SiteStatus) int { return cmp.Compare(a.GetRole(), b.GetRole()) })
 	for _, site := range status.sites {
 		status.Sites = append(status.Sites, jsonMessage{site})
-		for _, problem := range listSiteProblems(site) {
-			status.Problems = append(status.Problems, fmt.Sprintf("site %s %s", site.GetSite(), problem))
-		}
 	}
+	status.Findings = append(status.Findings, health.CheckDeployment(status.sites)...)
 	for _, endpoint := range status.Endpoints {
-		if problem := status.describeEndpointProblem(endpoint); problem != "" {
-			status.Problems = append(status.Problems, problem)
-		}
+		status.checkEndpoint(endpoint)
 	}
+	health.SortBySeverity(status.Findings)
+	status.Problems, status.Warnings = health.ListMessages(status.Findings, health.Problem), health.ListMessages(status.Findings, health.Warning)
 	status.IsHealthy = len(status.Problems) == 0
 	return status
 }
@@ -125,49 +131,17 @@ func (s *deploymentStatus) addSite(site *plimsollv1.SiteStatus) {
 	}
 }
 
-// describeEndpointProblem ignores a node that is in the configuration file but not a member of its site.
-func (s *deploymentStatus) describeEndpointProblem(endpoint endpointStatus) string {
+// checkEndpoint ignores a node that is in the configuration file but not a member of its site.
+func (s *deploymentStatus) checkEndpoint(endpoint endpointStatus) {
 	var site *plimsollv1.SiteStatus
 	if index := s.findSite(endpoint.Site); index >= 0 {
 		site = s.sites[index]
 	}
 	switch {
 	case adminclient.IsOutsideSite(site, endpoint.Node):
-		return ""
-	case endpoint.Error != "" && endpoint.Node == 0:
-		return fmt.Sprintf("%s did not reply: %s", endpoint.Address, endpoint.Error)
 	case endpoint.Error != "":
-		return fmt.Sprintf("node %d of site %s did not reply: %s", endpoint.Node, endpoint.Site, endpoint.Error)
+		s.Findings = append(s.Findings, health.ReportSilentNode(endpoint.Site, endpoint.Node, endpoint.Address, endpoint.Error))
 	case site.GetAvailable() && !endpoint.IsAvailable:
-		return fmt.Sprintf("node %d of site %s does not serve requests", endpoint.Node, endpoint.Site)
+		s.Findings = append(s.Findings, health.ReportUnavailableNode(endpoint.Site, endpoint.Node, endpoint.Address))
 	}
-	return ""
-}
-
-func listSiteProblems(site *plimsollv1.SiteStatus) []string {
-	var problems []string
-	addProblem := func(isPresent bool, format string, arguments ...any) {
-		if isPresent {
-			problems = append(problems, fmt.Sprintf(format, arguments...))
-		}
-	}
-	isFenced := site.GetRole() == plimsollv1.SiteRole_FENCED
-	addProblem(isFenced, "is fenced and serves nothing")
-	addProblem(!isFenced && !site.GetAvailable(), "is unavailable")
-	addProblem(site.GetControlLeader() == 0, "has no control leader")
-	var downNodes []uint32
-	for _, node := range site.GetNodes() {
-		if !node.GetAlive() {
-			downNodes = append(downNodes, node.GetId())
-		}
-	}
-	addProblem(len(downNodes) > 0, "has lost contact with node %s", formatIDs(downNodes))
-	leaderless, degraded := adminclient.FindLeaderlessShards(site), adminclient.FindDegradedShards(site)
-	addProblem(len(leaderless) > 0, "has no leader for %s", formatShardList(leaderless))
-	addProblem(len(degraded) > 0, "has fewer than %d current replicas of %s", site.GetReplicaCount(), formatShardList(degraded))
-	addProblem(len(site.GetLaggingControlNodes()) > 0, "has no current control replica on node %s", formatIDs(site.GetLaggingControlNodes()))
-	if standby := site.GetStandby(); site.GetRole() == plimsollv1.SiteRole_PRIMARY {
-		addProblem(standby.GetWritesRefused(), "refuses writes because of standby lag")
-	}
-	return problems
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -26,13 +27,24 @@ func (s *deploymentStatus) writeText(w io.Writer, showShards bool) {
 		}
 		fmt.Fprintln(w)
 	}
-	if s.IsHealthy {
+	if s.IsHealthy && len(s.Warnings) == 0 {
 		fmt.Fprintln(w, "No problems.")
-		return
 	}
-	fmt.Fprintln(w, "Problems:")
-	for _, problem := range s.Problems {
-		fmt.Fprintln(w, "  -", problem)
+	s.writeFindings(w, "Problems:", health.Problem)
+	s.writeFindings(w, "Warnings:", health.Warning)
+}
+
+// writeFindings prints a next step once for consecutive findings that share it.
+func (s *deploymentStatus) writeFindings(w io.Writer, heading string, severity health.Severity) {
+	findings := slices.DeleteFunc(slices.Clone(s.Findings), func(finding health.Finding) bool { return finding.Severity != severity })
+	if len(findings) > 0 {
+		fmt.Fprintln(w, heading)
+	}
+	for index, finding := range findings {
+		fmt.Fprintln(w, "  -", finding.Message)
+		if index+1 == len(findings) || findings[index+1].NextStep != finding.NextStep {
+			fmt.Fprintln(w, "    Next:", finding.NextStep)
+		}
 	}
 }
 
@@ -59,11 +71,7 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	if standby.GetCut() != 0 {
 		writeField("Cut", "%v, visible up to %v", kv.Timestamp(standby.GetCut()), kv.Timestamp(standby.GetVisibleCut()))
 	}
-	if standby.GetPinningCause() != "" {
-		cause := standby.GetPinningCause()
-		if standby.GetPinningNode() != 0 {
-			cause += fmt.Sprintf(" (node %d)", standby.GetPinningNode())
-		}
+	if cause := health.DescribePin(standby); cause != "" {
 		writeField("Cut pinned", "%s", cause)
 	}
 	if site.GetFenceReason() != "" {
@@ -123,23 +131,8 @@ func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {
 	var rows [][]string
 	for _, shard := range site.GetShards() {
 		rows = append(rows, []string{fmt.Sprintf("  %d", shard.GetShard()), formatOptional(shard.GetLeader()), fmt.Sprint(shard.GetTerm()),
-			formatIDs(shard.GetVoters()), formatIDs(shard.GetSynchronized()), formatIDs(shard.GetLearners()),
+			health.FormatIDs(shard.GetVoters()), health.FormatIDs(shard.GetSynchronized()), health.FormatIDs(shard.GetLearners()),
 			kv.Timestamp(shard.GetCompleteTimestamp()).String(), fmt.Sprint(shard.GetInDoubtCount())})
 	}
 	writeTable(w, []string{"  SHARD", "LEADER", "TERM", "VOTERS", "CURRENT", "LEARNERS", "COMPLETE TO", "IN DOUBT"}, rows)
-}
-
-func formatIDs(ids []uint32) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = fmt.Sprint(id)
-	}
-	return cmp.Or(strings.Join(texts, ","), "-")
-}
-
-func formatShardList(shards []uint32) string {
-	if len(shards) > maxListedShards {
-		return fmt.Sprintf("%d shards (%s,...)", len(shards), formatIDs(shards[:maxListedShards]))
-	}
-	return "shard " + formatIDs(shards)
 }

@@ -1,0 +1,82 @@
+// Package health derives the problems and warnings of a deployment from its sites' statuses.
+//
+// It is the only code that judges a status. `plimsoll status`, the status page, the nodes' logs
+// and the metric plimsoll_finding all present its list, so a new rule appears in all of them.
+package health
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// Severity decides whether a finding fails `status --check`.
+type Severity string
+
+const (
+	// Problem means that requests fail, or that data has fewer valid copies than configured.
+	Problem Severity = "problem"
+	// Warning means that an operator should act, although the deployment works. It fails only `status --check --strict`.
+	Warning Severity = "warning"
+)
+
+// Kind identifies a rule. Alerts and scripts depend on its name.
+type Kind struct {
+	Name     string   `json:"kind"`
+	Severity Severity `json:"severity"`
+}
+
+// Finding is one problem or warning.
+type Finding struct {
+	Kind
+	// Site is empty if the finding concerns both sites.
+	Site    string `json:"site,omitempty"`
+	Message string `json:"message"`
+	// NextStep is an instruction that contains the command to run.
+	NextStep string `json:"next_step"`
+}
+
+// CheckSite returns the findings that one site's status shows, problems first.
+func CheckSite(site *pb.SiteStatus) []Finding {
+	var findings []Finding
+	for _, rule := range siteRules {
+		if predicate, nextStep := rule.check(site); predicate != "" {
+			findings = append(findings, Finding{rule.kind, site.GetSite(), fmt.Sprintf("site %s %s", site.GetSite(), predicate), nextStep})
+		}
+	}
+	return SortBySeverity(findings)
+}
+
+// CheckDeployment returns the findings of each site and those that only a comparison shows,
+// problems first. sites has at most one status per site.
+func CheckDeployment(sites []*pb.SiteStatus) []Finding {
+	var findings []Finding
+	for _, rule := range deploymentRules {
+		if message, nextStep := rule.check(sites); message != "" {
+			findings = append(findings, Finding{Kind: rule.kind, Message: message, NextStep: nextStep})
+		}
+	}
+	for _, site := range sites {
+		findings = append(findings, CheckSite(site)...)
+	}
+	return SortBySeverity(findings)
+}
+
+// SortBySeverity moves the problems before the warnings, in place, and returns findings.
+func SortBySeverity(findings []Finding) []Finding {
+	slices.SortStableFunc(findings, func(a, b Finding) int { return cmp.Compare(a.Severity, b.Severity) })
+	return findings
+}
+
+// ListMessages returns the messages of the findings with the given severity. The result is never nil.
+func ListMessages(findings []Finding, severity Severity) []string {
+	messages := []string{}
+	for _, finding := range findings {
+		if finding.Severity == severity {
+			messages = append(messages, finding.Message)
+		}
+	}
+	return messages
+}

@@ -1,0 +1,33 @@
+package health
+
+import pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+
+// siteRule judges one site. check returns the rest of a sentence that starts
+// with "site NAME", or an empty predicate if the rule finds nothing.
+type siteRule struct {
+	kind  Kind
+	check func(site *pb.SiteStatus) (predicate, nextStep string)
+}
+
+// siteRules lists causes before their effects.
+var siteRules = []siteRule{
+	{Kind{"fenced", Problem}, checkFence},
+	{Kind{"dead_nodes", Problem}, checkDeadNodes},
+	{Kind{"no_control_leader", Problem}, checkControlLeader},
+	{Kind{"leaderless_shards", Problem}, checkShardLeaders},
+	{Kind{"unavailable", Problem}, checkAvailability},
+	{Kind{"under_replicated_shards", Problem}, checkShardReplicas},
+	{Kind{"lagging_control_replicas", Problem}, checkControlReplicas},
+	{Kind{"writes_refused_for_lag", Problem}, checkLagRefusal},
+}
+
+// deploymentRule compares the sites. check returns an empty message if the rule finds nothing.
+// A node's log and metrics cover only siteRules, so prefer those.
+type deploymentRule struct {
+	kind  Kind
+	check func(sites []*pb.SiteStatus) (message, nextStep string)
+}
+
+var deploymentRules = []deploymentRule{
+	{Kind{"two_primaries", Problem}, checkPrimaryCount},
+}
