@@ -29,7 +29,7 @@ func writeShardFile(path string, rows iter.Seq2[client.Row, error], progress *bu
 	}
 	defer func() { err = errors.Join(err, file.Close()) }()
 	checksum := sha256.New()
-	compressor, err := zstd.NewWriter(io.MultiWriter(file, checksum), zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithZeroFrames(true))
+	compressor, err := zstd.NewWriter(io.MultiWriter(file, checksum), zstd.WithEncoderConcurrency(1), zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithZeroFrames(true), zstd.WithEncoderCRC(true))
 	if err != nil {
 		return shardFile{}, err
 	}
@@ -50,8 +50,11 @@ func writeShardFile(path string, rows iter.Seq2[client.Row, error], progress *bu
 		return shardFile{}, err
 	}
 	description.SHA256 = hex.EncodeToString(checksum.Sum(nil))
-	description.CompressedBytes, err = file.Seek(0, io.SeekCurrent)
-	return description, err
+	if description.CompressedBytes, err = file.Seek(0, io.SeekCurrent); err != nil {
+		return shardFile{}, err
+	}
+	// The stream has a checksum of the uncompressed bytes. An encoder fault must fail the backup, not its restore.
+	return description, readShardFile(path, description, func(_, _ []byte) error { return nil })
 }
 
 // readShardFile passes each row to consume, which must not retain the slices. It

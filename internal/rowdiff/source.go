@@ -37,6 +37,7 @@ type Offer struct {
 type Source struct {
 	env     actor.Env
 	runJob  JobRunner
+	scratch *wire.Scratch
 	exports []*export
 }
 
@@ -50,8 +51,10 @@ type export struct {
 	isServing bool
 }
 
-// NewSource returns a source without transfers.
-func NewSource(env actor.Env, runJob JobRunner) *Source { return &Source{env: env, runJob: runJob} }
+// NewSource returns a source without transfers. Its jobs compress with clones of scratch.
+func NewSource(env actor.Env, runJob JobRunner, scratch *wire.Scratch) *Source {
+	return &Source{env: env, runJob: runJob, scratch: scratch}
+}
 
 // Serve answers request. For a new transfer it calls makeOffer, which may decline.
 func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func() (Offer, bool)) {
@@ -72,10 +75,11 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 	}
 	e.isServing, response.InitialPosition, response.WallTimes = true, e.InitialPosition, e.WallTimes
 	var err error
+	scratch := s.scratch.Clone()
 	s.runJob(func() {
 		var body []byte
 		if body, err = e.rows.Serve(request.Body); err == nil {
-			response.Body = new(wire.Scratch).Compress(nil, body)
+			response.Body = scratch.Compress(nil, body)
 		}
 	}, func() {
 		e.isServing, e.expiry = false, max(e.expiry, s.env.Now()+stallTimeout/2)

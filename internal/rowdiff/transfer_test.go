@@ -12,6 +12,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -71,7 +72,7 @@ func scanRows(t *testing.T, store *storage.Store) []kv.Row {
 func startTransfer(t *testing.T) *testTransfer {
 	x := &testTransfer{env: actortest.NewEnv(1), sourceStore: openStore(t, 50), targetStore: openStore(t, 0)}
 	x.countCopies = func() int { return 1 }
-	x.source, x.importer = NewSource(x.env, x.env.Go), x.targetStore.NewImport(0)
+	x.source, x.importer = NewSource(x.env, x.env.Go, &wire.Scratch{Version: version.Latest}), x.targetStore.NewImport(0)
 	x.importer.ResponseBytes = 1000
 	x.fetcher = StartFetcher(x.env, x.env.Go, Transfer{
 		Source: sourceNode, Request: &wire.DiffRequest{}, Import: x.importer, Pacer: &Pacer{},

@@ -37,7 +37,7 @@ func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err erro
 		return errors.Join(err, r.store.Close())
 	}
 	r.checkpoints.replayIndex = position.GetIndex()
-	r.diffSource = rowdiff.NewSource(w.env, r.runInfallibleJob)
+	r.diffSource = rowdiff.NewSource(w.env, r.runInfallibleJob, &w.scratch)
 	w.replicas = append(w.replicas, r)
 	w.byShard[r.shard] = r
 	r.followSiteState()

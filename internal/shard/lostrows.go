@@ -55,9 +55,10 @@ func (rows *lostRows) readPage(sequence uint64) {
 	var commits []byte
 	var hasMore bool
 	rows.page = nil
+	scratch := rows.leader.replica.worker.scratch.Clone()
 	rows.leader.replica.runJob(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = new(wire.Scratch).Compress(nil, encodeLostChanges(changes)), more
+		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes)), more
 		return err
 	}, func() {
 		rows.page, rows.hasMore = rows.newBatch(sequence, commits), hasMore

@@ -206,6 +206,7 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.site, w.remoteNodes = site, site.ListRemoteNodes()
 	w.isRecordingDeletions = site.GetTombstoneState() == wire.Timeline_RECORDING
+	w.scratch.Version = wire.ToDeploymentVersion(site.DeploymentVersion)
 	w.host.SetSiteState(site)
 	w.updateInitialHold()
 	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())

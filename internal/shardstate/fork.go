@@ -135,7 +135,7 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 // saveCommits packs commits, which ascend by timestamp, into lost batches.
 func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
 	// The scratch of the state may hold the entry that is being applied.
-	var scratch wire.Scratch
+	scratch := s.scratch.Clone()
 	var encoded []byte
 	for after := forkTimestamp; len(commits) > 0; {
 		batch := &wire.ChangeBatch{Timeline: s.mode.Timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}

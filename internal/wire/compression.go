@@ -1,13 +1,17 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 
 	"github.com/minio/minlz"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 const (
@@ -15,6 +19,22 @@ const (
 	maxDecompressedBytes = 256 << 20
 	// maxReusedBytes keeps one large transaction from pinning a large buffer.
 	maxReusedBytes = 1 << 20
+)
+
+// Compressed data is a sequence of length-prefixed MinLZ blocks. From version.V2 on, a header precedes them:
+//
+//	headerMarker | headerFormat | CRC-32C of the uncompressed bytes, little-endian
+const (
+	// headerMarker cannot start data without a header, because no block is empty.
+	headerMarker byte = 0
+	headerFormat byte = 2
+	headerBytes       = 2 + crc32.Size
+)
+
+var (
+	castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+	// literalBlockPrefix starts a MinLZ block whose remaining bytes are not compressed.
+	literalBlockPrefix = []byte{0, 0}
 )
 
 // ReuseBuffer returns buffer emptied, or nil if it is too large to keep.
@@ -26,25 +46,75 @@ func ReuseBuffer(buffer []byte) []byte {
 }
 
 // Scratch is working memory for compression, shared within one actor.
-// Compressed data is a sequence of length-prefixed MinLZ blocks.
-type Scratch struct{ encoded, decoded []byte }
+type Scratch struct {
+	// Version selects the format that Compress writes. Decompress reads all formats.
+	Version version.Deployment
+
+	encoded, verified, decoded []byte
+}
+
+// Clone returns a Scratch that writes the same format and shares no memory with s.
+func (s *Scratch) Clone() *Scratch { return &Scratch{Version: s.Version} }
+
+// blockEncoder has the signature of minlz.Encode.
+type blockEncoder func(buffer, data []byte, level int) ([]byte, error)
 
 // Compress returns a new slice with prefix followed by the compressed data.
 func (s *Scratch) Compress(prefix, data []byte) []byte {
+	return s.compressWith(minlz.Encode, prefix, data)
+}
+
+func (s *Scratch) compressWith(encode blockEncoder, prefix, data []byte) []byte {
+	const maxLengthBytes = 4
 	result := slices.Clip(prefix)
 	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
-		block, err := minlz.Encode(s.encoded[:cap(s.encoded)], chunk, minlz.LevelFastest)
-		if err != nil {
-			panic(fmt.Sprintf("compress %d bytes: %v", len(chunk), err))
+		block := s.encodeBlock(encode, chunk)
+		result = slices.Grow(result, headerBytes+maxLengthBytes+len(block))
+		if len(result) == len(prefix) && s.Version >= version.V2 {
+			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), crc32.Checksum(data, castagnoliTable))
 		}
-		const maxLengthBytes = 4
-		result, s.encoded = kv.AppendField(slices.Grow(result, maxLengthBytes+len(block)), block), ReuseBuffer(block)
+		result = kv.AppendField(result, block)
 	}
 	return result
 }
 
+// encodeBlock returns a block that is known to decode to chunk. The checksum alone would
+// reveal an encoder fault only after the block has become the only copy of a commit.
+func (s *Scratch) encodeBlock(encode blockEncoder, chunk []byte) []byte {
+	block, err := encode(s.encoded[:cap(s.encoded)], chunk, minlz.LevelFastest)
+	var decoded []byte
+	if err == nil {
+		decoded, err = minlz.Decode(s.verified, block)
+	}
+	s.encoded, s.verified = ReuseBuffer(block), ReuseBuffer(decoded)
+	if err != nil || !bytes.Equal(decoded, chunk) {
+		return slices.Concat(literalBlockPrefix, chunk)
+	}
+	return block
+}
+
 // Decompress reverses Compress. The result is valid until the next call.
 func (s *Scratch) Decompress(compressed []byte) ([]byte, error) {
+	switch {
+	case len(compressed) == 0 || compressed[0] != headerMarker:
+		return s.decodeBlocks(compressed)
+	case len(compressed) <= headerBytes:
+		return nil, fmt.Errorf("compressed data of %d bytes is truncated", len(compressed))
+	case compressed[1] != headerFormat:
+		return nil, fmt.Errorf("compression format %d is unknown; it was written by a newer version", compressed[1])
+	}
+	data, err := s.decodeBlocks(compressed[headerBytes:])
+	if err != nil {
+		return nil, err
+	}
+	expected := binary.LittleEndian.Uint32(compressed[headerBytes-crc32.Size:])
+	if actual := crc32.Checksum(data, castagnoliTable); actual != expected {
+		return nil, fmt.Errorf("%d decompressed bytes have checksum %08x, expected %08x", len(data), actual, expected)
+	}
+	return data, nil
+}
+
+func (s *Scratch) decodeBlocks(compressed []byte) ([]byte, error) {
 	result := s.decoded
 	for len(compressed) > 0 {
 		block, rest, ok := kv.CutField(compressed)

@@ -23,3 +23,18 @@ func TestCompressionRoundTripsAcrossBlockBoundaries(t *testing.T) {
 		}
 	}
 }
+
+// The portable encoder of minlz before v1.2.2 overflowed the offset of this match.
+func TestCompressionRoundTripsAMatchAtTheMaximumOffset(t *testing.T) {
+	data := make([]byte, 3<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data[1000:1200]) // Never fails.
+	copy(data[2_163_688:], data[1000:1200])
+	var scratch wire.Scratch
+	compressed := scratch.Compress(nil, data)
+	if decoded, err := scratch.Decompress(compressed); err != nil || !bytes.Equal(decoded, data) {
+		t.Fatalf("the decoded bytes differ, error %v", err)
+	}
+	if len(compressed) >= len(data) {
+		t.Errorf("%d bytes were stored uncompressed, so the encoder is faulty", len(data))
+	}
+}
