@@ -18,6 +18,9 @@ type Config struct {
 	// Endpoints holds the host:port addresses of one or more nodes of either
 	// site. The other nodes are discovered.
 	Endpoints []string
+	// DeploymentID, unless empty, is the deployment_id that the nodes must have.
+	// Otherwise the first node that answers decides.
+	DeploymentID string
 	// TLS enables TLS. It may hold a client certificate.
 	TLS *tls.Config
 	// Token is sent as "authorization: Bearer TOKEN".

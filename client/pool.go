@@ -64,6 +64,7 @@ type pool struct {
 func startPool(config Config) *pool {
 	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool), sendLimiter: wakeup.NewLimiter(batchesPerSecond)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	p.deploymentID = config.DeploymentID
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
 	p.retryBudget.tokenCount = maxRetryTokens
 	p.mutex.Lock()

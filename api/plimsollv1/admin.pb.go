@@ -89,8 +89,16 @@ type SiteStatus struct {
 	OtherSite string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
 	// Nodes that should host a current voter of the control group, and do not.
 	LaggingControlNodes []uint32 `protobuf:"varint,19,rep,packed,name=lagging_control_nodes,json=laggingControlNodes,proto3" json:"lagging_control_nodes,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
+	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	// The nodes of both sites that refuse connections from the node that answered.
+	PeerRefusals []*PeerRefusal `protobuf:"bytes,41,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
+	// Set if sites.replica_count in that node's configuration file was changed to this value, which has no effect.
+	IgnoredReplicaCount uint32 `protobuf:"varint,42,opt,name=ignored_replica_count,json=ignoredReplicaCount,proto3" json:"ignored_replica_count,omitempty"`
+	// Set if the other site is in the same role on the same timeline, or has a name that this site does not know.
+	OtherSiteConflict string `protobuf:"bytes,43,opt,name=other_site_conflict,json=otherSiteConflict,proto3" json:"other_site_conflict,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SiteStatus) Reset() {
@@ -256,6 +264,86 @@ func (x *SiteStatus) GetLaggingControlNodes() []uint32 {
 	return nil
 }
 
+func (x *SiteStatus) GetDeploymentVersion() uint32 {
+	if x != nil {
+		return x.DeploymentVersion
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetPeerRefusals() []*PeerRefusal {
+	if x != nil {
+		return x.PeerRefusals
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetIgnoredReplicaCount() uint32 {
+	if x != nil {
+		return x.IgnoredReplicaCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetOtherSiteConflict() string {
+	if x != nil {
+		return x.OtherSiteConflict
+	}
+	return ""
+}
+
+type PeerRefusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Node          uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	Reason        string                 `protobuf:"bytes,2,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerRefusal) Reset() {
+	*x = PeerRefusal{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerRefusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerRefusal) ProtoMessage() {}
+
+func (x *PeerRefusal) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerRefusal.ProtoReflect.Descriptor instead.
+func (*PeerRefusal) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PeerRefusal) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *PeerRefusal) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -265,14 +353,21 @@ type NodeStatus struct {
 	ElectionCount uint64 `protobuf:"varint,4,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	CatchUpBytes  uint64 `protobuf:"varint,5,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
 	// The node's log is much slower than its peers', so it hands over its leaderships.
-	SlowDisk      bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// The remaining fields are unset for a node that has not been heard from. The first release has only binary_version.
+	// The highest deployment version that the node's binary supports.
+	BinaryVersion uint32 `protobuf:"varint,20,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	// What `plimsoll version` prints.
+	Build string `protobuf:"bytes,21,opt,name=build,proto3" json:"build,omitempty"`
+	// lag_limit in the node's configuration file.
+	LagLimitMs    uint64 `protobuf:"varint,22,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -284,7 +379,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[2]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -297,7 +392,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeStatus) GetId() uint32 {
@@ -342,6 +437,27 @@ func (x *NodeStatus) GetSlowDisk() bool {
 	return false
 }
 
+func (x *NodeStatus) GetBinaryVersion() uint32 {
+	if x != nil {
+		return x.BinaryVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLagLimitMs() uint64 {
+	if x != nil {
+		return x.LagLimitMs
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -361,7 +477,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +489,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[3]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +502,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -466,7 +582,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +594,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +607,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -568,7 +684,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -580,7 +696,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -593,7 +709,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -623,7 +739,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -635,7 +751,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -648,7 +764,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -682,7 +798,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +810,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +823,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -727,7 +843,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -739,7 +855,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -752,7 +868,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -776,7 +892,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +904,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +917,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -844,7 +960,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xa2\x06\n" +
+	"\x10GetStatusRequest\"\xf4\a\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -867,7 +983,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
 	"\n" +
 	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
-	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\"\xbf\x01\n" +
+	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12-\n" +
+	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x12=\n" +
+	"\rpeer_refusals\x18) \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
+	"\x15ignored_replica_count\x18* \x01(\rR\x13ignoredReplicaCount\x12.\n" +
+	"\x13other_site_conflict\x18+ \x01(\tR\x11otherSiteConflict\"9\n" +
+	"\vPeerRefusal\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9e\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -875,7 +998,11 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\fcommit_count\x18\x03 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x04 \x01(\x04R\relectionCount\x12$\n" +
 	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x12\x1b\n" +
-	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\"\xfc\x01\n" +
+	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12%\n" +
+	"\x0ebinary_version\x18\x14 \x01(\rR\rbinaryVersion\x12\x14\n" +
+	"\x05build\x18\x15 \x01(\tR\x05build\x12 \n" +
+	"\flag_limit_ms\x18\x16 \x01(\x04R\n" +
+	"lagLimitMs\"\xfc\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -937,59 +1064,61 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_admin_proto_rawDescData
 }
 
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                 // 0: plimsoll.v1.GetStatusRequest
 	(*SiteStatus)(nil),                       // 1: plimsoll.v1.SiteStatus
-	(*NodeStatus)(nil),                       // 2: plimsoll.v1.NodeStatus
-	(*ShardStatus)(nil),                      // 3: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 4: plimsoll.v1.StandbyStatus
-	(*ReformGroupsRequest)(nil),              // 5: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 6: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 7: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 8: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 9: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 10: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 11: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 12: plimsoll.v1.ProcedureRequest
-	(*ListLostTransactionsRequest)(nil),      // 13: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 14: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 15: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 16: plimsoll.v1.RestoreLostTransactionsRequest
-	(*ListLostTransactionsResponse)(nil),     // 17: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 18: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 19: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 20: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PeerRefusal)(nil),                      // 2: plimsoll.v1.PeerRefusal
+	(*NodeStatus)(nil),                       // 3: plimsoll.v1.NodeStatus
+	(*ShardStatus)(nil),                      // 4: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 5: plimsoll.v1.StandbyStatus
+	(*ReformGroupsRequest)(nil),              // 6: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 7: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 8: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 9: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 10: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 11: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 12: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 13: plimsoll.v1.ProcedureRequest
+	(*ListLostTransactionsRequest)(nil),      // 14: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 15: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 16: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 17: plimsoll.v1.RestoreLostTransactionsRequest
+	(*ListLostTransactionsResponse)(nil),     // 18: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 19: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 20: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 21: plimsoll.v1.RestoreLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	10, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
-	2,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	3,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	4,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	11, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	11, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	9,  // 6: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	0,  // 7: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	12, // 8: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	5,  // 9: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	7,  // 10: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	13, // 11: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	14, // 12: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	15, // 13: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	16, // 14: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	1,  // 15: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	11, // 16: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	6,  // 17: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	8,  // 18: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	17, // 19: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	18, // 20: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	19, // 21: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	20, // 22: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	15, // [15:23] is the sub-list for method output_type
-	7,  // [7:15] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	11, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	3,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
+	4,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	5,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	12, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	12, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	2,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
+	10, // 7: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	0,  // 8: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	13, // 9: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	6,  // 10: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	8,  // 11: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	14, // 12: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	15, // 13: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	16, // 14: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	17, // 15: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	1,  // 16: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	12, // 17: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	7,  // 18: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	9,  // 19: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	18, // 20: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	19, // 21: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	20, // 22: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	21, // 23: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	16, // [16:24] is the sub-list for method output_type
+	8,  // [8:16] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1006,7 +1135,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -47,6 +47,9 @@ func Dial(config client.Config, endpoint string) (*Connection, error) {
 	if config.Token != "" {
 		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
 	}
+	if config.DeploymentID != "" {
+		options = append(options, grpc.WithPerRPCCredentials(expectedDeployment(config.DeploymentID)))
+	}
 	connection, err := grpc.NewClient("passthrough:///"+endpoint, options...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
@@ -61,6 +64,15 @@ func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]
 }
 
 func (bearerToken) RequireTransportSecurity() bool { return true }
+
+// expectedDeployment makes the nodes of any other deployment refuse a call.
+type expectedDeployment string
+
+func (d expectedDeployment) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{kv.DeploymentHeader: string(d)}, nil
+}
+
+func (expectedDeployment) RequireTransportSecurity() bool { return false }
 
 // Reply is one endpoint's status, or the reason for its absence.
 type Reply struct {

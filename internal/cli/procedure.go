@@ -73,13 +73,20 @@ func (p *procedureCommand) run(ctx context.Context, site string) error {
 	return err
 }
 
-// listSites returns the most current status of each site that replies.
-func (a *app) listSites(ctx context.Context) ([]*pb.SiteStatus, error) {
+func (a *app) fetchStatuses(ctx context.Context) ([]adminclient.Reply, error) {
 	clientConfig, err := a.loadClientConfig()
 	if err != nil {
 		return nil, err
 	}
-	replies := adminclient.FetchAllStatuses(ctx, clientConfig)
+	return adminclient.FetchAllStatuses(ctx, clientConfig), nil
+}
+
+// listSites returns the most current status of each site that replies.
+func (a *app) listSites(ctx context.Context) ([]*pb.SiteStatus, error) {
+	replies, err := a.fetchStatuses(ctx)
+	if err != nil {
+		return nil, err
+	}
 	if sites := combineReplies(replies, nil).sites; len(sites) > 0 {
 		return sites, nil
 	}

@@ -64,7 +64,7 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		newPutCommand(a), newRestoreCommand(a), newScanCommand(a), newTxnCommand(a))
 	addCommandGroup(root, "Operations",
 		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a),
-		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newVerifyCommand(a))
+		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a))
 	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a))
 	return root
 }

@@ -63,6 +63,7 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	fmt.Fprintf(w, "Site %s: %s, %s (as seen by node %d)\n", site.GetSite(), adminclient.FormatRole(site.GetRole()), availability, site.GetNodeId())
 	writeField("Timeline", "%016x", site.GetTimeline())
 	writeField("Shards", "%d, replica count %d", len(site.GetShards()), site.GetReplicaCount())
+	writeField("Version", "%d", max(site.GetDeploymentVersion(), 1))
 	standby := site.GetStandby()
 	if site.GetRole() == plimsollv1.SiteRole_PRIMARY {
 		writeField("Watermark", "%v, %d prepares in doubt", kv.Timestamp(site.GetWatermark()), inDoubtCount)
@@ -122,9 +123,17 @@ func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) 
 			state += ", control leader"
 		}
 		rows = append(rows, []string{fmt.Sprintf("  %d", id), cmp.Or(addresses[id], "-"), state, fmt.Sprint(leaderCounts[id]), fmt.Sprint(replicaCounts[id]),
-			fmt.Sprint(node.GetCommitCount()), fmt.Sprint(node.GetElectionCount()), humanize.Bytes(node.GetCatchUpBytes())})
+			fmt.Sprint(node.GetCommitCount()), fmt.Sprint(node.GetElectionCount()), humanize.Bytes(node.GetCatchUpBytes()), describeBinary(node)})
 	}
-	writeTable(w, []string{"  NODE", "ADDRESS", "STATE", "LEADS", "REPLICAS", "COMMITS", "ELECTIONS", "CATCH-UP"}, rows)
+	writeTable(w, []string{"  NODE", "ADDRESS", "STATE", "LEADS", "REPLICAS", "COMMITS", "ELECTIONS", "CATCH-UP", "VERSION"}, rows)
+}
+
+// describeBinary returns the highest deployment version that node supports, and its build.
+func describeBinary(node *plimsollv1.NodeStatus) string {
+	if !node.GetAlive() {
+		return "-"
+	}
+	return strings.TrimSpace(fmt.Sprint(max(node.GetBinaryVersion(), 1), " ", node.GetBuild()))
 }
 
 func writeShards(w io.Writer, site *plimsollv1.SiteStatus) {

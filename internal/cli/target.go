@@ -72,15 +72,16 @@ func (a *app) loadConfig() (*config.Config, error) {
 
 // loadClientConfig returns the endpoints of both sites, and the credentials.
 func (a *app) loadClientConfig() (client.Config, error) {
-	flags := a.target
+	flags, deploymentID := a.target, ""
 	if len(flags.endpoints) == 0 || a.hasConfigFlag() {
 		cfg, err := a.loadConfig()
 		if err != nil {
 			return client.Config{}, err
 		}
 		flags.applyDefaults(cfg)
+		deploymentID = cfg.DeploymentID
 	}
-	result := client.Config{Endpoints: flags.endpoints}
+	result := client.Config{Endpoints: flags.endpoints, DeploymentID: deploymentID}
 	if flags.caPath == "" && flags.certPath == "" && flags.tokenPath == "" {
 		return result, nil
 	}

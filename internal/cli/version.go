@@ -1,26 +1,23 @@
 package cli
 
 import (
-	"cmp"
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 type buildInfo struct {
-	Version   string `json:"version"`
-	GoVersion string `json:"go_version"`
-	Platform  string `json:"platform"`
+	Version string `json:"version"`
+	// DeploymentVersion is the highest that the binary supports.
+	DeploymentVersion version.Deployment `json:"deployment_version"`
+	GoVersion         string             `json:"go_version"`
+	Platform          string             `json:"platform"`
 }
 
-// readBuildInfo reports the module version, which the Go toolchain derives from the git tag or commit.
 func readBuildInfo() buildInfo {
-	info := buildInfo{Version: "(devel)", GoVersion: runtime.Version(), Platform: runtime.GOOS + "/" + runtime.GOARCH}
-	if build, isAvailable := debug.ReadBuildInfo(); isAvailable {
-		info.Version = cmp.Or(build.Main.Version, info.Version)
-	}
-	return info
+	return buildInfo{version.GetBuild(), version.Latest, runtime.Version(), runtime.GOOS + "/" + runtime.GOARCH}
 }
 
 func newVersionCommand(a *app) *cobra.Command {

@@ -32,10 +32,14 @@ type Config struct {
 	Self kv.NodeID
 	// InitialState names the nodes to ask for the site's state if the log has none.
 	InitialState *wire.SiteState
-	// LagLimit is the deployment's limit on standby lag.
+	// Member, which may be nil, is the node's record as its configuration file has it.
+	Member *wire.Member
+	// LagLimit is lag_limit in that file.
 	LagLimit time.Duration
 	// BinaryVersion is the highest deployment version that the node announces. Zero means version.Latest.
 	BinaryVersion version.Deployment
+	// Build is the version of the binary, for the status.
+	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.
 	GetCounters func() Counters
 }
@@ -62,7 +66,9 @@ type Agent struct {
 	hasState bool
 	// localNodes caches the members of state's own site.
 	localNodes []kv.NodeID
-	progress   *wire.SiteProgress
+	// changedMember caches findChangedMember.
+	changedMember *wire.Member
+	progress      *wire.SiteProgress
 
 	lifecycle     lifecycle
 	detector      *detector
@@ -91,6 +97,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 		a.state, a.hasState = known.State, true
 	}
 	a.localNodes, a.progress = a.state.ListLocalNodes(), &wire.SiteProgress{Timeline: a.state.Mode.Timeline}
+	a.changedMember = a.findChangedMember()
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
 	a.detector.markNeighbors(a.state)
 	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
@@ -241,6 +248,7 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 		return
 	}
 	a.state, a.hasState, a.localNodes = state, true, state.ListLocalNodes()
+	a.changedMember = a.findChangedMember()
 	a.host.SetSiteState(a.state)
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)

@@ -275,12 +275,14 @@ func TestFenceSurvivesRestartAndReachesWipedNode(t *testing.T) {
 
 func TestDryRunChangesNothing(t *testing.T) {
 	s := newSite(t, config.Primary, 4)
+	s.advance(time.Second)
+	expectedVersion := s.getLeader().agent.GetState().Version
 	var result *pb.Procedure
 	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_REMOVE_NODES, Nodes: []*pb.NodeDescription{{Id: 2}}, DryRun: true}
 	s.nodes[3].agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { result = procedure })
 	s.advance(time.Second)
-	if version := s.getLeader().agent.GetState().Version; result.GetState() != pb.Procedure_PLANNED || version != 1 {
-		t.Fatalf("got %v and state version %d, expected a plan and version 1", result, version)
+	if version := s.getLeader().agent.GetState().Version; result.GetState() != pb.Procedure_PLANNED || version != expectedVersion {
+		t.Fatalf("got %v and state version %d, expected a plan and version %d", result, version, expectedVersion)
 	}
 }
 

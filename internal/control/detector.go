@@ -246,7 +246,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	interval := heartbeatInterval + extraInterval
 	p.nextHeartbeat = a.env.Now().Truncate(interval) + interval
 	a.env.Send(p.node, &wire.Heartbeat{
-		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings,
+		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings, Build: a.config.Build, ChangedMember: a.changedMember,
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
 		HearsOtherSite: d.hearsOtherSite(), Idle: !a.activity.isActive,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),

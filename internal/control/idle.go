@@ -67,7 +67,7 @@ func (l *leader) hasPendingWork() bool {
 		if !l.link.beacon.GetIdle() || l.link.getSilence(now) >= maxIdleLag {
 			return true
 		}
-	} else if l.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY && (l.lag.getLag(now) >= maxIdleLag || l.config.LagLimit < minIdleLagLimit) {
+	} else if l.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY && (l.lag.getLag(now) >= maxIdleLag || l.getLagLimit() < minIdleLagLimit) {
 		return true
 	}
 	return slices.ContainsFunc(l.table, func(entry shardEntry) bool {

@@ -31,6 +31,7 @@ type leader struct {
 	table      shardTable
 	shards     failover.Shards
 	redundancy failover.Redundancy
+	nodes      failover.Nodes
 	frontiers  frontierHistory
 	backlogs   []*wire.ShardBacklog
 	lag        lagProbe
@@ -56,7 +57,7 @@ type leader struct {
 func newLeader(a *Agent) *leader {
 	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
 	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
-	l.lag.timeline = a.state.Mode.Timeline
+	l.lag.timeline, l.nodes = a.state.Mode.Timeline, a.surveyNodes()
 	l.aggregateShards()
 	l.announceState()
 	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
@@ -72,7 +73,7 @@ func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 
 func (l *leader) tick() {
 	now := l.env.Now()
-	l.isStale, l.view.heardAt = true, now
+	l.isStale, l.view.heardAt, l.nodes = true, now, l.surveyNodes()
 	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now, l.activity.isSiteIdle)
 	if now-l.lastBacklogs >= backlogInterval {
 		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
@@ -80,6 +81,7 @@ func (l *leader) tick() {
 	if !l.isProposingState {
 		l.advanceMembership()
 	}
+	l.maybeUpdateMembers()
 	l.maybeRaiseStateVersion()
 	l.sendStatus()
 	l.sendLostSources()
@@ -153,8 +155,8 @@ func (l *leader) observe() failover.Observation {
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.beacon.GetEmpty(),
-		Binaries: l.surveyBinaries(),
-		Lag:      l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.config.LagLimit,
+		Nodes: l.nodes,
+		Lag:   l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),
@@ -175,7 +177,7 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 	l.isStale, l.lastEvaluation = true, l.env.Now()-evaluationInterval
 	switch {
 	case record.State != nil:
-		l.isProposingState = false
+		l.isProposingState, l.nodes = false, l.surveyNodes()
 		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
 		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
 			l.lag, l.frontiers, l.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil

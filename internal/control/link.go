@@ -1,8 +1,10 @@
 package control
 
 import (
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/failover"
@@ -36,6 +38,9 @@ type link struct {
 	olderSince time.Duration
 	// isReset means that beacon is valid although the replicated summary has a higher version.
 	isReset bool
+	// unknownSite is the name in the last beacon that came from no site of the state.
+	unknownSite        string
+	unknownSiteHeardAt time.Duration
 }
 
 type beaconSchedule struct {
@@ -53,6 +58,18 @@ func (k *link) getSilence(now time.Duration) time.Duration {
 		return math.MaxInt64
 	}
 	return now - k.heardAt
+}
+
+// describeConflict returns how the other site's configuration contradicts state, or "".
+func (k *link) describeConflict(state *wire.SiteState, now time.Duration) string {
+	remote := k.beacon.GetSummary()
+	switch {
+	case k.unknownSite != "" && now-k.unknownSiteHeardAt < probeInterval+failover.LinkTimeout:
+		return fmt.Sprintf("a site with sites.name %q is sending to it, and is not attached", k.unknownSite)
+	case k.getSilence(now) < failover.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
+		return fmt.Sprintf("site %q was initialized with the same sites.role", k.beacon.Site)
+	}
+	return ""
 }
 
 // getStandbyProgress returns nil unless the other site is a standby of timeline.
@@ -115,6 +132,7 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	}
 	isOtherSite := func(member *wire.Member) bool { return member.Site == beacon.Site }
 	if beacon.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) {
+		a.link.unknownSite, a.link.unknownSiteHeardAt = strings.Clone(beacon.Site), a.env.Now()
 		return
 	}
 	if beacon = a.link.restoreSummary(beacon); beacon == nil {

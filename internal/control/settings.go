@@ -3,6 +3,9 @@ package control
 import (
 	"cmp"
 	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -11,7 +14,10 @@ import (
 )
 
 func newNodeSettings(config Config) *wire.NodeSettings {
-	return &wire.NodeSettings{Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest))}
+	return &wire.NodeSettings{
+		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
+		LagLimitMs: uint64(config.LagLimit.Milliseconds()),
+	}
 }
 
 // newFirstReleaseSettings describes a node that announces no settings.
@@ -30,16 +36,20 @@ func extractSettings(details *wire.BeaconDetails) []*wire.NodeSettings {
 	return settings
 }
 
+// getSettings returns nil unless the peer has sent a heartbeat.
+func (p *peer) getSettings() *wire.NodeSettings {
+	if p.last != nil && p.last.Settings == nil {
+		return newFirstReleaseSettings(uint32(p.node))
+	}
+	return p.last.GetSettings()
+}
+
 // listLocalSettings returns the settings of the site's live nodes, this node's first.
 func (a *Agent) listLocalSettings() []*wire.NodeSettings {
 	settings := []*wire.NodeSettings{a.settings}
 	for _, p := range a.detector.peers {
-		switch {
-		case p.last == nil || a.detector.isDead(p.node):
-		case p.last.Settings == nil:
-			settings = append(settings, newFirstReleaseSettings(uint32(p.node)))
-		default:
-			settings = append(settings, p.last.Settings)
+		if p.last != nil && !a.detector.isDead(p.node) {
+			settings = append(settings, p.getSettings())
 		}
 	}
 	return settings
@@ -54,23 +64,54 @@ func (a *Agent) listSettings() []*wire.NodeSettings {
 	return settings
 }
 
-func (a *Agent) surveyBinaries() failover.Binaries {
-	binaries := failover.Binaries{Lowest: version.Deployment(a.settings.BinaryVersion), OldestNode: a.config.Self}
-	if binaries.Highest = binaries.Lowest; a.state.Allows(version.Latest) {
-		return binaries
+func (a *Agent) surveyNodes() failover.Nodes {
+	nodes := failover.Nodes{
+		LowestVersion: version.Deployment(a.settings.BinaryVersion), Oldest: a.config.Self, LowestLagLimit: a.config.LagLimit,
+		HaveCurrentState: !slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < a.state.Version }),
 	}
 	all := a.listSettings()
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)
-		if supported < binaries.Lowest {
-			binaries.Lowest, binaries.OldestNode = supported, kv.NodeID(settings.Node)
+		if supported < nodes.LowestVersion {
+			nodes.LowestVersion, nodes.Oldest = supported, kv.NodeID(settings.Node)
 		}
-		binaries.Highest = max(binaries.Highest, supported)
+		nodes.HighestVersion = max(nodes.HighestVersion, supported)
+		if limit := time.Duration(settings.LagLimitMs) * time.Millisecond; limit != 0 {
+			nodes.LowestLagLimit, nodes.HighestLagLimit = min(nodes.LowestLagLimit, limit), max(nodes.HighestLagLimit, limit)
+		}
 	}
 	for _, member := range a.state.Members {
 		if !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return settings.Node == member.Id }) {
-			binaries.SilentNodes = append(binaries.SilentNodes, kv.NodeID(member.Id))
+			nodes.Silent = append(nodes.Silent, kv.NodeID(member.Id))
 		}
 	}
-	return binaries
+	return nodes
+}
+
+func (a *Agent) getLagLimit() time.Duration { return a.state.GetEnforcedLagLimit(a.config.LagLimit) }
+
+// findChangedMember returns the node's record as its configuration file has it, or nil if the state agrees.
+func (a *Agent) findChangedMember() *wire.Member {
+	if stored := a.state.FindMember(uint32(a.config.Self)); stored == nil || proto.Equal(stored, a.config.Member) {
+		return nil
+	}
+	return a.config.Member
+}
+
+// maybeUpdateMembers replicates the addresses that a node has been restarted with. Its own file is their source.
+func (l *leader) maybeUpdateMembers() {
+	changed := l.changedMember
+	for _, p := range l.detector.peers {
+		if p.last.GetStateVersion() == l.state.Version && !l.detector.isDead(p.node) {
+			changed = cmp.Or(changed, p.last.ChangedMember)
+		}
+	}
+	if changed == nil || l.isProposingState {
+		return
+	}
+	next := l.state.CloneSuccessor()
+	if index := slices.IndexFunc(next.Members, func(member *wire.Member) bool { return member.Id == changed.Id }); index >= 0 {
+		next.Members[index] = changed.CloneVT()
+		l.proposeState(next)
+	}
 }

@@ -20,7 +20,8 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.Site, status.Role, status.Timeline = state.Site, state.Mode.Role.ToSiteRole(), state.Mode.Timeline
 	status.NodeId, status.ControlLeader = uint32(a.config.Self), uint32(a.getControlLeader())
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
-	status.Nodes = a.listNodeStatuses()
+	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(), a.link.describeConflict(state, a.env.Now())
+	status.DeploymentVersion = uint32(wire.ToDeploymentVersion(state.DeploymentVersion))
 	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
 	if remote := state.ListMembers(false); len(remote) > 0 {
@@ -43,7 +44,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	}
 	standby := status.Standby
 	standby.Cut, standby.VisibleCut = a.progress.Cut, a.progress.VisibleCut
-	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.config.LagLimit.Milliseconds()), state.LimitLiftedReason
+	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.getLagLimit().Milliseconds()), state.LimitLiftedReason
 	if status.ControlLeader == 0 {
 		standby.PinningShard, standby.PinningNode = 0, 0
 		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)
@@ -99,13 +100,16 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range a.localNodes {
 		counters, hasSlowDisk := a.getCounters(), a.detector.disk.isSlow(a.detector.clock)
+		settings, build := a.settings, a.config.Build
 		if p := a.detector.findPeer(node); p != nil {
+			settings, build = p.getSettings(), p.last.GetBuild()
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes()}
 			hasSlowDisk = p.last.GetSlowDisk() && !a.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
+			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})
 	}
 	return nodes

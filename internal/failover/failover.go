@@ -99,7 +99,7 @@ type Observation struct {
 	RemoteUnreadyCount int
 	// IsStandbyEmpty means that no shard of the standby has received anything.
 	IsStandbyEmpty bool
-	Binaries       Binaries
+	Nodes          Nodes
 	// MayWait means that the request being started is repeated after a TransientError.
 	MayWait bool
 	// Lag is a lower bound on the standby's lag. IsLagMeasured means that it is also an estimate.
@@ -149,6 +149,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 		}
 	}
 	t.advanceLimit()
+	t.advanceLagLimit()
 	t.advanceTombstones()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true
@@ -197,7 +198,8 @@ func Summarize(state *wire.SiteState) *wire.SiteSummary {
 		Version: state.SummaryVersion, Role: state.Mode.Role, Timelines: state.Timelines,
 		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
 		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
-		DeploymentVersion: state.DeploymentVersion,
+		DeploymentVersion: state.DeploymentVersion, LagLimit: state.LagLimit,
+		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
 	}
 	switch t := (&transition{state: state}); {
 	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():

@@ -37,10 +37,14 @@ func (t *transition) advanceLimit() {
 			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "suspended by an operator until the standby has caught up")
 		}
 	case wire.LimitState_LIMIT_CATCHING_UP, wire.LimitState_LIMIT_FIRST_COPY:
-		if t.IsLagMeasured && t.Lag <= t.LagLimit/caughtUpDivisor && t.LinkSilence < LinkTimeout {
+		if t.hasStandbyCaughtUp() {
 			t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
 		}
 	}
+}
+
+func (t *transition) hasStandbyCaughtUp() bool {
+	return t.IsLagMeasured && t.Lag <= t.LagLimit/caughtUpDivisor && t.LinkSilence < LinkTimeout
 }
 
 func (t *transition) suspendStandby(*pb.ProcedureRequest) (*pb.Procedure, error) {

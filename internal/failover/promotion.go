@@ -174,7 +174,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above Complete too, but it precedes this leader.
 		cutWallTime := max(t.Shards.CompleteWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
-		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.LagLimit).UnixMilli()+1
+		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
 	}
 	return window
 }

@@ -27,6 +27,7 @@ const (
 // time since it sent the fetch for an epoch at or below the cut. Silence
 // therefore counts as lag, and the result is never too low.
 type lagMeter struct {
+	limit      time.Duration
 	isEnforced bool
 	// samples are in ascending order, and hold the time at which each fetch was sent.
 	samples []epochSample
@@ -73,7 +74,7 @@ func (m *lagMeter) isWithin(limit, now time.Duration) bool {
 }
 
 func (g *Gateway) isLagAdmissible() bool {
-	return g.lag.isWithin(g.config.LagLimit*refusalPercent/100, g.env.Now())
+	return g.lag.isWithin(g.lag.limit*refusalPercent/100, g.env.Now())
 }
 
 func (g *Gateway) isAwaitingFirstMeasurement() bool {
@@ -87,7 +88,7 @@ func (g *Gateway) resumeLagWaiters() {
 // mayAcknowledge reports whether a client may learn of a commit. If a forced
 // failover then loses the commit, it lies within the reported window (P7).
 func (g *Gateway) mayAcknowledge(commitTimestamp kv.Timestamp) bool {
-	return g.lag.isWithin(g.config.LagLimit, g.env.Now()) || uint64(commitTimestamp) <= g.progress.GetCut()
+	return g.lag.isWithin(g.lag.limit, g.env.Now()) || uint64(commitTimestamp) <= g.progress.GetCut()
 }
 
 // admitCommit returns an error if missing replicas, the standby's lag, or a participant's capacity or backlog forbid the commit.
@@ -101,7 +102,7 @@ func (g *Gateway) admitCommit(prepares []wire.Prepare) *pb.Error {
 			return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet", g.config.NodeID)
 		}
 		return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v",
-			g.lag.getAge(0, g.env.Now()).Round(time.Millisecond), refusalPercent, g.config.LagLimit)
+			g.lag.getAge(0, g.env.Now()).Round(time.Millisecond), refusalPercent, g.lag.limit)
 	}
 	for index := range prepares {
 		if failure := g.predictRefusal(&prepares[index]); failure != wire.Failure_FAILURE_NONE {

@@ -25,6 +25,9 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	g.site, g.router.placements = site, site.Shards
 	g.epochs.busyInterval = time.Duration(len(site.ListLocalNodes())) * fetchIntervalPerNode
 	g.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
+	if limit := site.GetEnforcedLagLimit(g.config.LagLimit); limit != g.lag.limit {
+		g.lag.limit, g.backlog = limit, newBacklogLimiter(g.config.ShardCount, limit)
+	}
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
 	}
@@ -40,8 +43,8 @@ func (g *Gateway) leaveTimeline() {
 	g.querying.drain(g.removeTransaction)
 	g.epochs.reset()
 	g.publishedEpoch.Store(0)
-	g.lag = lagMeter{isEnforced: g.lag.isEnforced}
-	g.backlog = newBacklogLimiter(g.config.ShardCount, g.config.LagLimit)
+	g.lag = lagMeter{limit: g.lag.limit, isEnforced: g.lag.isEnforced}
+	g.backlog = newBacklogLimiter(g.config.ShardCount, g.lag.limit)
 	g.isCutOff = false
 }
 

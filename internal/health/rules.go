@@ -12,6 +12,8 @@ type siteRule struct {
 // siteRules lists causes before their effects.
 var siteRules = []siteRule{
 	{Kind{"fenced", Problem}, checkFence},
+	{Kind{"peer_refusal", Problem}, checkPeerRefusals},
+	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},
 	{Kind{"dead_nodes", Problem}, checkDeadNodes},
 	{Kind{"no_control_leader", Problem}, checkControlLeader},
 	{Kind{"leaderless_shards", Problem}, checkShardLeaders},
@@ -19,6 +21,9 @@ var siteRules = []siteRule{
 	{Kind{"under_replicated_shards", Problem}, checkShardReplicas},
 	{Kind{"lagging_control_replicas", Problem}, checkControlReplicas},
 	{Kind{"writes_refused_for_lag", Problem}, checkLagRefusal},
+	{Kind{"upgrade_unfinished", Warning}, checkVersions},
+	{Kind{"lag_limits_differ", Warning}, checkLagLimits},
+	{Kind{"ignored_replica_count", Warning}, checkIgnoredReplicaCount},
 }
 
 // deploymentRule compares the sites. check returns an empty message if the rule finds nothing.

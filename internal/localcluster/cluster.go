@@ -277,7 +277,7 @@ func (c *Cluster) NodeIDsOf(site string) []kv.NodeID { return config.NodeIDs(c.C
 // LoadClientConfig returns the endpoints of both sites, with the admin's credentials.
 func (c *Cluster) LoadClientConfig() (client.Config, error) {
 	cfg := c.Config()
-	result := client.Config{Endpoints: config.ClientAddresses(cfg.Nodes)}
+	result := client.Config{Endpoints: config.ClientAddresses(cfg.Nodes), DeploymentID: cfg.DeploymentID}
 	var err error
 	if cfg.UsesTLS() {
 		directory := security.Directory(cfg.Security.TLSDirectory)

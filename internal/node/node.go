@@ -28,7 +28,9 @@ type Config struct {
 	// InitialState is the result of control.NewInitialState for the node's site.
 	InitialState *wire.SiteState
 	LagLimit     time.Duration
-	// BinaryVersion is control.Config.BinaryVersion.
+	// Member, Build and BinaryVersion are those of control.Config.
+	Member        *wire.Member
+	Build         string
 	BinaryVersion version.Deployment
 	WorkerCount   int
 	// WorkerMemoryBytes is divided among the workers.
@@ -96,7 +98,7 @@ func New(config Config, host Host) (*Node, error) {
 func (n *Node) createAgent(config Config, host Host) (err error) {
 	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
-		BinaryVersion: config.BinaryVersion,
+		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

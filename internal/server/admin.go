@@ -25,6 +25,7 @@ func (s *server) getSiteStatus(ctx context.Context) (*pb.SiteStatus, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.addSettingsStatus(siteStatus)
 	stats := s.node.Gateway.GetStats()
 	if siteStatus.Role == pb.SiteRole_PRIMARY && siteStatus.Standby != nil {
 		siteStatus.Standby.LagMs = uint64(time.Duration(stats.LagNanoseconds.Load()).Milliseconds())

@@ -47,6 +47,8 @@ type identity struct {
 	Node          kv.NodeID          `json:"node_id"`
 	Site          string             `json:"site"`
 	ShardCount    int                `json:"shard_count"`
+	// Initial is nil unless the directory was created by Initialize, in a later release than the first.
+	Initial *initialSettings `json:"initial,omitempty"`
 }
 
 // dataDirectory is a locked data directory whose identity has been checked.
@@ -54,9 +56,10 @@ type dataDirectory struct {
 	path string
 	lock *flock.Flock
 	// isNew reports that the directory had no identity before it was opened.
-	isNew    bool
+	isNew bool
+	// identity is as the directory was opened.
 	identity identity
-	// gate follows identity.FormatVersion.
+	// gate follows the format version in the identity file.
 	gate *version.Gate
 }
 
@@ -71,7 +74,7 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 	if self.JoinsLater {
 		return fmt.Errorf("node %d has joins_later set, so it starts with an empty data directory", id)
 	}
-	directory, err := openDataDirectory(deployment, self)
+	directory, err := lockDataDirectory(deployment, self, newInitialSettings(deployment, self))
 	if err != nil {
 		return err
 	}
@@ -91,6 +94,11 @@ func Initialize(deployment *config.Config, id kv.NodeID) error {
 }
 
 func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirectory, error) {
+	return lockDataDirectory(deployment, self, nil)
+}
+
+// lockDataDirectory stores initial, which may be nil, if the directory is new.
+func lockDataDirectory(deployment *config.Config, self config.Node, initial *initialSettings) (*dataDirectory, error) {
 	d := &dataDirectory{path: self.DataDirectory}
 	if err := fsutil.CreateDirectory(vfs.Default, d.path); err != nil {
 		return nil, fmt.Errorf("create the data directory: %w", err)
@@ -101,7 +109,7 @@ func openDataDirectory(deployment *config.Config, self config.Node) (*dataDirect
 	} else if !locked {
 		return nil, fmt.Errorf("data directory %s is in use by another process", d.path)
 	}
-	expected := identity{version.V1, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount}
+	expected := identity{version.V1, deployment.DeploymentID, self.ID, self.Site, deployment.ShardCount, initial}
 	if err := d.establishIdentity(expected); err != nil {
 		d.close()
 		return nil, fmt.Errorf("data directory %s: %w", d.path, err)
@@ -132,7 +140,7 @@ func (d *dataDirectory) close() { d.lock.Close() }
 func (d *dataDirectory) establishIdentity(expected identity) error {
 	text, err := os.ReadFile(d.joinPath(identityFileName))
 	if errors.Is(err, fs.ErrNotExist) {
-		d.isNew = true
+		d.isNew, d.identity = true, expected
 		return d.createIdentity(expected)
 	} else if err != nil {
 		return err
@@ -165,7 +173,6 @@ func (d *dataDirectory) createIdentity(value identity) error {
 }
 
 func (d *dataDirectory) writeIdentity(value identity) error {
-	d.identity = value
 	text, err := json.MarshalIndent(value, "", "  ")
 	if err != nil {
 		return err

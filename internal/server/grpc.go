@@ -54,6 +54,7 @@ func (s *server) serveGRPC() {
 		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())),
 			grpc.ChainUnaryInterceptor(s.interceptUnaryCall), grpc.ChainStreamInterceptor(s.interceptStream))
 	}
+	options = append(options, grpc.ChainUnaryInterceptor(s.checkCallDeployment), grpc.ChainStreamInterceptor(s.checkStreamDeployment))
 	grpcServer := grpc.NewServer(options...)
 	s.addCleanup(grpcServer.Stop)
 	for _, service := range s.listServices() {

@@ -26,7 +26,7 @@ func (s *server) serveHTTP() {
 	s.addDebugRoutes(mux)
 
 	httpServer := &http.Server{
-		Handler:           s.rejectForeignRequests(rejectUncleanKeyPaths(mux)),
+		Handler:           s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux))),
 		ReadHeaderTimeout: httpHeaderTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}

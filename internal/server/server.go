@@ -36,6 +36,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -165,6 +166,7 @@ func (s *server) createRuntime() {
 		ObserveSiteState: s.observeSiteState,
 	})
 	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, Wakeups: &s.runtime.Wakeups}
+	s.describeNode(&settings)
 	if s.credentials != nil {
 		settings.Authenticator = s.credentials
 	}
@@ -180,6 +182,9 @@ func (s *server) createRuntime() {
 func (s *server) observeSiteState(state *wire.SiteState) {
 	if err := s.directory.raiseVersion(wire.ToDeploymentVersion(state.DeploymentVersion)); err != nil {
 		s.runtime.GetLoop(actor.Agent).Fail(err)
+	}
+	if state.Allows(version.Latest) {
+		s.transport.DisconnectOlderPeers()
 	}
 	s.addMemberAddresses(state)
 }
@@ -240,8 +245,8 @@ func (s *server) startActors() (err error) {
 	s.node, err = node.New(node.Config{
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
-		LagLimit:     s.deployment.LagLimit.Duration,
-		WorkerCount:  s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
+		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
+		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.getWorkerMemoryLimit, RequestBytes: int(s.budgets.requestBytes),
 	}, node.Host{
 		GetEnv: func(id actor.ID) actor.Env { return s.runtime.GetLoop(id) },

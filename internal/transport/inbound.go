@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 	"golang.org/x/time/rate"
 )
@@ -126,10 +127,15 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 		_ = writeHandshake(stream, helloReply{Refusal: refusal.Error()})
 		return inboundKey{}, nil, refusal
 	}
-	if err := writeHandshake(stream, helloReply{}); err != nil {
+	if err := writeHandshake(stream, helloReply{BinaryVersion: uint32(version.Latest)}); err != nil {
 		return inboundKey{}, nil, err
 	}
-	return inboundKey{request.From, request.Lane, request.Index}, stream, socket.SetDeadline(time.Time{})
+	key := inboundKey{request.From, request.Lane, request.Index}
+	t.compatibility.recordHandshake(socketKey{inboundKey: key}, socket, request.BinaryVersion)
+	if peer := t.findPeer(request.From); peer != nil && request.Address != "" {
+		peer.announcedAddress.Store(&request.Address)
+	}
+	return key, stream, socket.SetDeadline(time.Time{})
 }
 
 func (t *Transport) checkCertificate(stream net.Conn, claimed kv.NodeID) error {

@@ -167,6 +167,9 @@ func (c *outbound) run() {
 		if established || errors.Is(err, syscall.ECONNREFUSED) {
 			c.transport.reportConnectionLost(c.peer.node, c.lane)
 		}
+		if !established && c.lane == wire.ControlLane {
+			c.transport.compatibility.recordDial(c.peer.node, err)
+		}
 		switch {
 		case established:
 			delay, loggedError = minRedialDelay, ""
@@ -217,8 +220,7 @@ func (c *outbound) sendOnSharedSocket(shared *session) {
 
 // dialAndSend sends on a socket of its own until that fails or the peer's replaces it. The error is never nil.
 func (c *outbound) dialAndSend() (established bool, err error) {
-	dialer := net.Dialer{Timeout: c.peer.profile.connectTimeout}
-	socket, err := dialer.DialContext(c.transport.lifetime, "tcp", *c.peer.address.Load())
+	socket, err := c.peer.dial(c.transport.lifetime)
 	if err != nil {
 		return false, err
 	}
@@ -263,10 +265,7 @@ func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 		}
 		stream = secured
 	}
-	if err := writeHandshake(stream, hello{
-		Version: wire.Version, DeploymentID: config.DeploymentID,
-		From: config.Node, To: c.peer.node, Lane: c.lane, Index: c.index,
-	}); err != nil {
+	if err := writeHandshake(stream, c.newHello()); err != nil {
 		return nil, err
 	}
 	reply, err := readHandshake[helloReply](stream)
@@ -276,6 +275,7 @@ func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 	if reply.Refusal != "" {
 		return nil, fmt.Errorf("%w: %s", errRejected, reply.Refusal)
 	}
+	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, reply.BinaryVersion)
 	return stream, socket.SetDeadline(time.Time{})
 }
 

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"context"
+	"net"
 	"sync/atomic"
 	"time"
 
@@ -45,10 +47,12 @@ var (
 
 // peer is an entry of the address book, with the connections to that node.
 type peer struct {
-	node        kv.NodeID
-	address     atomic.Pointer[string]
-	profile     *linkProfile
-	connections [laneCount][]*outbound
+	node    kv.NodeID
+	address atomic.Pointer[string]
+	// announcedAddress is nil until the node has dialed this one and named its own address.
+	announcedAddress atomic.Pointer[string]
+	profile          *linkProfile
+	connections      [laneCount][]*outbound
 }
 
 func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer {
@@ -63,6 +67,17 @@ func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer
 		}
 	}
 	return p
+}
+
+// dial tries the address that the node has announced if the configured one fails,
+// because a node that has moved restarts before the others read its new address.
+func (p *peer) dial(ctx context.Context) (net.Conn, error) {
+	dialer, address := net.Dialer{Timeout: p.profile.connectTimeout}, *p.address.Load()
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if announced := p.announcedAddress.Load(); err != nil && announced != nil && *announced != address {
+		return dialer.DialContext(ctx, "tcp", *announced)
+	}
+	return socket, err
 }
 
 // cancelBackoff lets connections that wait to redial do so at once.

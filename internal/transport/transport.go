@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -68,6 +69,12 @@ type Config struct {
 	Wakeups      *wakeup.Coalescer
 	Node         kv.NodeID
 	DeploymentID string
+	Site         string
+	// Address and CrossSiteAddress are where the nodes of this site and of the other one dial this node.
+	Address, CrossSiteAddress string
+	Settings                  []FixedSetting
+	// Gate has the deployment version. Peers whose binaries are older are refused.
+	Gate *version.Gate
 	// Authenticator is nil if connections are not encrypted.
 	Authenticator Authenticator
 	Logger        *slog.Logger
@@ -99,6 +106,8 @@ type Transport struct {
 	peers  atomic.Pointer[map[kv.NodeID]*peer]
 	filter atomic.Pointer[Filter]
 
+	compatibility *compatibility
+
 	mutex   sync.Mutex
 	inbound map[inboundKey]net.Conn
 }
@@ -112,7 +121,7 @@ const (
 // New returns a Transport without peers. It receives nothing until Serve is called.
 func New(config Config, handler Handler) *Transport {
 	t := &Transport{
-		config: config, handler: handler, inbound: map[inboundKey]net.Conn{},
+		config: config, handler: handler, inbound: map[inboundKey]net.Conn{}, compatibility: newCompatibility(),
 		writeLimiter: wakeup.NewLimiter(limitedWritesPerSecond), crossSiteLoad: newLoadMeter(),
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())

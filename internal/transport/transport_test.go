@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -185,7 +186,7 @@ func TestFilterDropsTrafficInOneDirection(t *testing.T) {
 	}
 }
 
-var validHello = hello{Version: wire.Version, DeploymentID: testDeploymentID, From: 1, To: 2, Lane: wire.ControlLane}
+var validHello = hello{Version: version.Latest, BinaryVersion: uint32(version.Latest), DeploymentID: testDeploymentID, From: 1, To: 2, Lane: wire.ControlLane}
 
 // dialNode performs a handshake without a Transport, with TLS if authenticator is not nil.
 func dialNode(t *testing.T, target *testNode, authenticator Authenticator, request hello) (net.Conn, helloReply, error) {
@@ -226,14 +227,19 @@ func writeFrame(t *testing.T, stream net.Conn, frame []byte) {
 }
 
 func TestHandshakeRefusalNamesTheCause(t *testing.T) {
-	receiver := startNode(t, newTestConfig(2))
+	settings := newTestConfig(2)
+	settings.Site, settings.Settings = "east", []FixedSetting{{Name: "shard_count", Value: "2"}}
+	receiver := startNode(t, settings)
 	for expected, modify := range map[string]func(*hello){
-		"version 99":            func(h *hello) { h.Version = 99 },
-		`deployment_id "other"`: func(h *hello) { h.DeploymentID = "other" },
-		"not node 3":            func(h *hello) { h.To = 3 },
-		"node ID 2":             func(h *hello) { h.From = 2 },
-		"lane 0":                func(h *hello) { h.Lane = wire.LocalLane },
-		"lane 200":              func(h *hello) { h.Lane = 200 },
+		"version 99":                func(h *hello) { h.Version = 99 },
+		`deployment_id "other"`:     func(h *hello) { h.DeploymentID = "other" },
+		"not node 3":                func(h *hello) { h.To = 3 },
+		"node ID 2":                 func(h *hello) { h.From = 2 },
+		"node 1 supports only 1":    func(h *hello) { h.Version, h.BinaryVersion = version.V1, 0 },
+		"shard_count cannot change": func(h *hello) { h.Settings = []FixedSetting{{Name: "shard_count", Value: "1"}} },
+		"nodes.site":                func(h *hello) { h.Site = "west" },
+		"lane 0":                    func(h *hello) { h.Lane = wire.LocalLane },
+		"lane 200":                  func(h *hello) { h.Lane = 200 },
 	} {
 		request := validHello
 		modify(&request)

@@ -316,7 +316,11 @@ type Heartbeat struct {
 	// How much later than usual the next heartbeat may come.
 	ExtraIntervalMs uint32 `protobuf:"varint,21,opt,name=extra_interval_ms,json=extraIntervalMs,proto3" json:"extra_interval_ms,omitempty"`
 	// The first release does not send it.
-	Settings      *NodeSettings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *NodeSettings `protobuf:"bytes,22,opt,name=settings,proto3" json:"settings,omitempty"`
+	// The module version of the sender's binary.
+	Build string `protobuf:"bytes,23,opt,name=build,proto3" json:"build,omitempty"`
+	// The sender's record as its configuration file has it, if that differs from the one in its state.
+	ChangedMember *Member `protobuf:"bytes,24,opt,name=changed_member,json=changedMember,proto3" json:"changed_member,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,12 +453,27 @@ func (x *Heartbeat) GetSettings() *NodeSettings {
 	return nil
 }
 
+func (x *Heartbeat) GetBuild() string {
+	if x != nil {
+		return x.Build
+	}
+	return ""
+}
+
+func (x *Heartbeat) GetChangedMember() *Member {
+	if x != nil {
+		return x.ChangedMember
+	}
+	return nil
+}
+
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
 type NodeSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
 	// The highest version.Deployment that the binary supports.
 	BinaryVersion uint32 `protobuf:"varint,2,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	LagLimitMs    uint64 `protobuf:"varint,3,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -499,6 +518,13 @@ func (x *NodeSettings) GetNode() uint32 {
 func (x *NodeSettings) GetBinaryVersion() uint32 {
 	if x != nil {
 		return x.BinaryVersion
+	}
+	return 0
+}
+
+func (x *NodeSettings) GetLagLimitMs() uint64 {
+	if x != nil {
+		return x.LagLimitMs
 	}
 	return 0
 }
@@ -1336,7 +1362,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xa6\x04\n" +
+	"\x16ControlSnapshotRequest\"\xfa\x04\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1352,10 +1378,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\x12*\n" +
 	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\x127\n" +
-	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\"I\n" +
+	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x14\n" +
+	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
+	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\"k\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
-	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\"C\n" +
+	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
+	"\flag_limit_ms\x18\x03 \x01(\x04R\n" +
+	"lagLimitMs\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
@@ -1464,10 +1494,10 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*ProcedureReply)(nil),              // 16: plimsoll.wire.ProcedureReply
 	(*SiteState)(nil),                   // 17: plimsoll.wire.SiteState
 	(*LogPosition)(nil),                 // 18: plimsoll.wire.LogPosition
-	(*ShardReport)(nil),                 // 19: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 20: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 21: plimsoll.wire.SiteSummary
-	(*Member)(nil),                      // 22: plimsoll.wire.Member
+	(*Member)(nil),                      // 19: plimsoll.wire.Member
+	(*ShardReport)(nil),                 // 20: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 21: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 22: plimsoll.wire.SiteSummary
 	(Timeline_TombstoneState)(0),        // 23: plimsoll.wire.Timeline.TombstoneState
 	(*plimsollv1.ProcedureRequest)(nil), // 24: plimsoll.v1.ProcedureRequest
 	(*plimsollv1.Procedure)(nil),        // 25: plimsoll.v1.Procedure
@@ -1478,27 +1508,28 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	17, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	5,  // 4: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	19, // 5: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	20, // 6: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	17, // 7: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	21, // 8: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	20, // 9: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	9,  // 10: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	22, // 11: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	10, // 12: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	11, // 13: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 14: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	11, // 15: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	23, // 16: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	11, // 17: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	23, // 18: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	24, // 19: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	25, // 20: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 5: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	20, // 6: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	21, // 7: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	17, // 8: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	22, // 9: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	21, // 10: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	9,  // 11: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	19, // 12: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	10, // 13: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	11, // 14: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 15: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	11, // 16: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	23, // 17: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	11, // 18: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	23, // 19: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	24, // 20: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	25, // 21: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -68,4 +69,12 @@ func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
 func (state *SiteState) IsDestroyed(shard kv.ShardID) bool {
 	_, found := slices.BinarySearch(state.GetDestroyedShards(), uint32(shard))
 	return found
+}
+
+// GetEnforcedLagLimit returns the lag limit of a node whose configuration file has configured. state may be nil.
+func (state *SiteState) GetEnforcedLagLimit(configured time.Duration) time.Duration {
+	if limit := state.GetLagLimit(); limit != nil {
+		return min(configured, time.Duration(limit.EnforcedMs)*time.Millisecond)
+	}
+	return configured
 }

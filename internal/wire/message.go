@@ -1,8 +1,8 @@
 // Package wire defines the messages between actors, and their encoding between nodes.
 //
 // A frame is a concatenation of messages, each a Kind byte, a uvarint length and
-// a protobuf body. Kind values and field numbers are never reused. The transport
-// handshake compares Version.
+// a protobuf body. Kind values and field numbers are never reused. A new Kind is sent
+// only once SiteState.Allows its deployment version.
 package wire
 
 import (
@@ -13,9 +13,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-// Version identifies the peer protocol.
-const Version = 1
 
 // Message is a value that actors exchange.
 type Message interface {

@@ -306,7 +306,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -617,6 +617,8 @@ type SiteState struct {
 	EpochFloor uint64 `protobuf:"varint,11,opt,name=epoch_floor,json=epochFloor,proto3" json:"epoch_floor,omitempty"`
 	// A version.Deployment that every node of both sites supports. See Allows.
 	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	// See GetEnforcedLagLimit.
+	LagLimit *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The latest that the other site has said about itself.
@@ -772,6 +774,13 @@ func (x *SiteState) GetDeploymentVersion() uint32 {
 	return 0
 }
 
+func (x *SiteState) GetLagLimit() *LagLimit {
+	if x != nil {
+		return x.LagLimit
+	}
+	return nil
+}
+
 func (x *SiteState) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
@@ -835,6 +844,69 @@ func (x *SiteState) GetLostNodes() []uint32 {
 	return nil
 }
 
+// LagLimit follows the lowest lag_limit in the configuration files of both sites.
+type LagLimit struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EnforcedMs uint64                 `protobuf:"varint,1,opt,name=enforced_ms,json=enforcedMs,proto3" json:"enforced_ms,omitempty"`
+	// What the other site must assume for a loss window. At least enforced_ms.
+	AnnouncedMs uint64 `protobuf:"varint,2,opt,name=announced_ms,json=announcedMs,proto3" json:"announced_ms,omitempty"`
+	// The state version that set announced_ms.
+	Announcement  uint64 `protobuf:"varint,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LagLimit) Reset() {
+	*x = LagLimit{}
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LagLimit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LagLimit) ProtoMessage() {}
+
+func (x *LagLimit) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
+func (*LagLimit) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LagLimit) GetEnforcedMs() uint64 {
+	if x != nil {
+		return x.EnforcedMs
+	}
+	return 0
+}
+
+func (x *LagLimit) GetAnnouncedMs() uint64 {
+	if x != nil {
+		return x.AnnouncedMs
+	}
+	return 0
+}
+
+func (x *LagLimit) GetAnnouncement() uint64 {
+	if x != nil {
+		return x.Announcement
+	}
+	return 0
+}
+
 // Fence says why a primary has stopped writes.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -855,7 +927,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +939,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +952,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -939,16 +1011,19 @@ type SiteSummary struct {
 	PromotionId      uint64 `protobuf:"varint,8,opt,name=promotion_id,json=promotionId,proto3" json:"promotion_id,omitempty"`
 	DeclinedHandover uint64 `protobuf:"varint,9,opt,name=declined_handover,json=declinedHandover,proto3" json:"declined_handover,omitempty"`
 	// The ID of a rejoin that has not rolled the site back yet, and the other site's as this site knows it.
-	RejoinId          uint64 `protobuf:"varint,10,opt,name=rejoin_id,json=rejoinId,proto3" json:"rejoin_id,omitempty"`
-	KnownRejoinId     uint64 `protobuf:"varint,11,opt,name=known_rejoin_id,json=knownRejoinId,proto3" json:"known_rejoin_id,omitempty"`
-	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RejoinId          uint64    `protobuf:"varint,10,opt,name=rejoin_id,json=rejoinId,proto3" json:"rejoin_id,omitempty"`
+	KnownRejoinId     uint64    `protobuf:"varint,11,opt,name=known_rejoin_id,json=knownRejoinId,proto3" json:"known_rejoin_id,omitempty"`
+	DeploymentVersion uint32    `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	LagLimit          *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
+	// The other site's LagLimit.announcement, as this site has replicated it.
+	KnownLagLimitAnnouncement uint64 `protobuf:"varint,42,opt,name=known_lag_limit_announcement,json=knownLagLimitAnnouncement,proto3" json:"known_lag_limit_announcement,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1035,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1048,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1060,6 +1135,20 @@ func (x *SiteSummary) GetDeploymentVersion() uint32 {
 	return 0
 }
 
+func (x *SiteSummary) GetLagLimit() *LagLimit {
+	if x != nil {
+		return x.LagLimit
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetKnownLagLimitAnnouncement() uint64 {
+	if x != nil {
+		return x.KnownLagLimitAnnouncement
+	}
+	return 0
+}
+
 // MembershipTarget is where a membership procedure ends.
 type MembershipTarget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1075,7 +1164,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +1176,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +1189,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -1157,7 +1246,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1258,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1271,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -1252,7 +1341,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1353,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1366,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -1311,7 +1400,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1412,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1425,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -1376,7 +1465,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1477,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1490,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 // Idleness says whether all nodes of the site are healthy and without requests.
@@ -1415,7 +1504,7 @@ type Idleness struct {
 
 func (x *Idleness) Reset() {
 	*x = Idleness{}
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1516,7 @@ func (x *Idleness) String() string {
 func (*Idleness) ProtoMessage() {}
 
 func (x *Idleness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1529,7 @@ func (x *Idleness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idleness.ProtoReflect.Descriptor instead.
 func (*Idleness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Idleness) GetIdle() bool {
@@ -1464,7 +1553,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1476,7 +1565,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1578,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -1523,7 +1612,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1535,7 +1624,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1548,7 +1637,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -1562,7 +1651,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1663,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1676,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1607,7 +1696,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1708,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1721,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1660,7 +1749,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1761,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1774,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -1770,7 +1859,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1871,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1884,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -1949,7 +2038,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1961,7 +2050,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1974,7 +2063,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2013,7 +2102,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xf1\b\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xa7\t\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2032,7 +2121,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"limitState\x12\x1f\n" +
 	"\vepoch_floor\x18\v \x01(\x04R\n" +
 	"epochFloor\x12-\n" +
-	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x12*\n" +
+	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
+	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
 	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
@@ -2042,7 +2132,12 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12L\n" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\"\xc1\x02\n" +
+	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\"r\n" +
+	"\bLagLimit\x12\x1f\n" +
+	"\venforced_ms\x18\x01 \x01(\x04R\n" +
+	"enforcedMs\x12!\n" +
+	"\fannounced_ms\x18\x02 \x01(\x04R\vannouncedMs\x12\"\n" +
+	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\"\xc1\x02\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -2058,7 +2153,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
-	"\aSIBLING\x10\x05\"\x8c\x04\n" +
+	"\aSIBLING\x10\x05\"\x83\x05\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2073,7 +2168,9 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\trejoin_id\x18\n" +
 	" \x01(\x04R\brejoinId\x12&\n" +
 	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\x12-\n" +
-	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\"\xca\x01\n" +
+	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
+	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12?\n" +
+	"\x1cknown_lag_limit_announcement\x18* \x01(\x04R\x19knownLagLimitAnnouncement\"\xca\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -2175,7 +2272,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2187,22 +2284,23 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*Member)(nil),               // 7: plimsoll.wire.Member
 	(*Placement)(nil),            // 8: plimsoll.wire.Placement
 	(*SiteState)(nil),            // 9: plimsoll.wire.SiteState
-	(*Fence)(nil),                // 10: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 11: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 12: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 13: plimsoll.wire.SiteProgress
-	(*ShardBacklog)(nil),         // 14: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 15: plimsoll.wire.Liveness
-	(*Activity)(nil),             // 16: plimsoll.wire.Activity
-	(*Idleness)(nil),             // 17: plimsoll.wire.Idleness
-	(*Load)(nil),                 // 18: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 19: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 20: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 21: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 22: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 23: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 24: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 25: plimsoll.v1.Procedure
+	(*LagLimit)(nil),             // 10: plimsoll.wire.LagLimit
+	(*Fence)(nil),                // 11: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 12: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 13: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 14: plimsoll.wire.SiteProgress
+	(*ShardBacklog)(nil),         // 15: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 16: plimsoll.wire.Liveness
+	(*Activity)(nil),             // 17: plimsoll.wire.Activity
+	(*Idleness)(nil),             // 18: plimsoll.wire.Idleness
+	(*Load)(nil),                 // 19: plimsoll.wire.Load
+	(*StateConfirmed)(nil),       // 20: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 21: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 22: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 23: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 24: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 25: plimsoll.wire.ShardReports
+	(*plimsollv1.Procedure)(nil), // 26: plimsoll.v1.Procedure
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2213,27 +2311,29 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	10, // 8: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	11, // 9: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	25, // 10: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	25, // 11: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	12, // 12: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	4,  // 13: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 14: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 15: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 16: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 17: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	10, // 18: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	8,  // 19: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 20: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	14, // 21: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	2,  // 22: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	23, // 23: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	11, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	12, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	26, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	26, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	13, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	4,  // 14: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 15: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 16: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 17: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 18: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	11, // 19: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	10, // 20: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	8,  // 21: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 22: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	15, // 23: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	2,  // 24: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	24, // 25: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -2247,7 +2347,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
