@@ -90,13 +90,13 @@ type SiteStatus struct {
 	// Nodes that should host a current voter of the control group, and do not.
 	LaggingControlNodes []uint32 `protobuf:"varint,19,rep,packed,name=lagging_control_nodes,json=laggingControlNodes,proto3" json:"lagging_control_nodes,omitempty"`
 	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
-	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	DeploymentVersion uint32 `protobuf:"varint,30,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// The nodes of both sites that refuse connections from the node that answered.
-	PeerRefusals []*PeerRefusal `protobuf:"bytes,41,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
+	PeerRefusals []*PeerRefusal `protobuf:"bytes,31,rep,name=peer_refusals,json=peerRefusals,proto3" json:"peer_refusals,omitempty"`
 	// Set if sites.replica_count in that node's configuration file was changed to this value, which has no effect.
-	IgnoredReplicaCount uint32 `protobuf:"varint,42,opt,name=ignored_replica_count,json=ignoredReplicaCount,proto3" json:"ignored_replica_count,omitempty"`
+	IgnoredReplicaCount uint32 `protobuf:"varint,32,opt,name=ignored_replica_count,json=ignoredReplicaCount,proto3" json:"ignored_replica_count,omitempty"`
 	// Set if the other site is in the same role on the same timeline, or has a name that this site does not know.
-	OtherSiteConflict string `protobuf:"bytes,43,opt,name=other_site_conflict,json=otherSiteConflict,proto3" json:"other_site_conflict,omitempty"`
+	OtherSiteConflict string `protobuf:"bytes,33,opt,name=other_site_conflict,json=otherSiteConflict,proto3" json:"other_site_conflict,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -356,11 +356,11 @@ type NodeStatus struct {
 	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// The remaining fields are unset for a node that has not been heard from. The first release has only binary_version.
 	// The highest deployment version that the node's binary supports.
-	BinaryVersion uint32 `protobuf:"varint,20,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
+	BinaryVersion uint32 `protobuf:"varint,10,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	// What `plimsoll version` prints.
-	Build string `protobuf:"bytes,21,opt,name=build,proto3" json:"build,omitempty"`
+	Build string `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	// lag_limit in the node's configuration file.
-	LagLimitMs    uint64 `protobuf:"varint,22,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
+	LagLimitMs    uint64 `protobuf:"varint,12,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,10 +984,10 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
 	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12-\n" +
-	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x12=\n" +
-	"\rpeer_refusals\x18) \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
-	"\x15ignored_replica_count\x18* \x01(\rR\x13ignoredReplicaCount\x12.\n" +
-	"\x13other_site_conflict\x18+ \x01(\tR\x11otherSiteConflict\"9\n" +
+	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
+	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
+	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +
+	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9e\x02\n" +
@@ -999,9 +999,10 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x04 \x01(\x04R\relectionCount\x12$\n" +
 	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12%\n" +
-	"\x0ebinary_version\x18\x14 \x01(\rR\rbinaryVersion\x12\x14\n" +
-	"\x05build\x18\x15 \x01(\tR\x05build\x12 \n" +
-	"\flag_limit_ms\x18\x16 \x01(\x04R\n" +
+	"\x0ebinary_version\x18\n" +
+	" \x01(\rR\rbinaryVersion\x12\x14\n" +
+	"\x05build\x18\v \x01(\tR\x05build\x12 \n" +
+	"\flag_limit_ms\x18\f \x01(\x04R\n" +
 	"lagLimitMs\"\xfc\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +

@@ -390,14 +390,14 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xda
+		dAtA[i] = 0x8a
 	}
 	if m.IgnoredReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IgnoredReplicaCount))
 		i--
 		dAtA[i] = 0x2
 		i--
-		dAtA[i] = 0xd0
+		dAtA[i] = 0x80
 	}
 	if len(m.PeerRefusals) > 0 {
 		for iNdEx := len(m.PeerRefusals) - 1; iNdEx >= 0; iNdEx-- {
@@ -408,17 +408,17 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i -= size
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			i--
-			dAtA[i] = 0x2
+			dAtA[i] = 0x1
 			i--
-			dAtA[i] = 0xca
+			dAtA[i] = 0xfa
 		}
 	}
 	if m.DeploymentVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeploymentVersion))
 		i--
-		dAtA[i] = 0x2
+		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc0
+		dAtA[i] = 0xf0
 	}
 	if len(m.LaggingControlNodes) > 0 {
 		var pksize2 int
@@ -664,25 +664,19 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.LagLimitMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagLimitMs))
 		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
+		dAtA[i] = 0x60
 	}
 	if len(m.Build) > 0 {
 		i -= len(m.Build)
 		copy(dAtA[i:], m.Build)
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Build)))
 		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xaa
+		dAtA[i] = 0x5a
 	}
 	if m.BinaryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BinaryVersion))
 		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
+		dAtA[i] = 0x50
 	}
 	if m.SlowDisk {
 		i--
@@ -1374,14 +1368,14 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2
 	}
 	if m.BinaryVersion != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BinaryVersion))
 	}
 	l = len(m.Build)
 	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.LagLimitMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagLimitMs))
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LagLimitMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2218,7 +2212,7 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingControlNodes", wireType)
 			}
-		case 40:
+		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
 			}
@@ -2237,7 +2231,7 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 41:
+		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerRefusals", wireType)
 			}
@@ -2271,7 +2265,7 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 42:
+		case 32:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredReplicaCount", wireType)
 			}
@@ -2290,7 +2284,7 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 43:
+		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherSiteConflict", wireType)
 			}
@@ -2591,7 +2585,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SlowDisk = bool(v != 0)
-		case 20:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
 			}
@@ -2610,7 +2604,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 21:
+		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
 			}
@@ -2642,7 +2636,7 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Build = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 22:
+		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagLimitMs", wireType)
 			}
@@ -4660,7 +4654,7 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingControlNodes", wireType)
 			}
-		case 40:
+		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
 			}
@@ -4679,7 +4673,7 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 41:
+		case 31:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PeerRefusals", wireType)
 			}
@@ -4713,7 +4707,7 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 42:
+		case 32:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IgnoredReplicaCount", wireType)
 			}
@@ -4732,7 +4726,7 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 43:
+		case 33:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OtherSiteConflict", wireType)
 			}
@@ -5041,7 +5035,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SlowDisk = bool(v != 0)
-		case 20:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BinaryVersion", wireType)
 			}
@@ -5060,7 +5054,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 21:
+		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Build", wireType)
 			}
@@ -5096,7 +5090,7 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Build = stringValue
 			iNdEx = postIndex
-		case 22:
+		case 12:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LagLimitMs", wireType)
 			}
