@@ -20,6 +20,8 @@ const (
 	maxLateRequestTime = 2 * time.Second
 	// idReuseChance is the share of commit requests that take the ID of an earlier one.
 	idReuseChance = 0.08
+	// duplicateChance is the share of requests, of every kind, that a second gateway receives too.
+	duplicateChance = 0.15
 )
 
 // client sends requests to gateways. It checks nothing: the history sees every call.
@@ -35,6 +37,8 @@ type client struct {
 	fixedGateway *machine
 	// knowsMembers keeps the client away from nodes that have left their site or never joined it.
 	knowsMembers bool
+	// sendsDuplicates stands for a proxy that hedges requests.
+	sendsDuplicates bool
 	// standbyPoint is the newest that a standby read returned.
 	standbyPoint *pb.ReadPoint
 	// commits holds earlier requests, to be repeated or resolved much later.
@@ -43,7 +47,7 @@ type client struct {
 
 func (s *simulation) startClients() (clients []*client) {
 	for range s.scenario.clientCount {
-		c := &client{sim: s, primarySite: east}
+		c := &client{sim: s, primarySite: east, sendsDuplicates: true}
 		c.process = s.startProcess(func(p *process) {
 			for {
 				p.sleep(s.drawDuration(0, s.scenario.maxThinkTime))
@@ -77,9 +81,24 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 	})
 }
 
+// submitDuplicates sends request to one or all other gateways of original's site, at about the same time. Only the history sees their responses.
+func (s *simulation) submitDuplicates(original *machine, request *pb.Request) {
+	machines := s.listMachines(original.settings.Site)
+	for _, m := range drawElement(s, machines, []*machine{drawElement(s, machines...)}) {
+		if m != original {
+			s.counts["duplicated request"]++
+			delay := clientLatency + drawElement(s, 0, 0, s.drawDuration(0, 4*s.scenario.siteLatency))
+			s.schedule(delay, func() { s.submit(m, request, func(*pb.Response) {}) })
+		}
+	}
+}
+
 // callMachine returns nil if there is no reply in time.
 func (c *client) callMachine(m *machine, request *pb.Request) *pb.Response {
 	s := c.sim
+	if c.sendsDuplicates && s.drawChance(duplicateChance) {
+		s.submitDuplicates(m, request)
+	}
 	return awaitResult(c.process, clientTimeout, func(complete func(*pb.Response)) {
 		delay := clientLatency
 		if s.drawChance(s.faults.clientLossChance) {
