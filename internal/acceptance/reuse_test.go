@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -84,6 +85,7 @@ func (w requestWriter) AddBounded(key []byte, amount, minimum, maximum int64) {
 
 // reuseTransactionID sends two or three different requests with one ID, at once or in
 // turn. They overlap in most of their shards. Each is recorded as a transaction of its own.
+// Half of them go to all nodes of the site at once.
 func (s *session) reuseTransactionID(ctx context.Context) {
 	site := s.sites[s.random.IntN(len(s.sites))]
 	begun, err := callNode(ctx, site, pb.KeyValueClient.Begin, &pb.BeginRequest{})
@@ -105,8 +107,9 @@ func (s *session) reuseTransactionID(ctx context.Context) {
 			}
 			return nil
 		})
+		isDuplicated := s.random.IntN(2) == 0
 		calls.Go(func() {
-			timestamp, failure := site.commitAndResolve(ctx, request)
+			timestamp, failure := site.commitAndResolve(ctx, request, isDuplicated)
 			result := client.Result{
 				CommitTimestamp: client.Timestamp(timestamp), Timeline: client.TimelineID(begun.ReadPoint.Timeline),
 				TransactionID: client.TransactionID(request.TransactionId),
@@ -126,12 +129,23 @@ func (s *session) reuseTransactionID(ctx context.Context) {
 }
 
 // commitAndResolve follows docs/api.md. Every definite error has the kind client.ErrConflict.
-func (site apiSite) commitAndResolve(ctx context.Context, request *pb.CommitRequest) (timestamp uint64, failure *client.Error) {
-	committed, err := callNode(ctx, site, pb.KeyValueClient.Commit, request)
-	if err == nil {
-		return committed.CommitTimestamp, nil
+func (site apiSite) commitAndResolve(ctx context.Context, request *pb.CommitRequest, isDuplicated bool) (timestamp uint64, failure *client.Error) {
+	gateways := []apiSite{site}
+	if isDuplicated {
+		gateways = slices.Collect(slices.Chunk(site, 1))
 	}
-	if detail := findErrorDetail(err); detail != nil && detail.Code != pb.Error_OUTCOME_UNKNOWN {
+	responses, errs := make([]*pb.CommitResponse, len(gateways)), make([]error, len(gateways))
+	var calls sync.WaitGroup
+	for index, nodes := range gateways {
+		calls.Go(func() { responses[index], errs[index] = callNode(ctx, nodes, pb.KeyValueClient.Commit, request) })
+	}
+	calls.Wait()
+	if index := slices.Index(errs, nil); index >= 0 {
+		return responses[index].CommitTimestamp, nil
+	}
+	// The error of one duplicate says nothing about the others.
+	err := errs[0]
+	if detail := findErrorDetail(err); !isDuplicated && detail != nil && detail.Code != pb.Error_OUTCOME_UNKNOWN {
 		return 0, &client.Error{Kind: client.ErrConflict, Message: err.Error()}
 	}
 	for !findErrorDetail(err).GetPermanent() && sleep(ctx, apiRetryInterval) {

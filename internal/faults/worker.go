@@ -22,6 +22,7 @@ const minSleepDuration = time.Millisecond
 type Worker struct {
 	actor.Actor
 	env     actor.Env
+	holder  *CommitHolder
 	set     Set
 	streams map[kv.ShardID]*slowStream
 	// deliverProgress delivers the last wire.SiteProgress that was withheld, if there is one.
@@ -46,8 +47,8 @@ type delayedBatch struct {
 }
 
 // WrapWorker returns worker, whose environment is env, without faults.
-func WrapWorker(env actor.Env, worker actor.Actor) *Worker {
-	return &Worker{Actor: worker, env: env, streams: make(map[kv.ShardID]*slowStream)}
+func WrapWorker(env actor.Env, worker actor.Actor, holder *CommitHolder) *Worker {
+	return &Worker{Actor: worker, env: env, holder: holder, streams: make(map[kv.ShardID]*slowStream)}
 }
 
 // SetFaults replaces the worker's faults. Any goroutine may call it.
@@ -61,6 +62,9 @@ func (w *Worker) SetFaults(set Set) {
 
 // Receive implements actor.Actor.
 func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
+	if prepare, isPrepare := message.(*wire.Prepare); isPrepare && prepare.Hold {
+		w.holder.recordPrepare(prepare.TxnID(), w.env.Now())
+	}
 	switch message := message.(type) {
 	case *wire.Prepare, *wire.Query, *wire.Read:
 		if w.pendingCost += time.Duration(w.requestCost.Load()); w.pendingCost >= minSleepDuration {

@@ -201,3 +201,16 @@ func TestCommitForFullShardIsRefusedWithoutPrepare(t *testing.T) {
 	h.requirePending(h.submit(request))
 	takeMessages[*wire.Prepare](h, 1)
 }
+
+func TestAdmissionEndsBeforeAcknowledgmentsDo(t *testing.T) {
+	env, cut := actortest.NewEnv(1), kv.Epoch(7).Timestamp()
+	a := newAdmissionControl(env, Config{ShardCount: 1, LagLimit: 10 * time.Second}, &Stats{})
+	a.setSite(&wire.SiteState{Site: "east", Members: []*wire.Member{{Id: 4, Site: "west"}}})
+	a.lag.addSample(epochSample{epoch: cut.Epoch()})
+	a.setProgress(&wire.SiteProgress{Cut: uint64(cut), VisibleCut: uint64(cut)})
+	for _, env.Clock = range []time.Duration{7 * time.Second, 9 * time.Second, 11 * time.Second} {
+		requireEqual(t, "admitted", a.admitCommit(make([]wire.Prepare, 1), make([]route, 1)) == nil, env.Clock < 8*time.Second)
+		requireEqual(t, "acknowledged above the cut", a.mayAcknowledge(cut+1), env.Clock < 10*time.Second)
+		requireEqual(t, "acknowledged at the cut", a.mayAcknowledge(cut), true)
+	}
+}

@@ -10,17 +10,12 @@ import (
 // result is strictly serializable by itself, but another leader may have voted below
 // its timestamp. Whatever continues at that timestamp must therefore check the leader.
 
-// announceBoundRead lets the leader confirm its term during the fetch that is starting, if call is a bound read.
-func (g *Gateway) announceBoundRead(call *Call) {
-	get, isGet := call.operation.(*getOperation)
-	if !isGet || !get.isBound {
-		return
+// announceBoundReads lets the leaders of the waiting bound reads confirm their terms during the fetch that is starting.
+func (g *Gateway) announceBoundReads() {
+	for _, shard := range g.boundReadShards {
+		g.router.sendToLeader(shard, &wire.ReadNotice{Shard: uint32(shard), FetchSequence: g.epochs.getSequence(g.epochs.started)})
 	}
-	shard, sequence := call.requests[0].shard, g.epochs.sequence
-	if route := &g.router.routes[shard]; route.noticedSequence != sequence {
-		route.noticedSequence = sequence
-		g.router.sendToLeader(shard, &wire.ReadNotice{Shard: uint32(shard), FetchSequence: sequence})
-	}
+	g.boundReadShards = g.boundReadShards[:0]
 }
 
 // getBinding returns nil unless point names a primary's snapshot that is bound to a leader.

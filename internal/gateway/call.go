@@ -57,7 +57,9 @@ type Call struct {
 
 	// timestamp is the read or start timestamp in use.
 	timestamp kv.Timestamp
-	requests  []shardRequest
+	// fetch is the latest that the call has waited for.
+	fetch    fetchNumber
+	requests []shardRequest
 	// pendingCount is the number of requests that await an answer.
 	pendingCount int
 	// bindingCheck is set for a read at a bound read point, and is not in requests.
@@ -198,10 +200,9 @@ func (g *Gateway) recordLatency(call *Call, histogram *Histogram, indicatesLoad 
 
 // describeWait names what call is waiting for, for its timeout error.
 func (g *Gateway) describeWait(call *Call) string {
-	if g.epochs.isAwaited(call) {
-		return "the sequencer"
-	}
 	switch call.waitLink.getList() {
+	case &g.epochWaiters:
+		return "the sequencer"
 	case &g.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"
 	case &g.lagWaiters:

@@ -13,21 +13,26 @@ type outcomeHandler interface {
 	handleOutcome(g *Gateway, call *Call, result outcome)
 }
 
+// deliverOutcomes resumes the calls whose transactions the coordinator has finished.
+func (g *Gateway) deliverOutcomes() {
+	g.coordinator.finished.drain(func(t *transaction) {
+		t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g, call, t.outcome) })
+	})
+}
+
 // commitOperation serves Commit.
 type commitOperation struct {
 	transaction transaction
 	hasID       bool
 	// isEarly means that Call.timestamp is not from a fresh epoch.
 	isEarly bool
+	// isBlind means that the commit has neither a condition nor a bound.
+	isBlind bool
 	// prepares is parallel to transaction.participants.
 	prepares []wire.Prepare
 	// result.CommitTimestamp is set once the transaction has committed.
 	result pb.CommitResponse
 }
-
-// HoldCommits is a fault hook: the next count cross-shard commits are prepared,
-// and then neither decided nor acknowledged. Stats.HeldCount counts them.
-func (g *Gateway) HoldCommits(count int) { g.holdCount = count }
 
 func (commit *commitOperation) start(g *Gateway, call *Call) {
 	if commit.isEarly = commit.canPrepareEarly(g, call); !commit.isEarly {
@@ -35,7 +40,6 @@ func (commit *commitOperation) start(g *Gateway, call *Call) {
 		return
 	}
 	call.timestamp = g.epochs.newest.Timestamp()
-	commit.ensureLateParticipant(g)
 	commit.resume(g, call)
 }
 
@@ -48,7 +52,7 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 	if !commit.hasID {
 		t.id = g.newTxnID(call.timestamp.Epoch())
 	}
-	switch running := g.transactions[t.transactionKey]; {
+	switch running := g.coordinator.findTransaction(t.transactionKey); {
 	case t.id.Epoch() > call.timestamp.Epoch():
 		g.finishCall(call, newError(pb.Error_SNAPSHOT_EXPIRED, "this timeline has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case len(t.participants) == 0:
@@ -61,7 +65,7 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 		// The request may repeat one that committed, so only the participants can refuse it.
 		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
-		g.startResolution(t, g.getTimeline())
+		g.coordinator.startResolution(t, g.getTimeline())
 	default:
 		commit.prepare(g, call)
 	}
@@ -81,49 +85,30 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 	if g.waitForRoutes(call, t) {
 		return
 	}
-	if g.isAwaitingFirstMeasurement() {
+	if g.admission.isAwaitingFirstMeasurement() {
 		g.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
 	if !call.ignoresLag {
-		if err := g.admitCommit(commit.prepares); err != nil {
+		if err := g.admission.admitCommit(commit.prepares, g.router.routes); err != nil {
 			g.finishCall(call, err)
 			return
 		}
 	}
-	var participants kv.ShardList
-	if len(t.participants) > 1 {
-		participants = make(kv.ShardList, 0, 2*len(t.participants))
-		for index := range t.participants {
-			participants = participants.Append(t.participants[index].shard)
-		}
-		if g.holdCount > 0 {
-			g.holdCount--
-			t.isHeld = true
-			g.heldCalls.schedule(&call.timeoutLink, call, g.env.Now())
-		}
-	}
-	t.timeline, t.prepareTime = g.getTimeline(), g.env.Now()
-	t.addWaiter(call)
-	g.transactions[t.transactionKey] = t
-	g.preparing.schedule(&t.link, t, g.env.Now())
 	for index := range commit.prepares {
 		prepare := &commit.prepares[index]
-		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint, prepare.Timeline = t.id.High, t.id.Low, uint64(t.fingerprint), t.timeline
-		prepare.StartTimestamp, prepare.Participants, prepare.Hold = uint64(call.timestamp), participants, t.isHeld
+		prepare.StartTimestamp = uint64(call.timestamp)
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
 		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
 			prepare.LeaderToken = binding.GetLeaderToken()
 		}
-		p := &t.participants[index]
-		g.enterWindow(p)
-		if !commit.isEarly || !p.isLate {
-			g.router.startExchange(&p.exchange, prepare)
-		}
 	}
+	var lateFetch fetchNumber
 	if commit.isEarly {
-		g.epochs.waitingCommits = append(g.epochs.waitingCommits, commit)
+		lateFetch = g.epochs.requestFetch()
 	}
+	t.addWaiter(call)
+	g.coordinator.startCommit(t, commit.prepares, lateFetch)
 }
 
 func (commit *commitOperation) handleOutcome(g *Gateway, call *Call, result outcome) {
@@ -136,7 +121,7 @@ func (commit *commitOperation) handleOutcome(g *Gateway, call *Call, result outc
 }
 
 func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
-	if !call.ignoresLag && !g.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
+	if !call.ignoresLag && !g.admission.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
 		g.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
@@ -168,7 +153,7 @@ func (resolve *resolveOperation) start(g *Gateway, call *Call) {
 
 func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
 	t := &resolve.transaction
-	switch running := g.transactions[t.transactionKey]; {
+	switch running := g.coordinator.findTransaction(t.transactionKey); {
 	case resolve.commitTimestamp != 0:
 		resolve.acknowledge(g, call)
 	case t.id.Epoch() > g.epochs.newest && g.mayHaveLostCommits(call.readPoint.Timeline):
@@ -177,7 +162,7 @@ func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
 		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case running == nil:
 		t.addWaiter(call)
-		g.startResolution(t, g.getTimeline())
+		g.coordinator.startResolution(t, g.getTimeline())
 	default:
 		running.addWaiter(call)
 	}
@@ -202,7 +187,7 @@ func (resolve *resolveOperation) handleOutcome(g *Gateway, call *Call, result ou
 }
 
 func (resolve *resolveOperation) acknowledge(g *Gateway, call *Call) {
-	if !g.mayAcknowledge(resolve.commitTimestamp) {
+	if !g.admission.mayAcknowledge(resolve.commitTimestamp) {
 		g.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}

@@ -25,6 +25,10 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		parsed.index = int32(index)
 		writes = append(writes, parsed)
 	}
+	var firstShard kv.ShardID
+	if len(writes) > 0 {
+		firstShard = writes[0].shard
+	}
 	writes, err := coalesceWrites(writes)
 	if err != nil {
 		return err
@@ -47,7 +51,7 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	}
 	packWrites(writes, shards, commit.prepares)
 	p.splitReads(request, ranges, shards, commit.prepares)
-	commit.markLateParticipants(writes, shards)
+	commit.markLateParticipants(writes, shards, firstShard)
 
 	call.operation, call.readPoint = commit, request.ReadPoint
 	if hasReads(request) {

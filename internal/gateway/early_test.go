@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -16,7 +18,8 @@ func TestOnlyLatePreparesWaitForFreshEpoch(t *testing.T) {
 		"blind writes": {func(*harness, *pb.CommitRequest) {}, 0},
 		"local leader": {func(h *harness, _ *pb.CommitRequest) {
 			h.deliver(1, &wire.Leaders{Shards: []uint32{2}, Terms: []uint64{2}})
-		}, 2},
+		}, 0},
+		"first mutation": {func(_ *harness, commit *pb.CommitRequest) { slices.Reverse(commit.Mutations) }, 2},
 		"condition": {func(_ *harness, commit *pb.CommitRequest) {
 			commit.Conditions = []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: findKey(1)}}
 		}, 1},
@@ -37,6 +40,25 @@ func TestOnlyLatePreparesWaitForFreshEpoch(t *testing.T) {
 			requireEqual(t, "Priority", late.Priority, early.Priority)
 		})
 	}
+}
+
+func TestBlindCommitIsNotEarlyBesideGatewaysOfFirstRelease(t *testing.T) {
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.DeploymentVersion = 0 })
+	requireEarlyPrepares := func(count int) {
+		t.Helper()
+		_, request := h.newCommit(0, 1)
+		h.submitWithoutEpoch(request)
+		takeMessages[*wire.Prepare](h, count)
+		h.answerEpochFetch()
+		h.answerEpochFetch()
+		takeMessages[*wire.Prepare](h, 2-count)
+	}
+	requireEarlyPrepares(0)
+	upgraded := h.site.CloneVT()
+	upgraded.DeploymentVersion = uint32(version.V2)
+	h.deliver(1, upgraded)
+	requireEarlyPrepares(0)
+	requireEarlyPrepares(1)
 }
 
 func TestNoEarlyPrepareWhileSequencerIsSilent(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -22,9 +23,11 @@ const (
 	busyCallCount = 32
 	// With one fetch at a time, a call would wait for the rest of the previous fetch
 	// first. So a fetch that has taken overlapDelay no longer holds back the next.
-	overlapDelay = 1500 * time.Microsecond
-	// maxFetchCount is a power of two, because sequence numbers may wrap around.
+	overlapDelay  = 1500 * time.Microsecond
 	maxFetchCount = 4
+	// maxHealthyTickCount is how many ticks a fetch may take before commits stop
+	// taking locks that only the fetch can release.
+	maxHealthyTickCount = 1
 	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
 	transactionIDLifetime = 10 * time.Second
 )
@@ -35,67 +38,89 @@ type epochSample struct {
 	time  time.Duration
 }
 
-// epochFetch serves the calls and workers that were waiting when it was first sent (T1).
+// epochFetch is one round of requests to the control replicas.
 type epochFetch struct {
-	calls   list[Call]
-	workers []*wire.FreshEpochRequest
-	commits []*commitOperation
-
+	workers       []*wire.FreshEpochRequest
 	startTime     time.Duration
 	startWallTime int64
 	responses     []*wire.EpochResponse
 }
 
-// epochFetcher tracks the fetches in flight. The result of one also serves the
-// earlier ones. A retransmission keeps the sequence number, so a round trip of
-// any length completes.
-type epochFetcher struct {
-	waiting        list[Call]
-	waitingWorkers []*wire.FreshEpochRequest
-	// waitingCommits have sent all but their late prepares.
-	waitingCommits []*commitOperation
+// fetchNumber counts the fetches of a process, from 1.
+type fetchNumber uint64
 
-	// The fetches in (servedSequence, sequence] are in flight. While a fetch
-	// resumes its calls, servedSequence is its number.
-	servedSequence, sequence uint64
-	fetches                  [maxFetchCount]epochFetch
-	sendTime                 time.Duration
+// epochFetcher gets epochs from the sequencer. A caller that needs a fresh one (T1) takes
+// a number from requestFetch and waits until isServed, which any later fetch satisfies too.
+// A retransmission keeps its sequence number, so a round trip of any length completes.
+type epochFetcher struct {
+	env  actor.Env
+	self kv.NodeID
+	site *wire.SiteState
+	// sequenceBase is random, which keeps answers to an earlier process from matching.
+	sequenceBase uint64
+
+	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
+	requested, started, finished, served fetchNumber
+	fetches                              [maxFetchCount]epochFetch
+	// requestCount counts the calls of requestFetch since a fetch last started.
+	requestCount   int
+	waitingWorkers []*wire.FreshEpochRequest
+
+	sendTime time.Duration
 	// busyInterval is the minimum time between the fetches of a busy gateway.
 	busyInterval        time.Duration
 	unansweredTickCount int
+	isIdleFetchDue      bool
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
 	isPaused bool
 
-	// newest is the highest epoch seen in the site's timeline.
-	newest kv.Epoch
+	// fresh is the result of the fetch numbered served, and newest the highest epoch seen in the site's timeline.
+	fresh, newest kv.Epoch
 	// history has about one sample per second, with the time of its receipt.
 	history []epochSample
 	// expired is an epoch that was issued at least transactionIDLifetime ago.
 	expired kv.Epoch
 }
 
-func (f *epochFetcher) getFetch(sequence uint64) *epochFetch {
-	return &f.fetches[sequence%maxFetchCount]
+func newEpochFetcher(env actor.Env, self kv.NodeID) *epochFetcher {
+	return &epochFetcher{env: env, self: self, sequenceBase: env.Random()}
 }
 
-func (f *epochFetcher) countInFlight() uint64 { return f.sequence - f.servedSequence }
-
-// isAwaited reports whether call waits for an epoch.
-func (f *epochFetcher) isAwaited(call *Call) bool {
-	for index := range f.fetches {
-		if call.waitLink.getList() == &f.fetches[index].calls {
-			return true
-		}
-	}
-	return call.waitLink.getList() == &f.waiting
+func (f *epochFetcher) setSite(site *wire.SiteState) {
+	f.site, f.busyInterval = site, time.Duration(len(site.ListLocalNodes()))*fetchIntervalPerNode
 }
 
-func (f *epochFetcher) countWaitingCalls() int { return f.waiting.Len() + len(f.waitingCommits) }
+// requestFetch returns the number of a fetch that has not been sent yet.
+func (f *epochFetcher) requestFetch() fetchNumber {
+	f.requested = f.started + 1
+	f.requestCount++
+	return f.requested
+}
 
-func (f *epochFetcher) hasDemand(now time.Duration) bool {
-	return !f.isPaused && (f.countWaitingCalls() > 0 || slices.ContainsFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
-		return request.NotBefore <= int64(now)
-	}))
+// isServed reports whether fresh comes from the fetch with number, or from a later one.
+func (f *epochFetcher) isServed(number fetchNumber) bool { return number <= f.served }
+
+// getSequence returns the value that identifies a fetch among those of all gateways.
+func (f *epochFetcher) getSequence(number fetchNumber) uint64 { return f.sequenceBase + uint64(number) }
+
+// isHealthy reports whether the next fetch can be expected to take only a round trip.
+func (f *epochFetcher) isHealthy() bool {
+	return !f.isPaused && f.unansweredTickCount <= maxHealthyTickCount
+}
+
+func (f *epochFetcher) getFetch(number fetchNumber) *epochFetch {
+	return &f.fetches[number%maxFetchCount]
+}
+
+func (f *epochFetcher) countInFlight() int { return int(f.started - f.finished) }
+
+func (f *epochFetcher) hasDemand() bool {
+	isRequested := f.requested > f.started || !f.isServed(f.requested) && f.countInFlight() == 0
+	return isRequested || f.isIdleFetchDue || slices.ContainsFunc(f.waitingWorkers, f.isWorkerDue)
+}
+
+func (f *epochFetcher) isWorkerDue(request *wire.FreshEpochRequest) bool {
+	return request.NotBefore <= int64(f.env.Now())
 }
 
 func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
@@ -111,7 +136,7 @@ func (f *epochFetcher) addWorkerRequest(request *wire.FreshEpochRequest) {
 // assignDueWorkers moves the requests that are due to fetch, which is starting.
 func (f *epochFetcher) assignDueWorkers(fetch *epochFetch) {
 	f.waitingWorkers = slices.DeleteFunc(f.waitingWorkers, func(request *wire.FreshEpochRequest) bool {
-		isDue := request.NotBefore <= int64(fetch.startTime)
+		isDue := f.isWorkerDue(request)
 		if isDue {
 			fetch.workers = append(fetch.workers, request)
 		}
@@ -123,16 +148,15 @@ func (f *epochFetcher) assignDueWorkers(fetch *epochFetch) {
 func (f *epochFetcher) reset() {
 	var requests []*wire.FreshEpochRequest
 	for f.countInFlight() > 0 {
-		f.servedSequence++
-		fetch := f.getFetch(f.servedSequence)
-		requests, fetch.workers, fetch.commits = append(requests, fetch.workers...), nil, nil
+		f.finished++
+		fetch := f.getFetch(f.finished)
+		requests, fetch.workers = append(requests, fetch.workers...), nil
 	}
 	requests, f.waitingWorkers = append(requests, f.waitingWorkers...), nil
 	for _, request := range requests {
 		f.addWorkerRequest(request)
 	}
-	f.unansweredTickCount, f.waitingCommits = 0, nil
-	f.newest, f.history, f.expired = 0, nil, 0
+	f.unansweredTickCount, f.newest, f.history, f.expired = 0, 0, nil, 0
 }
 
 // addResponse returns the leader's response once a majority of its voters has
@@ -177,96 +201,78 @@ func (f *epochFetcher) recordEpoch(epoch kv.Epoch, now time.Duration) {
 	}
 }
 
-// awaitFreshEpoch resumes call after a fetch that has not been sent yet.
-func (g *Gateway) awaitFreshEpoch(call *Call) { g.epochs.waiting.pushBack(&call.waitLink, call) }
-
-// isFetchDue reports whether a fetch should start in this batch.
-func (g *Gateway) isFetchDue() bool {
-	f := &g.epochs
-	isBusy := g.overload.callCount-f.countWaitingCalls() >= busyCallCount
-	elapsed := g.env.Now() - f.getFetch(f.sequence).startTime
-	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= overlapDelay
-	return mayStart && (!isBusy || elapsed >= f.busyInterval) && f.hasDemand(g.env.Now())
-}
-
-func (g *Gateway) startEpochFetch() {
-	f := &g.epochs
+// maybeStartFetch returns true if it has sent the next fetch. callCount is the number of the gateway's unfinished calls.
+func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	// Without epochs the shards close nothing, so any cut of an awaited standby comes from an earlier primary.
-	if !g.getRole().IsPrimary() || g.site.IsAwaitingStandby() {
-		return
+	if !f.isFetchDue(callCount) || !f.site.GetMode().GetRole().IsPrimary() || f.site.IsAwaitingStandby() {
+		return false
 	}
-	f.sequence++
-	fetch := f.getFetch(f.sequence)
-	fetch.startTime, fetch.startWallTime, fetch.responses = g.env.Now(), g.env.WallTime().UnixNano(), fetch.responses[:0]
-	f.waiting.drain(func(call *Call) {
-		fetch.calls.pushBack(&call.waitLink, call)
-		g.announceBoundRead(call)
-	})
-	fetch.commits, f.waitingCommits = f.waitingCommits, fetch.commits
+	f.started, f.requestCount, f.isIdleFetchDue = f.started+1, 0, false
+	fetch := f.getFetch(f.started)
+	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]
 	f.assignDueWorkers(fetch)
-	g.sendEpochRequest()
+	f.sendRequest()
+	return true
 }
 
-func (g *Gateway) sendEpochRequest() {
-	g.epochs.sendTime = g.env.Now()
-	request := &wire.EpochRequest{Sequence: g.epochs.sequence}
-	for _, node := range g.site.GetControl().GetNodes() {
-		g.env.Send(kv.NodeID(node), request)
+func (f *epochFetcher) isFetchDue(callCount int) bool {
+	isBusy := callCount-f.requestCount >= busyCallCount
+	elapsed := f.env.Now() - f.getFetch(f.started).startTime
+	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= overlapDelay
+	return mayStart && !f.isPaused && (!isBusy || elapsed >= f.busyInterval) && f.hasDemand()
+}
+
+func (f *epochFetcher) sendRequest() {
+	f.sendTime = f.env.Now()
+	request := &wire.EpochRequest{Sequence: f.getSequence(f.started)}
+	for _, node := range f.site.GetControl().GetNodes() {
+		f.env.Send(kv.NodeID(node), request)
 	}
 }
 
-func (g *Gateway) tickEpochFetch() {
-	f := &g.epochs
+func (f *epochFetcher) tick() {
 	f.isPaused = false
-	switch elapsed := g.env.Now() - f.sendTime; {
+	switch now := f.env.Now(); {
 	case f.countInFlight() > 0:
 		f.unansweredTickCount++
-		if elapsed >= epochRetransmitInterval {
-			g.sendEpochRequest()
+		if now-f.sendTime >= epochRetransmitInterval {
+			f.sendRequest()
 		}
-	case g.env.Now().Truncate(idleFetchInterval) > f.sendTime || f.newest == 0:
-		g.startEpochFetch()
+	case now.Truncate(idleFetchInterval) > f.sendTime || f.newest == 0:
+		f.isIdleFetchDue = true
 	}
 }
 
-func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
-	f := &g.epochs
-	if f.sequence-response.Sequence >= f.countInFlight() {
-		return
+// receiveResponse returns true if response has served a fetch, with its epoch and the time at which it was sent.
+func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSample, bool) {
+	number := fetchNumber(response.Sequence - f.sequenceBase)
+	if number <= f.finished || number > f.started {
+		return epochSample{}, false
 	}
-	answered := f.getFetch(response.Sequence)
+	answered := f.getFetch(number)
 	leader := answered.addResponse(response)
 	if leader == nil {
-		return
+		return epochSample{}, false
 	}
-	f.unansweredTickCount, g.isCutOff = 0, false
-	if f.isPaused = leader.Timeline != g.getTimeline(); !f.isPaused {
-		f.recordEpoch(kv.Epoch(leader.Epoch), g.env.Now())
-		g.publishedEpoch.Store(uint64(f.newest))
-		g.lag.addSample(epochSample{kv.Epoch(leader.Epoch), answered.startTime})
+	for f.finished < number {
+		f.finished++
+		f.answerWorkers(f.getFetch(f.finished), leader, answered.startWallTime)
 	}
-	for f.servedSequence != response.Sequence {
-		f.servedSequence++
-		g.serveFetch(f.getFetch(f.servedSequence), leader, answered.startWallTime)
+	f.unansweredTickCount, f.isPaused = 0, leader.Timeline != f.site.GetMode().GetTimeline()
+	if f.isPaused {
+		return epochSample{}, false
 	}
+	f.served, f.fresh = number, kv.Epoch(leader.Epoch)
+	f.recordEpoch(f.fresh, f.env.Now())
+	return epochSample{f.fresh, answered.startTime}, true
 }
 
-// serveFetch empties fetch with leader's answer to it or to a later fetch, which was sent at wallTime.
-func (g *Gateway) serveFetch(fetch *epochFetch, leader *wire.EpochResponse, wallTime int64) {
+// answerWorkers passes on leader's answer to fetch or to a later one, which was sent at wallTime.
+func (f *epochFetcher) answerWorkers(fetch *epochFetch, leader *wire.EpochResponse, wallTime int64) {
 	for _, request := range fetch.workers {
-		g.env.Send(g.config.NodeID, &wire.FreshEpoch{
+		f.env.Send(f.self, &wire.FreshEpoch{
 			Worker: request.Worker, Sequence: request.Sequence, Epoch: leader.Epoch, Timeline: leader.Timeline, FetchWallTime: wallTime,
 		})
 	}
-	if f, epoch := &g.epochs, kv.Epoch(leader.Epoch); f.isPaused {
-		fetch.calls.drain(g.awaitFreshEpoch)
-		f.waitingCommits = append(f.waitingCommits, fetch.commits...)
-	} else {
-		for _, commit := range fetch.commits {
-			commit.sendLatePrepares(g, epoch)
-		}
-		fetch.calls.drain(func(call *Call) { g.useFreshEpoch(call, epoch) })
-	}
-	clear(fetch.commits)
-	fetch.workers, fetch.commits = fetch.workers[:0], fetch.commits[:0]
+	fetch.workers = fetch.workers[:0]
 }

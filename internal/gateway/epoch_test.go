@@ -151,3 +151,16 @@ func TestNewPrimaryUsesNoEpochUntilStandbyHasAnswered(t *testing.T) {
 	h.advance(actor.TickInterval)
 	takeMessages[*wire.FreshEpoch](h, 1)
 }
+
+func TestFetchOnOtherTimelineIsRepeatedAfterTick(t *testing.T) {
+	fetcher := newEpochFetcher(actortest.NewEnv(1), 1)
+	fetcher.setSite(&wire.SiteState{Mode: &wire.Mode{Role: wire.Role_ROLE_PRIMARY, Timeline: testTimeline}})
+	number := fetcher.requestFetch()
+	for _, timeline := range []uint64{testTimeline + 1, testTimeline} {
+		requireEqual(t, "a fetch starts", fetcher.maybeStartFetch(1), true)
+		fetcher.receiveResponse(&wire.EpochResponse{Sequence: fetcher.getSequence(fetcher.started), ReplicaId: 1, Epoch: 7, Voters: []uint64{1}, Timeline: timeline})
+		requireEqual(t, "isServed", fetcher.isServed(number), timeline == testTimeline)
+		requireEqual(t, "a fetch starts before the tick", fetcher.maybeStartFetch(1), false)
+		fetcher.tick()
+	}
+}

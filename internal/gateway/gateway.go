@@ -16,7 +16,10 @@
 //   - Every submitted call gets exactly one response.
 //
 // Routing and admission affect only progress: any message may be lost, repeated
-// or sent to a former leader.
+// or sent to a former leader, and any request may reach several gateways.
+//
+// Gateway owns the calls. Its parts know nothing of it: epochFetcher, router,
+// coordinator, admissionControl and overloadLimiter.
 package gateway
 
 import (
@@ -40,8 +43,6 @@ const (
 	// pinTimeout covers the wait for a checkpoint at the pinned timestamp.
 	pinTimeout    = time.Minute
 	digestTimeout = 10 * time.Minute
-	// holdTimeout exceeds the time for which participants honor wire.Prepare.Hold.
-	holdTimeout = 10 * time.Second
 	// activityReportInterval is well below the time after which the agent takes the node for idle.
 	activityReportInterval = 500 * time.Millisecond
 )
@@ -71,30 +72,27 @@ type Gateway struct {
 	isCutOff, isWithdrawn    bool
 	nextActivityReport       time.Duration
 
-	epochs   epochFetcher
-	router   router
-	lag      lagMeter
-	backlog  backlogLimiter
-	overload overloadLimiter
+	epochs      *epochFetcher
+	router      *router
+	coordinator *coordinator
+	admission   *admissionControl
+	overload    overloadLimiter
 
-	windowSchedule windowSchedule
+	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
+	upgradeFetch fetchNumber
+	// boundReadShards has the shards of the bound reads that wait for the next fetch.
+	boundReadShards shardSet
 
 	// Every unfinished call is in one of these queues.
-	calls, pinCalls, digestCalls, heldCalls timeoutQueue[Call]
-	// Calls that wait for the standby's cut to rise, and commits that wait for the lag to fall.
-	cutWaiters, lagWaiters list[Call]
+	calls, pinCalls, digestCalls timeoutQueue[Call]
+	// Calls that wait for a fetch or for the standby's cut to rise, and commits that wait for the lag to fall.
+	epochWaiters, cutWaiters, lagWaiters list[Call]
 
 	requests      map[uint64]*shardRequest
 	nextRequestID uint64
 	// woundableCalls has the Gets that are requesting several locks, by lock owner.
 	woundableCalls map[uint64]*Call
 
-	transactions map[transactionKey]*transaction
-	// Every element of transactions is in one of these queues.
-	preparing, querying timeoutQueue[transaction]
-	holdCount           int
-
-	isTopologyStale bool
 	topology        atomic.Pointer[pb.GetTopologyResponse]
 	topologyVersion atomic.Uint64
 	publishedEpoch  atomic.Uint64
@@ -108,23 +106,19 @@ func New(env actor.Env, config Config) *Gateway {
 	g := &Gateway{
 		env:            env,
 		config:         config,
-		router:         router{env: env, routes: make([]route, config.ShardCount)},
-		backlog:        newBacklogLimiter(config.ShardCount, config.LagLimit),
+		epochs:         newEpochFetcher(env, config.NodeID),
+		router:         &router{env: env, routes: make([]route, config.ShardCount)},
 		overload:       newOverloadLimiter(config),
 		calls:          timeoutQueue[Call]{timeout: callTimeout},
 		pinCalls:       timeoutQueue[Call]{timeout: pinTimeout},
 		digestCalls:    timeoutQueue[Call]{timeout: digestTimeout},
-		heldCalls:      timeoutQueue[Call]{timeout: holdTimeout},
-		preparing:      timeoutQueue[transaction]{timeout: prepareTimeout},
-		querying:       timeoutQueue[transaction]{timeout: queryTimeout},
 		requests:       make(map[uint64]*shardRequest),
 		woundableCalls: make(map[uint64]*Call),
-		transactions:   make(map[transactionKey]*transaction),
-		// Random starting values keep answers to an earlier process from matching.
+		// A random starting value keeps answers to an earlier process from matching.
 		nextRequestID: env.Random(),
 	}
-	g.epochs.sequence = env.Random()
-	g.epochs.servedSequence = g.epochs.sequence
+	g.coordinator = newCoordinator(env, g.router, &g.stats)
+	g.admission = newAdmissionControl(env, config, &g.stats)
 	g.topologyVersion.Store(env.Random() >> 32)
 	g.publishTopology()
 	return g
@@ -137,7 +131,10 @@ func (g *Gateway) GetStats() *Stats { return &g.stats }
 func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Vote:
-		g.handleVote(from, message)
+		if route := g.coordinator.receiveVote(from, message); route != nil {
+			g.deliverOutcomes()
+			g.resumeRouteWaiters(route)
+		}
 	case *wire.ReadResult:
 		g.handleReadResult(from, message)
 	case *wire.Wound:
@@ -145,13 +142,14 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.DigestResult:
 		g.handleDigestResult(message)
 	case *wire.InDoubt:
-		g.handleInDoubt(message)
+		g.coordinator.receiveInDoubt(message)
 	case *wire.EpochResponse:
 		g.handleEpochResponse(message)
 	case *wire.FreshEpochRequest:
 		g.epochs.addWorkerRequest(message)
 	case *wire.Leaders:
-		g.handleLeaders(from, message)
+		g.router.receiveLeaders(from, message)
+		g.resumeAllRouteWaiters()
 	case *wire.Liveness:
 		g.handleLiveness(message)
 	case *wire.SiteState:
@@ -165,37 +163,43 @@ func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (g *Gateway) Tick() {
 	now := g.env.Now()
-	g.tickEpochFetch()
+	g.epochs.tick()
 	g.detectCutOff()
-	g.expireTransactions()
+	g.coordinator.expireTransactions()
+	g.deliverOutcomes()
 	for _, queue := range g.listCallQueues() {
 		for call := queue.popExpired(now); call != nil; call = queue.popExpired(now) {
 			g.abandonCall(call, newError(pb.Error_UNAVAILABLE,
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
-	g.tickWindows()
+	if g.router.tickWindows() {
+		g.resumeAllRouteWaiters()
+	}
 	g.router.retransmitExpired()
-	g.tickAdmission()
+	g.admission.tick()
+	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {
+		g.resumeLagWaiters()
+	}
 	g.overload.adjustLimit(now)
 }
 
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
-	if g.isFetchDue() {
-		g.startEpochFetch()
+	if g.epochs.maybeStartFetch(g.overload.callCount) {
+		g.announceBoundReads()
 	}
 	if now := g.env.Now(); g.overload.callCount > 0 && now >= g.nextActivityReport {
 		g.nextActivityReport = now + activityReportInterval
 		g.env.Send(g.config.NodeID, &wire.Activity{})
 	}
-	if g.isTopologyStale {
+	if g.router.hasChanged {
 		g.publishTopology()
 	}
 	g.stats.InFlightCount.Store(int64(g.overload.callCount))
 	g.stats.InFlightBytes.Store(int64(g.overload.byteCount))
 }
 
-func (g *Gateway) listCallQueues() [4]*timeoutQueue[Call] {
-	return [...]*timeoutQueue[Call]{&g.calls, &g.pinCalls, &g.digestCalls, &g.heldCalls}
+func (g *Gateway) listCallQueues() [3]*timeoutQueue[Call] {
+	return [...]*timeoutQueue[Call]{&g.calls, &g.pinCalls, &g.digestCalls}
 }

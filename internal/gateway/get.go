@@ -100,7 +100,10 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		get.releaseLocks(g, call)
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
-	case get.lock.keyCount > 0 && !get.isBound:
+	case get.isBound:
+		g.boundReadShards = g.boundReadShards.addShard(call.requests[0].shard)
+		g.awaitFreshEpoch(call)
+	case get.lock.keyCount > 0:
 		get.requestLocks(g, call, lockPhaseRequesting)
 	default:
 		g.acquireTimestamp(call)
@@ -109,7 +112,7 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 
 // startBoundRead follows the fetch that announced the read.
 func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
-	if get.fetchSequence = g.epochs.servedSequence; get.lock.keyCount > 0 {
+	if get.fetchSequence = g.epochs.getSequence(call.fetch); get.lock.keyCount > 0 {
 		get.requestLocks(g, call, lockPhaseRequesting)
 	} else {
 		g.startRead(&call.requests[0], get.newBoundRead())

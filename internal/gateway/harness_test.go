@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -37,6 +38,8 @@ func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harn
 		Members:   []*wire.Member{{Id: 1, Site: "east"}, {Id: 2, Site: "east"}, {Id: 3, Site: "east"}},
 		Shards:    []*wire.Placement{nodes, nodes, nodes, nodes},
 		Control:   nodes,
+
+		DeploymentVersion: uint32(version.Latest),
 	}
 	config := Config{NodeID: 1, ShardCount: testShardCount}
 	for _, function := range configure {

@@ -37,6 +37,9 @@ func (element *link[T]) unlink() {
 	}
 }
 
+// peekFront returns the first element of l, which must not be empty.
+func (l *list[T]) peekFront() *T { return l.Front().Value.owner }
+
 // popFront removes and returns the first element of l, which must not be empty.
 func (l *list[T]) popFront() *T {
 	element := (*link[T])(l.Front())

@@ -116,9 +116,8 @@ func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit
 // checkOverload returns a THROTTLED error if call must not start.
 func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
 	callLimit, byteLimit := g.overload.getLimits(call.priority)
-	// Held commits are a fault injection, not load.
-	switch callCount, queueDelay := g.overload.callCount-g.heldCalls.Len(), g.env.Now()-call.arrivalTime; {
-	case callCount >= callLimit:
+	switch queueDelay := g.env.Now() - call.arrivalTime; {
+	case g.overload.callCount >= callLimit:
 		err = errTooManyCalls
 	case g.overload.byteCount >= byteLimit:
 		err = errTooManyBytes

@@ -74,7 +74,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		return
 	}
 	if result.Failure == wire.Failure_FAILURE_NOT_LEADER {
-		g.invalidateRoute(request.shard, from)
+		g.router.invalidateRoute(request.shard, from)
 		return
 	}
 	if check := request.call.bindingCheck; check != nil && request == &check.request {

@@ -48,8 +48,6 @@ type route struct {
 	isActive bool
 	// writeFailure and validationFailure are those of the latest announcement.
 	writeFailure, validationFailure wire.Failure
-	// noticedSequence numbers the latest epoch fetch with a wire.ReadNotice for this shard.
-	noticedSequence uint64
 	// exchanges is ordered by retransmission deadline.
 	exchanges list[exchange]
 	// waiters are commits that send no prepare while the route is inactive or window is full.
@@ -57,11 +55,16 @@ type route struct {
 	window  prepareWindow
 }
 
+func (r *route) acceptsPrepares() bool { return r.isActive && !r.window.isFull() }
+
 // router delivers exchanges to shard leaders.
 type router struct {
 	env        actor.Env
 	routes     []route
 	placements []*wire.Placement
+	schedule   windowSchedule
+	// hasChanged is set when a route becomes active or inactive.
+	hasChanged bool
 }
 
 // startExchange sends message, and repeats it until e is stopped or started again.
@@ -127,13 +130,13 @@ func (r *router) retransmitExpired() {
 	}
 }
 
-func (g *Gateway) handleLeaders(from kv.NodeID, leaders *wire.Leaders) {
-	now := g.env.Now()
+func (r *router) receiveLeaders(from kv.NodeID, leaders *wire.Leaders) {
+	now := r.env.Now()
 	for index, shard := range leaders.Shards[:min(len(leaders.Shards), len(leaders.Terms))] {
-		if int(shard) >= g.config.ShardCount {
+		if int(shard) >= len(r.routes) {
 			continue
 		}
-		route, term := &g.router.routes[shard], leaders.Terms[index]
+		route, term := &r.routes[shard], leaders.Terms[index]
 		if term < route.term && now-route.announcementTime < announcementLifetime {
 			continue
 		}
@@ -141,23 +144,22 @@ func (g *Gateway) handleLeaders(from kv.NodeID, leaders *wire.Leaders) {
 		route.leader, route.term, route.announcementTime = from, term, now
 		route.writeFailure, route.validationFailure = leaders.WriteFailure, leaders.ValidationFailure
 		if isNew {
-			g.activateRoute(kv.ShardID(shard))
+			r.activateRoute(kv.ShardID(shard))
 		}
 	}
 }
 
 // activateRoute sends everything that is waiting for shard to its leader.
-func (g *Gateway) activateRoute(shard kv.ShardID) {
-	route := &g.router.routes[shard]
-	route.isActive, g.isTopologyStale = true, true
-	route.exchanges.drain(func(e *exchange) { g.router.startExchange(e, e.message) })
+func (r *router) activateRoute(shard kv.ShardID) {
+	route := &r.routes[shard]
+	route.isActive, r.hasChanged = true, true
+	route.exchanges.drain(func(e *exchange) { r.startExchange(e, e.message) })
 	route.window.reset()
-	g.resumeRouteWaiters(shard)
 }
 
 // invalidateRoute records that node does not serve as the leader of shard.
-func (g *Gateway) invalidateRoute(shard kv.ShardID, node kv.NodeID) {
-	if route := &g.router.routes[shard]; route.leader == node && route.isActive {
-		route.isActive, g.isTopologyStale = false, true
+func (r *router) invalidateRoute(shard kv.ShardID, node kv.NodeID) {
+	if route := &r.routes[shard]; route.leader == node && route.isActive {
+		route.isActive, r.hasChanged = false, true
 	}
 }

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"slices"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -22,11 +22,11 @@ func (g *Gateway) getTimeline() uint64 { return g.site.GetMode().GetTimeline() }
 
 func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	previousTimeline, wasPrimary := g.getTimeline(), g.getRole().IsPrimary()
-	g.site, g.router.placements = site, site.Shards
-	g.epochs.busyInterval = time.Duration(len(site.ListLocalNodes())) * fetchIntervalPerNode
-	g.lag.isEnforced = site.LimitLiftedReason == "" && len(site.ListRemoteNodes()) > 0
-	if limit := site.GetEnforcedLagLimit(g.config.LagLimit); limit != g.lag.limit {
-		g.lag.limit, g.backlog = limit, newBacklogLimiter(g.config.ShardCount, limit)
+	g.site, g.coordinator.site, g.router.placements = site, site, site.Shards
+	g.epochs.setSite(site)
+	g.admission.setSite(site)
+	if g.upgradeFetch == 0 && site.Allows(version.V2) {
+		g.upgradeFetch = g.epochs.requestFetch()
 	}
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
@@ -38,13 +38,12 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 
 // leaveTimeline drops everything that was derived from the previous timeline or role.
 func (g *Gateway) leaveTimeline() {
-	g.abandonCalls(newError(pb.Error_WRONG_SITE, "site %q changed its role or timeline", g.site.Site))
-	g.preparing.drain(g.removeTransaction)
-	g.querying.drain(g.removeTransaction)
+	err := newError(pb.Error_WRONG_SITE, "site %q changed its role or timeline", g.site.Site)
+	g.abandonCalls(err)
+	g.coordinator.abandonTransactions(err.Message)
 	g.epochs.reset()
 	g.publishedEpoch.Store(0)
-	g.lag = lagMeter{limit: g.lag.limit, isEnforced: g.lag.isEnforced}
-	g.backlog = newBacklogLimiter(g.config.ShardCount, g.lag.limit)
+	g.admission.reset()
 	g.isCutOff = false
 }
 
@@ -60,13 +59,12 @@ func (g *Gateway) applyProgress() {
 	if g.latestProgress.GetTimeline() == g.getTimeline() {
 		g.progress = g.latestProgress
 	}
-	visibleCut := kv.Timestamp(g.progress.GetVisibleCut())
+	g.admission.setProgress(g.progress)
 	if g.getRole().IsPrimary() {
-		g.lag.advanceCut(visibleCut)
 		g.resumeLagWaiters()
 		return
 	}
-	g.publishedEpoch.Store(uint64(visibleCut.Epoch()))
+	g.publishedEpoch.Store(uint64(kv.Timestamp(g.progress.GetVisibleCut()).Epoch()))
 	g.cutWaiters.drain(g.acquireStandbyTimestamp)
 }
 
@@ -81,11 +79,12 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 		leader := g.router.routes[shard].leader
 		switch {
 		case g.isDead(leader):
-			g.invalidateRoute(kv.ShardID(shard), leader)
+			g.router.invalidateRoute(kv.ShardID(shard), leader)
 		case slices.Contains(previouslyDead, uint32(leader)):
-			g.activateRoute(kv.ShardID(shard))
+			g.router.activateRoute(kv.ShardID(shard))
 		}
 	}
+	g.resumeAllRouteWaiters()
 	for node := range g.digestCalls.All {
 		call := node.Value.owner
 		call.operation.resume(g, call)
@@ -172,4 +171,8 @@ func (g *Gateway) mayHaveLostCommits(timeline uint64) bool {
 	}
 	descendants, _ := wire.ListDescendants(g.site.Timelines, timeline)
 	return slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
+}
+
+func (g *Gateway) resumeLagWaiters() {
+	g.lagWaiters.drain(func(call *Call) { call.operation.resume(g, call) })
 }

@@ -22,8 +22,6 @@ type Stats struct {
 	WindowWaitCount atomic.Uint64
 	// ResolutionCount counts transactions that were decided for a wire.InDoubt or a Resolve call.
 	ResolutionCount atomic.Uint64
-	// HeldCount counts the commits of HoldCommits that every participant has prepared.
-	HeldCount atomic.Uint64
 
 	// The calls between Submit and their reply, and their request bytes.
 	InFlightCount, InFlightBytes atomic.Int64

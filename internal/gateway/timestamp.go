@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // acquireTimestamp sets call.timestamp from its read point and resumes it, now or later.
@@ -19,6 +20,26 @@ func (g *Gateway) acquireTimestamp(call *Call) {
 		call.operation.resume(g, call)
 	default:
 		g.awaitFreshEpoch(call)
+	}
+}
+
+// awaitFreshEpoch resumes call after a fetch that has not been sent yet.
+func (g *Gateway) awaitFreshEpoch(call *Call) {
+	call.fetch = g.epochs.requestFetch()
+	g.epochWaiters.pushBack(&call.waitLink, call)
+}
+
+func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
+	sample, isServed := g.epochs.receiveResponse(response)
+	if !isServed {
+		return
+	}
+	g.isCutOff = false
+	g.publishedEpoch.Store(uint64(g.epochs.newest))
+	g.admission.lag.addSample(sample)
+	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
+	for g.epochWaiters.Len() > 0 && g.epochs.isServed(g.epochWaiters.peekFront().fetch) {
+		g.useFreshEpoch(g.epochWaiters.popFront(), sample.epoch)
 	}
 }
 

@@ -48,5 +48,5 @@ func (g *Gateway) publishTopology() {
 	}
 	g.topology.Store(topology)
 	g.topologyVersion.Add(1)
-	g.isTopologyStale = false
+	g.router.hasChanged = false
 }

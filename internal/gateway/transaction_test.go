@@ -33,7 +33,7 @@ func TestCommitUsesHighestVote(t *testing.T) {
 	for _, decision := range takeMessages[*wire.Decide](h, 2) {
 		requireEqual(t, "decided timestamp", decision.Message.CommitTimestamp, 9)
 	}
-	requireEqual(t, "remaining entries", len(h.gateway.transactions)+h.gateway.overload.callCount, 0)
+	requireEqual(t, "remaining entries", len(h.gateway.coordinator.transactions)+h.gateway.overload.callCount, 0)
 }
 
 func TestAbortReachesParticipantsThatHaveNotVoted(t *testing.T) {
@@ -206,24 +206,6 @@ func TestTimelineChangeLeavesOutcomeUnknown(t *testing.T) {
 	h.deliver(1, h.site)
 	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "changed")
 	requireEqual(t, "epoch", h.gateway.GetEpoch(), 0)
-}
-
-func TestHeldCommitIsNeitherDecidedNorAcknowledged(t *testing.T) {
-	h := newHarness(t)
-	h.gateway.HoldCommits(1)
-	key, request := h.newCommit(0, 1)
-	result := h.submit(request)
-	requireEqual(t, "hold", takeMessages[*wire.Prepare](h, 2)[0].Message.Hold, true)
-	h.deliverVote(key, 0, prepared, 9)
-	h.deliverVote(key, 1, prepared, 9)
-	h.advance(callTimeout)
-	h.requirePending(result)
-	takeMessages[*wire.Decide](h, 0)
-	requireEqual(t, "held count", h.gateway.stats.HeldCount.Load(), 1)
-
-	_, request = h.newCommit(0, 1)
-	h.submit(request)
-	requireEqual(t, "hold of the next commit", takeMessages[*wire.Prepare](h, 2)[0].Message.Hold, false)
 }
 
 // BenchmarkCommit covers NewCall, Submit and the votes of a three-shard commit, in batches of 100.

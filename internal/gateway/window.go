@@ -4,8 +4,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // A prepare that is queued at a saturated shard holds locks and the watermark on
@@ -89,28 +87,27 @@ func (s *windowSchedule) recordLatency(latency time.Duration) {
 	s.medianLatency = max(s.medianLatency, minWindowInterval/medianLatencyFactor)
 }
 
-func (g *Gateway) tickWindows() {
-	now, schedule := g.env.Now(), &g.windowSchedule
-	elapsed := now - schedule.intervalStart
-	if elapsed < max(minWindowInterval, medianLatencyFactor*schedule.medianLatency) {
-		return
+// tickWindows returns true if it has resized the windows.
+func (r *router) tickWindows() bool {
+	now := r.env.Now()
+	elapsed := now - r.schedule.intervalStart
+	if elapsed < max(minWindowInterval, medianLatencyFactor*r.schedule.medianLatency) {
+		return false
 	}
-	schedule.intervalStart = now
-	for shard := range g.router.routes {
-		route := &g.router.routes[shard]
+	r.schedule.intervalStart = now
+	for shard := range r.routes {
+		route := &r.routes[shard]
 		route.window.finishInterval(elapsed, route.waiters.Len() > 0)
-		g.resumeRouteWaiters(kv.ShardID(shard))
 	}
+	return true
 }
 
 // waitForRoutes returns true if a participant of t has no leader or a full window, so that call waits or is refused.
 func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 	for index := range t.participants {
-		route := &g.router.routes[t.participants[index].shard]
-		if route.isActive && !route.window.isFull() {
+		switch route := &g.router.routes[t.participants[index].shard]; {
+		case route.acceptsPrepares():
 			continue
-		}
-		switch {
 		case !route.isActive:
 			route.waiters.pushBack(&call.waitLink, call)
 		case route.waiters.Len() < maxWaitingWindowCount*route.window.size:
@@ -125,31 +122,16 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 	return false
 }
 
-// resumeRouteWaiters resumes, in arrival order, the commits for which shard's window has room.
-func (g *Gateway) resumeRouteWaiters(shard kv.ShardID) {
-	route := &g.router.routes[shard]
-	for route.waiters.Len() > 0 && route.isActive && !route.window.isFull() {
-		call := route.waiters.Front().Value.owner
-		call.waitLink.unlink()
+// resumeRouteWaiters resumes, in arrival order, the commits for which the window of route has room.
+func (g *Gateway) resumeRouteWaiters(route *route) {
+	for route.waiters.Len() > 0 && route.acceptsPrepares() {
+		call := route.waiters.popFront()
 		call.operation.resume(g, call)
 	}
 }
 
-// enterWindow counts p's prepare as pending until stopParticipant.
-func (g *Gateway) enterWindow(p *participant) {
-	g.router.routes[p.shard].window.pendingCount++
-	p.isInWindow = true
-}
-
-// stopParticipant ends t's wait for the vote of p.
-func (g *Gateway) stopParticipant(t *transaction, p *participant) {
-	p.stop()
-	if !p.isInWindow {
-		return
-	}
-	window := &g.router.routes[p.shard].window
-	window.pendingCount, p.isInWindow = window.pendingCount-1, false
-	if p.state != wire.TxnState_TXN_STATE_UNKNOWN {
-		window.recordVote(g.env.Now() - t.prepareTime)
+func (g *Gateway) resumeAllRouteWaiters() {
+	for shard := range g.router.routes {
+		g.resumeRouteWaiters(&g.router.routes[shard])
 	}
 }

@@ -39,6 +39,7 @@ type Sources struct {
 	GetStatus func(context.Context) (*pb.SiteStatus, error)
 	// GetCertificateExpiry is nil without TLS.
 	GetCertificateExpiry func() time.Time
+	GetHeldCommitCount   func() uint64
 }
 
 // NewHandler returns the handler of /metrics.
@@ -62,6 +63,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectEngine(c.sources.Engine.GetStats())
 	s.collectTransport(c.sources.Transport)
 	s.collectLoops(c.sources.Runtime)
+	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(c.sources.GetHeldCommitCount()))
 	if getExpiry := c.sources.GetCertificateExpiry; getExpiry != nil {
 		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(getExpiry().Unix()))
 	}

@@ -31,7 +31,6 @@ func (s scrape) collectGateway(stats *gateway.Stats) {
 	}
 	s.addCounter("prepare_window_waits_total", "Waits of commits for a full prepare window.", float64(stats.WindowWaitCount.Load()))
 	s.addCounter("resolutions_total", "Transactions decided by resolution.", float64(stats.ResolutionCount.Load()))
-	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(stats.HeldCount.Load()))
 	s.addGauge("in_flight_requests", "Requests that await a response.", float64(stats.InFlightCount.Load()))
 	s.addGauge("in_flight_request_bytes", "Size of the requests that await a response.", float64(stats.InFlightBytes.Load()))
 	s.addGauge("slowed_shards", "Shards whose standby backlog limits their write rate.", float64(stats.SlowedShardCount.Load()))

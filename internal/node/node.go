@@ -61,7 +61,7 @@ type Node struct {
 	// ShardStats is shared by the workers. Any goroutine may read it.
 	ShardStats *shard.Stats
 
-	// collector wraps Gateway on its loop.
+	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
 }
 
@@ -137,7 +137,7 @@ func (n *Node) getCounters() control.Counters {
 
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
-	actors := []actor.Actor{actor.Gateway: n.collector, actor.Agent: n.Agent}
+	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway}, actor.Agent: n.Agent}
 	for _, worker := range n.Workers {
 		actors = append(actors, worker)
 	}

@@ -29,13 +29,13 @@ const (
 	maxMergedDigestCount = 1024
 )
 
-// Collector is the actor on a node's gateway loop: the gateway, and the merging
-// of lost batches. It merges while the local agent sends it wire.LostSources. It
+// Collector is the actor that merges lost batches. It shares the loop of the
+// gateway that it calls, and merges while the local agent sends it wire.LostSources. It
 // keeps nothing durable, so its successor starts over, which is harmless.
 type Collector struct {
-	*gateway.Gateway
-	env  actor.Env
-	self kv.NodeID
+	gateway *gateway.Gateway
+	env     actor.Env
+	self    kv.NodeID
 
 	state      *wire.SiteState
 	visibleCut kv.Timestamp
@@ -82,20 +82,18 @@ type source struct {
 	digests    []uint64
 }
 
-// NewCollector returns the actor that wraps target, the gateway of node self.
+// NewCollector returns an actor that commits through target, the gateway of node self.
 func NewCollector(env actor.Env, self kv.NodeID, target *gateway.Gateway) *Collector {
-	return &Collector{Gateway: target, env: env, self: self, mergedDigests: map[wire.LostSourceID][]uint64{}}
+	return &Collector{gateway: target, env: env, self: self, mergedDigests: map[wire.LostSourceID][]uint64{}}
 }
 
 // Receive implements actor.Actor.
-func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
+func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.LostSources:
 		c.assignSources(message)
-		return
 	case *wire.FetchLostResult:
 		c.receiveBatches(message)
-		return
 	case *wire.SiteState:
 		if message.Mode.Version != c.state.GetMode().GetVersion() {
 			c.sources, c.sweeper, c.visibleCut = nil, nil, 0
@@ -107,7 +105,6 @@ func (c *Collector) Receive(from kv.NodeID, message wire.Message) {
 			c.visibleCut = kv.Timestamp(message.VisibleCut)
 		}
 	}
-	c.Gateway.Receive(from, message)
 }
 
 // Tick implements actor.Actor.
@@ -117,8 +114,10 @@ func (c *Collector) Tick() {
 	}
 	c.advanceSources()
 	c.advanceSweep()
-	c.Gateway.Tick()
 }
+
+// Flush implements actor.Actor.
+func (*Collector) Flush() {}
 
 func (c *Collector) assignSources(assignment *wire.LostSources) {
 	if assignment.Timeline != c.state.GetMode().GetTimeline() {
@@ -273,7 +272,7 @@ func (c *Collector) commitRows(s *source) {
 
 func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {
 	return &pb.Request{Commit: &pb.CommitRequest{
-		TransactionId: newTransactionID(c.GetEpoch(), c.env.Random()),
+		TransactionId: newTransactionID(c.gateway.GetEpoch(), c.env.Random()),
 		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: mutations,
 	}}
 }
@@ -304,5 +303,6 @@ func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Resp
 	})
 	// Planning thousands of rows would delay the clients' requests on this loop.
 	var call *gateway.Call
-	c.env.Go(func() { call = c.NewCall(request, sink, gateway.CallOptions{Internal: true, IgnoresLag: true}) }, func() { c.Submit(call) })
+	options := gateway.CallOptions{Internal: true, IgnoresLag: true}
+	c.env.Go(func() { call = c.gateway.NewCall(request, sink, options) }, func() { c.gateway.Submit(call) })
 }

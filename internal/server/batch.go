@@ -180,7 +180,7 @@ func (b *batchStream) submitRequests(ctx context.Context, requests []*pb.Request
 			answered = append(answered, measureResponse(response))
 			continue
 		}
-		calls = append(calls, b.frontend.gateway.NewCall(request, b, options))
+		calls = append(calls, b.frontend.newCall(request, b, options))
 		byteCount += request.SizeVT() + messageOverheadBytes
 	}
 	if len(answered) > 0 {

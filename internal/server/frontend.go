@@ -12,6 +12,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
@@ -39,6 +40,8 @@ type frontend struct {
 	sendLimiter    *wakeup.Limiter
 	// requestWeight is faults.Set.RequestWeight.
 	requestWeight atomic.Uint32
+	// commitHolder is nil unless debug.fault_controls is set.
+	commitHolder *faults.CommitHolder
 
 	// isDraining fails health checks. stopping is closed later, when streams must finish.
 	isDraining atomic.Bool
@@ -80,6 +83,13 @@ func (f *frontend) shutDown(ctx context.Context) error {
 	return group.Wait()
 }
 
+func (f *frontend) newCall(request *pb.Request, sink gateway.Sink, options gateway.CallOptions) *gateway.Call {
+	if f.commitHolder != nil && request.Commit != nil {
+		sink = gateway.SinkFunc(f.commitHolder.FilterResponses(sink.Reply))
+	}
+	return f.gateway.NewCall(request, sink, options)
+}
+
 // submitCalls passes calls, whose requests take byteCount bytes, to the gateway.
 // It waits while the gateway's mailbox is full, and submits nothing if it fails.
 func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gateway.Call) error {
@@ -102,7 +112,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 func (f *frontend) callGateway(ctx context.Context, request *pb.Request, internal bool) (*pb.Response, error) {
 	responses := make(chan *pb.Response, 1)
 	sink := gateway.SinkFunc(func(response *pb.Response) { responses <- response })
-	call := f.gateway.NewCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
+	call := f.newCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
 	if err := f.submitCalls(ctx, request.SizeVT()+messageOverheadBytes, call); err != nil {
 		return nil, convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()})
 	}

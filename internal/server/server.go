@@ -68,7 +68,8 @@ type server struct {
 	frontend     *frontend
 	shardStats   shard.Stats
 	workerMemory *heap.Account
-	// faultyWorkers is empty unless debug.fault_controls is set.
+	// These are unused unless debug.fault_controls is set.
+	commitHolder  *faults.CommitHolder
 	faultyWorkers []*faults.Worker
 
 	// cleanups run in reverse order when Run returns.
@@ -242,6 +243,7 @@ func (s *server) areCheckpointsUrgent() bool {
 }
 
 func (s *server) startActors() (err error) {
+	s.commitHolder = faults.NewCommitHolder(s.runtime.GetLoop(actor.Gateway))
 	s.node, err = node.New(node.Config{
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
@@ -249,7 +251,7 @@ func (s *server) startActors() (err error) {
 		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.getWorkerMemoryLimit, RequestBytes: int(s.budgets.requestBytes),
 	}, node.Host{
-		GetEnv: func(id actor.ID) actor.Env { return s.runtime.GetLoop(id) },
+		GetEnv: s.getEnv,
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
 	})
 	if err != nil {
@@ -259,13 +261,21 @@ func (s *server) startActors() (err error) {
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	if s.deployment.Debug.FaultControls {
+		actors[actor.Gateway], s.frontend.commitHolder = s.commitHolder.WrapGateway(actors[actor.Gateway]), s.commitHolder
 		for id := actor.FirstWorker; int(id) < len(actors); id++ {
-			worker := faults.WrapWorker(s.runtime.GetLoop(id), actors[id])
+			worker := faults.WrapWorker(s.runtime.GetLoop(id), actors[id], s.commitHolder)
 			actors[id], s.faultyWorkers = worker, append(s.faultyWorkers, worker)
 		}
 	}
 	s.runtime.Start(actors)
 	return nil
+}
+
+func (s *server) getEnv(id actor.ID) actor.Env {
+	if id == actor.Gateway && s.deployment.Debug.FaultControls {
+		return s.commitHolder
+	}
+	return s.runtime.GetLoop(id)
 }
 
 // stopActors closes the peer connections before it waits for jobs, which a
@@ -286,7 +296,7 @@ func (s *server) applyFaults(set faults.Set) {
 	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom})
 	s.log.SetFaults(set)
 	s.frontend.requestWeight.Store(uint32(set.RequestWeight))
-	s.runtime.GetLoop(actor.Gateway).Post(func() { s.node.Gateway.HoldCommits(set.HeldCommitCount) })
+	s.commitHolder.SetFaults(set)
 	for _, worker := range s.faultyWorkers {
 		worker.SetFaults(set)
 	}

@@ -7,20 +7,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// resolutionDelay is the age at which a prepare with a live coordinator is
-	// reported as in doubt, and the interval between further reports.
-	resolutionDelay = 300 * time.Millisecond
-	// heldResolutionDelay replaces it for the prepares that fault injection holds.
-	heldResolutionDelay = 8 * time.Second
-)
-
-func getResolutionDelay(request *wire.Prepare) time.Duration {
-	if request.GetHold() {
-		return heldResolutionDelay
-	}
-	return resolutionDelay
-}
+// resolutionDelay is the age at which a prepare with a live coordinator is
+// reported as in doubt, and the interval between further reports.
+const resolutionDelay = 300 * time.Millisecond
 
 // receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
 func (l *leader) receiveDecide(request *wire.Decide) {
@@ -91,15 +80,15 @@ func (l *leader) sweepInDoubt() {
 	w, now := l.replica.worker, l.env.Now()
 	for prepare := range l.replica.state.ListPrepares() {
 		t, _ := l.transactions.Get(prepare.ID)
-		isOrphaned := t.reportCount == 0 && w.host.IsDead(t.coordinator)
-		if t.phase != phasePrepared || now < t.resolveAt && !isOrphaned {
+		isOrphaned := w.host.IsDead(t.coordinator)
+		if t.phase != phasePrepared || now < t.resolveAt && (t.wasOrphaned || !isOrphaned) {
 			continue
 		}
-		t.reportCount, t.resolveAt = t.reportCount+1, now+resolutionDelay
+		t.reportCount, t.resolveAt, t.wasOrphaned = t.reportCount+1, now+resolutionDelay, isOrphaned
 		report := &wire.InDoubt{
 			IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.replica.state.Mode().Timeline, Participants: prepare.Participants,
 		}
-		if t.coordinator != 0 && !w.host.IsDead(t.coordinator) {
+		if t.coordinator != 0 && !isOrphaned {
 			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(resolutionDelay)
 		}
 		w.env.Send(w.config.Node, report)

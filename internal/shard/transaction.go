@@ -53,6 +53,8 @@ type transaction struct {
 	// resolveAt is when a prepared transaction is next reported as in doubt.
 	resolveAt   time.Duration
 	reportCount int32
+	// wasOrphaned means that the coordinator was dead at the last report.
+	wasOrphaned bool
 	// isUnresolvable means that every other participant is prepared or destroyed.
 	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.
@@ -105,7 +107,7 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 	if status.State != wire.TxnState_TXN_STATE_PREPARED {
 		l.finish(t)
 	} else if t.phase == phaseVoting {
-		t.phase, t.resolveAt = phasePrepared, l.env.Now()+getResolutionDelay(t.request)
+		t.phase, t.resolveAt = phasePrepared, l.env.Now()+resolutionDelay
 	}
 }
 

@@ -1,0 +1,279 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// prepareTimeout is how long prepares are repeated before queries replace them.
+	prepareTimeout = 2 * time.Second
+	// queryTimeout is how long queries are repeated before the outcome is reported as unknown.
+	queryTimeout = 2 * time.Second
+	// resolutionLatencyFactor covers a shard's backlog for the prepare and for the decision, with a margin.
+	resolutionLatencyFactor = 3
+)
+
+// coordinator runs two-phase commit: it collects the votes of transactions and sends
+// their decisions. Its owner takes the outcomes from finished after each event.
+type coordinator struct {
+	env    actor.Env
+	router *router
+	stats  *Stats
+	site   *wire.SiteState
+
+	transactions map[transactionKey]*transaction
+	// Every element of transactions is in querying if that is its phase, and otherwise in preparing.
+	preparing, querying timeoutQueue[transaction]
+	// awaitingEpoch has the transactions that entered phaseAwaitingEpoch, in the order of their fetches.
+	awaitingEpoch []*transaction
+	finished      list[transaction]
+}
+
+func newCoordinator(env actor.Env, router *router, stats *Stats) *coordinator {
+	return &coordinator{
+		env: env, router: router, stats: stats,
+		transactions: make(map[transactionKey]*transaction),
+		preparing:    timeoutQueue[transaction]{timeout: prepareTimeout},
+		querying:     timeoutQueue[transaction]{timeout: queryTimeout},
+	}
+}
+
+// findTransaction returns nil unless the request with key is in progress.
+func (c *coordinator) findTransaction(key transactionKey) *transaction { return c.transactions[key] }
+
+// startCommit sends prepares, which is parallel to t.participants. Unless
+// lateFetch is zero, those of the late participants wait for that fetch.
+func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateFetch fetchNumber) {
+	t.phase, t.timeline, t.prepareTime = phasePreparing, c.site.GetMode().GetTimeline(), c.env.Now()
+	if lateFetch != 0 {
+		t.phase, t.fetch, c.awaitingEpoch = phaseAwaitingEpoch, lateFetch, append(c.awaitingEpoch, t)
+	}
+	c.transactions[t.transactionKey] = t
+	c.preparing.schedule(&t.link, t, c.env.Now())
+	participants := t.encodeParticipants()
+	for index := range prepares {
+		p, prepare := &t.participants[index], &prepares[index]
+		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint = t.id.High, t.id.Low, uint64(t.fingerprint)
+		prepare.Timeline, prepare.Participants = t.timeline, participants
+		c.router.routes[p.shard].window.pendingCount++
+		p.message, p.isInWindow = prepare, true
+		if t.phase == phasePreparing || !p.isLate {
+			c.router.startExchange(&p.exchange, prepare)
+		}
+	}
+}
+
+// sendLatePrepares continues the transactions that wait for a fetch up to served, whose result is epoch.
+func (c *coordinator) sendLatePrepares(served fetchNumber, epoch kv.Epoch) {
+	c.awaitingEpoch = slices.DeleteFunc(c.awaitingEpoch, func(t *transaction) bool {
+		if t.phase == phaseAwaitingEpoch && t.fetch <= served {
+			t.phase = phasePreparing
+			for index := range t.participants {
+				if p := &t.participants[index]; p.isLate && p.state == wire.TxnState_TXN_STATE_UNKNOWN {
+					prepare := p.message.(*wire.Prepare)
+					prepare.StartTimestamp = uint64(epoch.Timestamp())
+					c.router.startExchange(&p.exchange, prepare)
+				}
+			}
+		}
+		return t.phase != phaseAwaitingEpoch
+	})
+}
+
+func (c *coordinator) startResolution(t *transaction, timeline uint64) {
+	t.timeline = timeline
+	c.transactions[t.transactionKey] = t
+	c.sendQueries(t)
+}
+
+func (c *coordinator) sendQueries(t *transaction) {
+	t.phase = phaseQuerying
+	c.querying.schedule(&t.link, t, c.env.Now())
+	for index := range t.participants {
+		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_UNKNOWN {
+			c.router.startExchange(&p.exchange, &wire.Query{
+				Shard: uint32(p.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: t.timeline,
+			})
+		}
+	}
+}
+
+func (c *coordinator) receiveInDoubt(inDoubt *wire.InDoubt) {
+	key := transactionKey{inDoubt.TxnID(), kv.Fingerprint(inDoubt.Fingerprint)}
+	if c.transactions[key] != nil || c.isExplainedByBacklog(inDoubt) {
+		return
+	}
+	t := &transaction{transactionKey: key}
+	t.setParticipants(slices.Collect(kv.ShardList(inDoubt.Participants).All()))
+	c.startResolution(t, inDoubt.Timeline)
+}
+
+// isExplainedByBacklog reports whether a live coordinator is probably still waiting for
+// a busy participant. Queries would add to that one's work, and could abort the transaction.
+func (c *coordinator) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
+	if inDoubt.AgeWithLiveCoordinator == 0 {
+		return false
+	}
+	for shard := range kv.ShardList(inDoubt.Participants).All() {
+		if time.Duration(inDoubt.AgeWithLiveCoordinator) < resolutionLatencyFactor*c.router.routes[shard].window.latency {
+			return true
+		}
+	}
+	return false
+}
+
+// receiveVote returns the route whose window may have gained room, or nil.
+func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *route {
+	t := c.transactions[transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)}]
+	if t == nil || t.timeline != vote.Timeline {
+		return nil
+	}
+	p := t.findParticipant(kv.ShardID(vote.Shard))
+	if p == nil {
+		return nil
+	}
+	switch vote.State {
+	case wire.TxnState_TXN_STATE_COMMITTED:
+		p.state = vote.State
+		c.decide(t, outcome{commitTimestamp: kv.Timestamp(vote.Timestamp)})
+	case wire.TxnState_TXN_STATE_ABORTED:
+		p.state = vote.State
+		failure := cmp.Or(vote.Failure, t.defaultFailure)
+		c.decide(t, outcome{err: convertFailure(failure, vote.Key), isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
+	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
+		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
+		c.stopParticipant(t, p)
+		c.countVotes(t)
+	default:
+		c.handleMissingVote(from, t, p, vote.Failure)
+	}
+	return &c.router.routes[p.shard]
+}
+
+// countVotes acts once every participant is prepared or has forgotten the ID.
+func (c *coordinator) countVotes(t *transaction) {
+	highestVote, counts := t.summarizeVotes()
+	switch {
+	case counts[wire.TxnState_TXN_STATE_UNKNOWN] > 0:
+		if len(c.site.GetDestroyedShards()) > 0 {
+			c.maybeReportUnresolvable(t)
+		}
+	case counts[wire.TxnState_TXN_STATE_FORGOTTEN] > 0:
+		// A commit is forgotten only after every participant has decided, so one
+		// that is still undecided aborts. The client cannot be told which it was (C4).
+		c.decide(t, outcome{err: newPermanentlyUnknownError("the transaction ID is older than the shards' record of outcomes")})
+	default:
+		c.decide(t, outcome{commitTimestamp: highestVote})
+	}
+}
+
+// maybeReportUnresolvable tells the participants if only destroyed shards could decide t.
+// They stay prepared, so that every gateway reaches the same result.
+func (c *coordinator) maybeReportUnresolvable(t *transaction) {
+	mayAnswer := func(p participant) bool {
+		return p.state == wire.TxnState_TXN_STATE_UNKNOWN && !c.site.IsDestroyed(p.shard)
+	}
+	if slices.ContainsFunc(t.participants, mayAnswer) {
+		return
+	}
+	for index := range t.participants {
+		if p := &t.participants[index]; p.state == wire.TxnState_TXN_STATE_PREPARED {
+			c.sendDecision(t, p.shard, &wire.Decide{Unresolvable: true})
+		}
+	}
+	c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "a shard of the transaction has been destroyed")})
+}
+
+// handleMissingVote handles an answer that says nothing about the transaction.
+func (c *coordinator) handleMissingVote(from kv.NodeID, t *transaction, p *participant, failure wire.Failure) {
+	switch {
+	case !p.isPending():
+	case failure == wire.Failure_FAILURE_NOT_LEADER:
+		c.router.invalidateRoute(p.shard, from)
+	case t.phase != phaseQuerying:
+		// A fenced shard refuses prepares but still answers queries.
+		t.defaultFailure = failure
+		c.sendQueries(t)
+	default:
+		c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN, "shard %d did not report the transaction's state: %v", p.shard, failure)})
+	}
+}
+
+// decide sends the decision to the participants that may be undecided, and finishes t.
+func (c *coordinator) decide(t *transaction, result outcome) {
+	if t.phase == phaseQuerying {
+		c.stats.ResolutionCount.Add(1)
+	} else {
+		c.router.schedule.recordLatency(c.env.Now() - t.prepareTime)
+	}
+	if len(t.participants) > 1 {
+		decisions := make([]wire.Decide, len(t.participants))
+		for index := range t.participants {
+			p, decision := &t.participants[index], &decisions[index]
+			if p.state == wire.TxnState_TXN_STATE_UNKNOWN || p.state == wire.TxnState_TXN_STATE_PREPARED {
+				decision.CommitTimestamp = uint64(result.commitTimestamp)
+				c.sendDecision(t, p.shard, decision)
+			}
+		}
+	}
+	c.finishTransaction(t, result)
+}
+
+// sendDecision completes decision with the identity of t and sends it.
+func (c *coordinator) sendDecision(t *transaction, shard kv.ShardID, decision *wire.Decide) {
+	decision.Shard, decision.IdHigh, decision.IdLow = uint32(shard), t.id.High, t.id.Low
+	decision.Fingerprint, decision.Timeline = uint64(t.fingerprint), t.timeline
+	c.router.sendToLeader(shard, decision)
+}
+
+func (c *coordinator) finishTransaction(t *transaction, result outcome) {
+	t.phase, t.outcome = phaseFinished, result
+	c.finished.pushBack(&t.link, t)
+	for index := range t.participants {
+		c.stopParticipant(t, &t.participants[index])
+	}
+	delete(c.transactions, t.transactionKey)
+}
+
+// stopParticipant ends t's wait for the vote of p.
+func (c *coordinator) stopParticipant(t *transaction, p *participant) {
+	p.stop()
+	if !p.isInWindow {
+		return
+	}
+	window := &c.router.routes[p.shard].window
+	window.pendingCount, p.isInWindow = window.pendingCount-1, false
+	if p.state != wire.TxnState_TXN_STATE_UNKNOWN {
+		window.recordVote(c.env.Now() - t.prepareTime)
+	}
+}
+
+// expireTransactions never decides (C1). Prepared participants report a
+// transaction that is dropped here as wire.InDoubt again.
+func (c *coordinator) expireTransactions() {
+	now := c.env.Now()
+	for t := c.preparing.popExpired(now); t != nil; t = c.preparing.popExpired(now) {
+		c.sendQueries(t)
+	}
+	for t := c.querying.popExpired(now); t != nil; t = c.querying.popExpired(now) {
+		index := slices.IndexFunc(t.participants, func(p participant) bool { return p.state == wire.TxnState_TXN_STATE_UNKNOWN })
+		c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN,
+			"shard %d did not report the transaction's state within %v", t.participants[index].shard, queryTimeout)})
+	}
+}
+
+// abandonTransactions finishes all transactions with an unknown outcome.
+func (c *coordinator) abandonTransactions(reason string) {
+	unknown := outcome{err: &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: reason}}
+	for _, queue := range [...]*timeoutQueue[transaction]{&c.preparing, &c.querying} {
+		queue.drain(func(t *transaction) { c.finishTransaction(t, unknown) })
+	}
+	c.awaitingEpoch = nil
+}
