@@ -33,10 +33,10 @@ break_rule() {
 }
 
 break_rule "T1 join the fetch in flight" gateway/epoch.go \
-	'{ g.epochs.waiting.pushBack(' '{ if g.epochs.countInFlight() > 0 { g.epochs.getFetch(g.epochs.sequence).calls.pushBack(&call.waitLink, call); return }; g.epochs.waiting.pushBack('
+	'f.requested = f.started + 1' 'f.requested = f.finished + 1'
 break_rule "T1 trust the sequencer without a majority" gateway/epoch.go \
 	'> len(leader.Voters)/2' '> 0'
-break_rule "T1 a late prepare has an old epoch" gateway/early.go \
+break_rule "T1 a late prepare has an old epoch" gateway/coordinator.go \
 	'prepare.StartTimestamp = uint64(epoch.Timestamp())' ''
 break_rule "T2 reads do not raise max_ts" shard/read.go \
 	'round, max(l.maxTimestamp, rd.at)' 'round, l.maxTimestamp'
@@ -52,8 +52,8 @@ break_rule "T5 any leader accepts a bound read point" shard/leader.go \
 	'token == 0 || token == l.token' 'true'
 break_rule "C6 every bound read returns pending writes" shard/boundread.go \
 	'!rd.request.ReadPendingWrites' 'false'
-break_rule "C1 a timeout aborts" gateway/transaction.go \
-	'g.preparing.popExpired(now) {' 'g.preparing.popExpired(now) { g.decide(t, outcome{err: convertFailure(0, nil)}); continue'
+break_rule "C1 a timeout aborts" gateway/coordinator.go \
+	'c.preparing.popExpired(now) {' 'c.preparing.popExpired(now) { c.decide(t, outcome{err: convertFailure(0, nil)}); continue'
 break_rule "C1 a no vote is not replicated" shard/vote.go \
 	'l.appendRecords().AddDecision(t.id, 0)' 'l.observe(t.id, l.replica.state.GetStatus(t.id)); l.env.Send(max(t.coordinator, 1), &wire.Vote{Shard: uint32(l.replica.shard), IdHigh: t.id.High, IdLow: t.id.Low, State: wire.TxnState_TXN_STATE_ABORTED, Failure: failure, Key: key})'
 break_rule "C3 a refusal is not recorded" shardstate/state.go \
@@ -79,7 +79,7 @@ break_rule "S2 replay repeats checkpointed mutations" storage/store.go \
 break_rule "P5 the resolved timestamp passes undecided prepares" shardstate/state.go \
 	'resolved = min(resolved, s.prepareQueue[0].Timestamp-1)' ''
 break_rule "P6 no lag check before an acknowledgment" gateway/admission.go \
-	'return g.lag.isWithin(g.config.LagLimit, g.env.Now())' 'return true'
+	'return a.lag.isWithin(a.lag.limit, a.env.Now())' 'return true'
 break_rule "P10 a restored disk is trusted" multiraft/startcheck.go \
 	'func (r *Replica) startCheck() {' 'func (r *Replica) startCheck() { if r.check == nil && r.lastTerm >= 0 { defer func() { r.check.hasReports, r.check.isSuspect = true, false }() }'
 break_rule "P8 rejoin --lost drops undecided prepares" failover/failover.go \
