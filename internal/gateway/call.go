@@ -62,6 +62,7 @@ type Call struct {
 	requests []shardRequest
 	// pendingCount is the number of requests that await an answer.
 	pendingCount int
+	reservation  readReservation
 	// bindingCheck is set for a read at a bound read point, and is not in requests.
 	bindingCheck *bindingCheck
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
@@ -168,6 +169,7 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 		pin.releaseAfterFailure(g, call)
 	}
 	g.overload.removeCall(call)
+	g.reads.release(&call.reservation)
 	g.sendResponse(call, err)
 }
 

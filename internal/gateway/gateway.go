@@ -56,6 +56,8 @@ type Config struct {
 	LagLimit time.Duration
 	// MaxInFlightCalls and MaxInFlightBytes bound the calls that await a reply. Zero selects a default.
 	MaxInFlightCalls, MaxInFlightBytes int
+	// AreClientsBehind, which may be nil, reports whether the responses that clients have not read exceed their budget.
+	AreClientsBehind func() bool
 }
 
 // Gateway is an actor.Actor. Its methods run on its loop unless they say otherwise.
@@ -77,6 +79,7 @@ type Gateway struct {
 	coordinator *coordinator
 	admission   *admissionControl
 	overload    overloadLimiter
+	reads       readBudget
 
 	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
 	upgradeFetch fetchNumber
@@ -109,6 +112,7 @@ func New(env actor.Env, config Config) *Gateway {
 		epochs:         newEpochFetcher(env, config.NodeID),
 		router:         &router{env: env, routes: make([]route, config.ShardCount)},
 		overload:       newOverloadLimiter(config),
+		reads:          newReadBudget(config),
 		calls:          timeoutQueue[Call]{timeout: callTimeout},
 		pinCalls:       timeoutQueue[Call]{timeout: pinTimeout},
 		digestCalls:    timeoutQueue[Call]{timeout: digestTimeout},
@@ -186,6 +190,7 @@ func (g *Gateway) Tick() {
 
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
+	g.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.overload.callCount) {
 		g.announceBoundReads()
 	}

@@ -1,17 +1,15 @@
 package gateway
 
 import (
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// maxGetResponseBytes ends a GetResponse after a prefix of the keys.
-	maxGetResponseBytes = 32 << 20
-	// minReadBytes is the lowest byte limit of one shard's share of a read.
-	minReadBytes = 32 << 10
-)
+// maxGetResponseBytes ends a GetResponse after a prefix of the keys.
+const maxGetResponseBytes = 32 << 20
 
 // getOperation serves Get. With a lock owner it first takes the advisory locks.
 type getOperation struct {
@@ -29,6 +27,8 @@ type getOperation struct {
 	// values holds the answered prefix of the requested keys, and byteCount its size.
 	values    []*pb.Value
 	byteCount int
+	// receivedBytes is the size of all values that shards have returned.
+	receivedBytes int
 }
 
 // getPart is one shard's share of a Get.
@@ -38,6 +38,8 @@ type getPart struct {
 	values []*pb.Value
 	// unlockedKeyCount is the number of keys at the end that need no lock.
 	unlockedKeyCount int
+	// nextBytes is the size of the value of keys[0], or zero if it is unknown.
+	nextBytes int
 }
 
 func (part *getPart) listLockedKeys() [][]byte {
@@ -115,12 +117,20 @@ func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
 	if get.fetchSequence = g.epochs.getSequence(call.fetch); get.lock.keyCount > 0 {
 		get.requestLocks(g, call, lockPhaseRequesting)
 	} else {
-		g.startRead(&call.requests[0], get.newBoundRead())
+		g.startRead(&call.requests[0], get.newBoundRead(g, call))
 	}
 }
 
-func (get *getOperation) newBoundRead() *wire.Read {
-	return &wire.Read{Keys: get.parts[0].keys, ByteLimit: maxGetResponseBytes, FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites}
+func (get *getOperation) newBoundRead(g *Gateway, call *Call) *wire.Read {
+	return &wire.Read{
+		Keys: get.parts[0].keys, ByteLimit: get.reserveFirstRound(g, call), FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites,
+	}
+}
+
+// reserveFirstRound returns the byte limit of each part. A bound read that requests its locks again repeats it.
+func (get *getOperation) reserveFirstRound(g *Gateway, call *Call) uint32 {
+	g.reads.release(&call.reservation)
+	return uint32(g.reads.reserveFirstRound(&call.reservation, len(get.parts), len(get.partOfKey)/len(get.parts)+1, maxPageBytes/len(get.parts)))
 }
 
 func (get *getOperation) resume(g *Gateway, call *Call) {
@@ -129,12 +139,13 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 		return
 	}
 	g.startBindingCheck(call)
-	for index, part := range get.parts {
-		byteLimit := max(maxGetResponseBytes/len(get.parts), minReadBytes)
-		g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: uint32(byteLimit)})
-	}
 	if len(get.parts) == 0 {
 		get.collectValues(g, call)
+		return
+	}
+	byteLimit := get.reserveFirstRound(g, call)
+	for index, part := range get.parts {
+		g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: byteLimit})
 	}
 }
 
@@ -151,27 +162,29 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
 		get.binding = &pb.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken, HasPendingWrites: result.HasPendingWrites}
 	}
-	if len(result.Values) == 0 || len(result.Values) > len(part.keys) {
+	if len(result.Values) == 0 && result.NextBytes == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
 			"shard %d returned %d values for %d keys", request.shard, len(result.Values), len(part.keys)))
 		return
 	}
-	part.keys, part.values = part.keys[len(result.Values):], result.Values
+	part.keys, part.values, part.nextBytes = part.keys[len(result.Values):], appendResults(part.values, result.Values), int(result.NextBytes)
+	for _, value := range result.Values {
+		get.receivedBytes += len(value.GetValue())
+	}
 	if call.pendingCount == 0 {
 		get.collectValues(g, call)
 	}
 }
 
-// collectValues extends the answered prefix. It replies, or reads on from the shard that ends the prefix.
+// collectValues extends the answered prefix. It replies, or reads on.
 func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	if get.values == nil {
 		get.values = make([]*pb.Value, 0, len(get.partOfKey))
 	}
 	for len(get.values) < len(get.partOfKey) && get.byteCount <= maxGetResponseBytes {
-		index := get.partOfKey[len(get.values)]
-		part := &get.parts[index]
+		part := &get.parts[get.partOfKey[len(get.values)]]
 		if len(part.values) == 0 {
-			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, LeaderToken: get.binding.GetLeaderToken()})
+			get.readRemainingKeys(g, call)
 			return
 		}
 		get.byteCount += len(part.values[0].GetValue())
@@ -183,4 +196,50 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	}
 	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point, LockPriority: get.lock.priority}
 	g.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)
+}
+
+// readRemainingKeys reads on from all shards whose values may belong to the response.
+func (get *getOperation) readRemainingKeys(g *Gateway, call *Call) {
+	byteLimits, totalBytes := get.estimateRemainingBytes(), get.receivedBytes
+	for _, byteLimit := range byteLimits {
+		totalBytes += byteLimit
+	}
+	g.continueRead(call, totalBytes, func() {
+		for index, byteLimit := range byteLimits {
+			if byteLimit > 0 {
+				g.startRead(&call.requests[index], &wire.Read{Keys: get.parts[index].keys, ByteLimit: uint32(byteLimit), LeaderToken: get.binding.GetLeaderToken()})
+			}
+		}
+	})
+}
+
+// estimateRemainingBytes returns for each part what its unread values may add to the response.
+// It takes the values after a part's next one to be twice as large.
+func (get *getOperation) estimateRemainingBytes() []int {
+	byteLimits, positions, responseBytes := make([]int, len(get.parts)), make([]int, len(get.parts)), get.byteCount
+	for _, index := range get.partOfKey[len(get.values):] {
+		if responseBytes > maxGetResponseBytes {
+			break
+		}
+		part, position := &get.parts[index], positions[index]
+		positions[index]++
+		if position < len(part.values) {
+			responseBytes += len(part.values[position].GetValue())
+			continue
+		}
+		valueBytes := min(2*part.nextBytes, kv.MaxValueBytes)
+		if position == len(part.values) {
+			valueBytes = max(part.nextBytes, minReadBytes)
+		}
+		byteLimits[index], responseBytes = byteLimits[index]+valueBytes, responseBytes+valueBytes
+	}
+	return byteLimits
+}
+
+// appendResults does not copy received if there are no earlier results.
+func appendResults[Result *pb.Value | *pb.Row](earlier, received []Result) []Result {
+	if len(earlier) == 0 {
+		return received
+	}
+	return slices.Concat(earlier, received)
 }

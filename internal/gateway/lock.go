@@ -67,7 +67,7 @@ func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 		var read *wire.Read
 		switch {
 		case get.isBound:
-			read = get.newBoundRead()
+			read = get.newBoundRead(g, call)
 			g.registerRead(request, read)
 		case len(keys) > 0:
 			g.registerRequest(request)

@@ -31,6 +31,8 @@ const (
 	peakDecay             = 0.01
 	// minCallLimit keeps a site with slow disks, and no queue, from being throttled.
 	minCallLimit = 512
+	// Calls of up to maxSmallCallBytes have twice the byte limit, so that larger ones are refused first.
+	maxSmallCallBytes = 16 << 10
 	// maxQueueDelay bounds the time that new work may have waited before Submit.
 	maxQueueDelay = 500 * time.Millisecond
 	// planningTimePerByte extends maxQueueDelay, which includes the request's own planning.
@@ -116,6 +118,9 @@ func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit
 // checkOverload returns a THROTTLED error if call must not start.
 func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
 	callLimit, byteLimit := g.overload.getLimits(call.priority)
+	if call.byteCount <= maxSmallCallBytes {
+		byteLimit *= 2
+	}
 	switch queueDelay := g.env.Now() - call.arrivalTime; {
 	case g.overload.callCount >= callLimit:
 		err = errTooManyCalls

@@ -65,6 +65,7 @@ func (g *Gateway) registerRead(request *shardRequest, read *wire.Read) {
 	call := request.call
 	read.Shard, read.RequestId = uint32(request.shard), g.registerRequest(request)
 	read.Timestamp, read.Timeline = uint64(call.timestamp), g.getTimeline()
+	read.StrictByteLimit, request.isLarge = true, call.reservation.isLarge()
 	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
 }
 
@@ -100,6 +101,6 @@ func (g *Gateway) finishRead(call *Call, indicatesLoad bool) {
 		return
 	}
 	g.stats.ReadCount.Add(1)
-	g.recordLatency(call, &g.stats.ReadLatency, indicatesLoad)
+	g.recordLatency(call, &g.stats.ReadLatency, indicatesLoad && !call.reservation.isLarge())
 	g.finishCall(call, nil)
 }

@@ -17,6 +17,8 @@ const (
 	retransmitLatencyFactor = 2
 	// maxRetransmitBackoff is the longest interval, in multiples of retransmitTimeout.
 	maxRetransmitBackoff = 8
+	// minLargeTimeoutCount delays the first repeat of an exchange whose message or answer is large.
+	minLargeTimeoutCount = 8
 	// announcementLifetime is how long a leader's term excludes lower ones. Terms
 	// start again when a group is re-formed.
 	announcementLifetime = 3 * time.Second
@@ -31,7 +33,9 @@ type exchange struct {
 	replica kv.NodeID
 	// includesFollowers sends the message to all of the shard's placement as well.
 	includesFollowers bool
-	timeoutCount      uint
+	// isLarge means that a repeat would move megabytes.
+	isLarge      bool
+	timeoutCount uint
 }
 
 func (e *exchange) isPending() bool { return e.link.getList() != nil }
@@ -122,6 +126,7 @@ func (r *router) retransmitExpired() {
 		for e := exchanges.popExpired(now); e != nil; e = exchanges.popExpired(now) {
 			e.timeoutCount++
 			isDue := bits.OnesCount(e.timeoutCount) == 1 || e.timeoutCount%maxRetransmitBackoff == 0
+			isDue = isDue && (!e.isLarge || e.timeoutCount >= minLargeTimeoutCount)
 			if isDue && time.Duration(e.timeoutCount)*retransmitTimeout >= minAge {
 				r.transmit(e)
 			}

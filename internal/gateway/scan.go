@@ -17,10 +17,14 @@ const (
 	// maxPageRowCount bounds the time that one merge takes on the loop.
 	maxPageRowCount = 10_000
 	maxPageBytes    = 4 << 20
+	// maxShardPageBytes includes the row that ends a page, unless that is large.
+	maxShardPageBytes = maxPageBytes + 4*minReadBytes
+	// maxRoundBytes bounds the sum of the byte limits in one round of reads.
+	maxRoundBytes = 2 * maxPageBytes
 	// surplusDeviations is how many standard deviations above its even share of a page
 	// a shard is asked for. More rows cost bandwidth, and fewer cost refills.
 	surplusDeviations = 1.5
-	// refillGrowthFactor multiplies a shard's limits each time its rows run out.
+	// refillGrowthFactor multiplies a shard's row limit each time its rows run out.
 	refillGrowthFactor = 4
 	// maxRefillRowCount ends a round of refills. All but its first are speculative:
 	// where keys share hash tags, the first shard may fill the page alone.
@@ -30,6 +34,7 @@ const (
 // scanOperation serves Scan by merging the shards' rows. Each shard is first asked
 // for a little more than its even share of the page, and also names its next key.
 // The shards whose next keys may belong to the page are asked again, in parallel.
+// A large row exceeds the first byte limit, so it moves only if the page needs it.
 type scanOperation struct {
 	bounds   *pb.KeyRange
 	rowLimit int
@@ -38,6 +43,8 @@ type scanOperation struct {
 
 	rows      []*pb.Row
 	byteCount int
+	// receivedBytes is the size of all rows that shards have returned.
+	receivedBytes int
 }
 
 // scanCursor holds the rows of one shard that have not been merged yet.
@@ -46,9 +53,22 @@ type scanCursor struct {
 	rows    []*pb.Row
 	// nextKey is the key after rows. It is empty if the shard has no more.
 	nextKey []byte
-	// receivedCount counts the rows of all results, and byteLimit is that of the last request.
-	receivedCount, byteLimit int
+	// nextBytes is the size of the row of nextKey, or zero if it is unknown.
+	nextBytes int
+	// receivedCount and receivedBytes cover the rows of all results.
+	receivedCount, receivedBytes int
 }
+
+// estimateBytes returns a byte limit for the next rowCount rows, of which at most pageBytes are needed.
+func (cursor *scanCursor) estimateBytes(rowCount, pageBytes int) int {
+	if cursor.nextBytes > 0 {
+		rowCount--
+	}
+	rowBytes := max(cursor.nextBytes, cursor.receivedBytes/max(cursor.receivedCount, 1))
+	return max(min(cursor.nextBytes+2*rowCount*rowBytes, pageBytes+rowBytes), minReadBytes)
+}
+
+func measureRow(row *pb.Row) int { return len(row.Key) + len(row.Value) }
 
 func (cursor *scanCursor) isExhausted() bool {
 	return len(cursor.rows) == 0 && len(cursor.nextKey) == 0
@@ -123,32 +143,25 @@ func (scan *scanOperation) resume(g *Gateway, call *Call) {
 	g.startBindingCheck(call)
 	// With hashed keys, a shard's rows in the page follow a Poisson distribution.
 	mean := float64(scan.rowLimit) / float64(len(scan.cursors))
-	rowShare := int(math.Ceil(mean + surplusDeviations*math.Sqrt(mean)))
-	byteShare := max(2*maxPageBytes/len(scan.cursors), minReadBytes)
+	rowShare := min(int(math.Ceil(mean+surplusDeviations*math.Sqrt(mean))), scan.rowLimit)
+	byteShare := g.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxShardPageBytes))
 	for index := range scan.cursors {
 		scan.cursors[index].request = &call.requests[index]
-		scan.readRows(g, &scan.cursors[index], scan.bounds, min(rowShare, scan.rowLimit), byteShare)
+		g.startRead(&call.requests[index], &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)})
 	}
 }
 
-func (scan *scanOperation) readRows(g *Gateway, cursor *scanCursor, bounds *pb.KeyRange, rowLimit, byteLimit int) {
-	cursor.byteLimit = min(byteLimit, maxPageBytes-scan.byteCount)
-	g.startRead(cursor.request, &wire.Read{Range: bounds, RowLimit: uint32(rowLimit), ByteLimit: uint32(cursor.byteLimit)})
-}
-
 func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
-	if len(result.Rows) == 0 && len(result.NextKey) > 0 {
+	if len(result.Rows) == 0 && len(result.NextKey) > 0 && result.NextBytes == 0 {
 		g.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d returned an empty page that is not the last", request.shard))
 		return
 	}
 	cursor := &scan.cursors[request.index]
-	if len(cursor.rows) == 0 {
-		cursor.rows = result.Rows
-	} else {
-		cursor.rows = slices.Concat(cursor.rows, result.Rows)
-	}
-	cursor.nextKey = result.NextKey
+	cursor.rows, cursor.nextKey, cursor.nextBytes = appendResults(cursor.rows, result.Rows), result.NextKey, int(result.NextBytes)
 	cursor.receivedCount += len(result.Rows)
+	for _, row := range result.Rows {
+		cursor.receivedBytes, scan.receivedBytes = cursor.receivedBytes+measureRow(row), scan.receivedBytes+measureRow(row)
+	}
 	if request.call.pendingCount == 0 {
 		scan.mergeRows(g, request.call)
 	}
@@ -164,11 +177,11 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 	for len(cursors) > 0 && scan.hasCapacity(len(scan.rows), scan.byteCount) {
 		row := cursors.takeRow()
 		if row == nil {
-			scan.refillCursors(g)
+			scan.refillCursors(g, call)
 			return
 		}
 		scan.rows = append(scan.rows, row)
-		scan.byteCount += len(row.Key) + len(row.Value)
+		scan.byteCount += measureRow(row)
 	}
 	call.response.Scan = &pb.ScanResponse{Rows: scan.rows, ReadPoint: g.newReadPoint(call)}
 	if len(cursors) > 0 {
@@ -179,20 +192,30 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 
 // refillCursors continues the merge on a copy of the cursors, and reads on from the
 // shards whose next keys it reaches. Unread rows can only end the page earlier.
-func (scan *scanOperation) refillCursors(g *Gateway) {
-	copies := newCursorHeap(slices.Clone(scan.cursors))
-	rowCount, byteCount, requestedCount := len(scan.rows), scan.byteCount, 0
-	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount) && requestedCount < maxRefillRowCount; rowCount++ {
+func (scan *scanOperation) refillCursors(g *Gateway, call *Call) {
+	copies, reads := newCursorHeap(slices.Clone(scan.cursors)), make([]*wire.Read, len(scan.cursors))
+	rowCount, byteCount, requestedCount, requestedBytes := len(scan.rows), scan.byteCount, 0, 0
+	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount) && requestedCount < maxRefillRowCount && requestedBytes < maxRoundBytes; rowCount++ {
 		if row := copies.takeRow(); row != nil {
-			byteCount += len(row.Key) + len(row.Value)
+			byteCount += measureRow(row)
 			continue
 		}
-		cursor := &scan.cursors[copies[0].request.index]
+		cursor := copies[0]
 		heap.Pop(&copies)
 		// The shard is asked for at most twice the share of the rest that it had so far.
 		remainingCount := scan.rowLimit - rowCount
-		rowLimit := min(2*cursor.receivedCount*remainingCount/rowCount+2, refillGrowthFactor*cursor.receivedCount, remainingCount)
-		requestedCount += rowLimit
-		scan.readRows(g, cursor, &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, rowLimit, cursor.byteLimit*refillGrowthFactor)
+		rowLimit := min(2*cursor.receivedCount*remainingCount/max(rowCount, 1)+2, max(refillGrowthFactor*cursor.receivedCount, 1), remainingCount)
+		byteLimit := cursor.estimateBytes(rowLimit, maxPageBytes-byteCount)
+		byteCount, requestedCount, requestedBytes = byteCount+cursor.nextBytes, requestedCount+rowLimit, requestedBytes+byteLimit
+		reads[cursor.request.index] = &wire.Read{
+			Range: &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, RowLimit: uint32(rowLimit), ByteLimit: uint32(byteLimit),
+		}
 	}
+	g.continueRead(call, scan.receivedBytes+requestedBytes, func() {
+		for index, read := range reads {
+			if read != nil {
+				g.startRead(&call.requests[index], read)
+			}
+		}
+	})
 }

@@ -1,6 +1,10 @@
 package shard
 
-import "github.com/jinhai-freight/plimsoll/internal/storage"
+import (
+	"math"
+
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
 
 const (
 	// maxRunningLoads is a shard's queue depth at the disk. At 1 ms per read, it allows
@@ -21,18 +25,26 @@ type loadQueue struct {
 type loadBatch struct {
 	keys    [][]byte
 	waiters []func(*storage.Load)
+	// maxValueBytes is the longest value that any waiter can use.
+	maxValueBytes int
 }
 
 func (q *loadQueue) isFull() bool { return q.waiterCount >= maxWaiterCount }
 
 // load calls resume with a Load that includes keys.
 func (r *replica) load(keys [][]byte, resume func(*storage.Load)) {
+	r.loadUpTo(math.MaxInt, keys, resume)
+}
+
+// loadUpTo is load, except that it may skip values that are longer than maxValueBytes.
+func (r *replica) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storage.Load)) {
 	q := &r.loads
 	if len(q.batches) == 0 || len(q.batches[len(q.batches)-1].keys) >= maxLoadKeyCount {
 		q.batches = append(q.batches, loadBatch{})
 	}
 	batch := &q.batches[len(q.batches)-1]
 	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, resume)
+	batch.maxValueBytes = max(batch.maxValueBytes, maxValueBytes)
 	q.waiterCount++
 	r.markDirty()
 }
@@ -41,6 +53,7 @@ func (r *replica) maybeStartLoad() {
 	q := &r.loads
 	for len(q.batches) > 0 && q.runningCount < maxRunningLoads && !r.isClosed {
 		load, waiters := r.store.NewLoad(q.batches[0].keys), q.batches[0].waiters
+		load.SkipValuesAbove(q.batches[0].maxValueBytes)
 		q.batches[0] = loadBatch{}
 		q.batches = q.batches[1:]
 		q.runningCount++

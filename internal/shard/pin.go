@@ -121,6 +121,7 @@ func (r *replica) readPinned(from kv.NodeID, request *wire.Read) {
 	}
 	rd := r.newRead(from, request, nil)
 	r.waitUntilApplied(rd.at, func() {
+		rd.markSlow()
 		if failure := r.startPinJob(rd.at, rd.readSnapshot, rd.finish); failure != wire.Failure_FAILURE_NONE {
 			rd.fail(failure)
 		}
@@ -134,7 +135,7 @@ func (rd *read) readSnapshot(snapshot *storage.Snapshot) error {
 	}
 	for _, key := range rd.request.Keys {
 		row, found, err := snapshot.Get(key)
-		if rd.addValue(row, found); err != nil || rd.byteCount >= rd.getByteLimit() {
+		if rd.addValue(row, found); err != nil || rd.isFull() {
 			return err
 		}
 	}

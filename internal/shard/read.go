@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"math"
+
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -9,7 +11,8 @@ import (
 
 const (
 	defaultReadBytes = 4 << 20
-	// maxReadAheadKeyCount bounds the rows that one read loads at a time.
+	// These bound the rows that one read loads at a time. The first applies until it has seen a value.
+	minReadAheadKeyCount = 8
 	maxReadAheadKeyCount = 64
 )
 
@@ -23,6 +26,8 @@ type read struct {
 	// at is the timestamp of the snapshot.
 	at               kv.Timestamp
 	hasExtendedLimit bool
+	// isSlow means that the read has been added to Worker.slowReads.
+	isSlow bool
 
 	from      kv.NodeID
 	request   *wire.Read
@@ -67,9 +72,18 @@ func (l *leader) checkRead(request *wire.Read) wire.Failure {
 
 func (rd *read) run() { rd.resume(nil) }
 
+// isAbandoned reports whether the read will never be answered.
+func (rd *read) isAbandoned() bool {
+	return rd.replica.isClosed || rd.leader != nil && !rd.leader.isCurrent()
+}
+
+// markSlow precedes a wait for the disk or for a lock.
+func (rd *read) markSlow() { rd.replica.worker.slowReads.add(rd, rd.replica.worker.env.Now()) }
+
 func (rd *read) resume(loaded *storage.Load) {
 	switch {
-	case rd.replica.isClosed || rd.leader != nil && !rd.leader.isCurrent():
+	case rd.isAbandoned():
+		rd.replica.worker.slowReads.remove(rd)
 	case !rd.replica.isOnTimeline(rd.request.Timeline):
 		rd.fail(wire.Failure_FAILURE_WRONG_MODE)
 	case rd.request.Range != nil:
@@ -86,16 +100,28 @@ func (rd *read) getByteLimit() int {
 	return int(rd.request.ByteLimit)
 }
 
+// isFull reports whether the result has reached its byte limit.
+func (rd *read) isFull() bool { return rd.byteCount >= rd.getByteLimit() || rd.result.NextBytes > 0 }
+
+// excludeIfTooLarge ends the result if a strict byte limit leaves no room for byteCount more bytes.
+func (rd *read) excludeIfTooLarge(byteCount int) bool {
+	if rd.request.StrictByteLimit && rd.byteCount+byteCount > rd.getByteLimit() {
+		rd.result.NextBytes = uint32(byteCount)
+	}
+	return rd.result.NextBytes > 0
+}
+
 // get continues with the first key that has no value yet.
 func (rd *read) get(loaded *storage.Load) {
 	store, at := rd.replica.store, rd.at
-	for len(rd.result.Values) < len(rd.request.Keys) && rd.byteCount < rd.getByteLimit() {
+	for len(rd.result.Values) < len(rd.request.Keys) && !rd.isFull() {
 		key := rd.request.Keys[len(rd.result.Values)]
 		if rd.leader != nil {
 			if writer, found := rd.leader.locks.FindWriter(key, at); found {
 				if rd.addPendingValue(writer, key) {
 					continue
 				}
+				rd.markSlow()
 				rd.leader.waitForRelease(writer, rd.run)
 				return
 			}
@@ -106,16 +132,34 @@ func (rd *read) get(loaded *storage.Load) {
 			rd.fail(wire.Failure_FAILURE_EXPIRED)
 			return
 		case storage.NeedsLoad:
-			rd.loadAhead()
-			return
+			if !rd.excludeIfTooLarge(rd.estimateValueBytes(key, loaded)) {
+				rd.loadAhead()
+				return
+			}
 		default:
+			rd.replica.worker.sizeHints.record(key, len(value))
 			rd.addValue(kv.Row{Value: value, Version: version}, result == storage.Found)
 		}
 	}
 	rd.finish()
 }
 
+// estimateValueBytes returns zero unless the value of key is known to be large. loaded may be nil.
+func (rd *read) estimateValueBytes(key []byte, loaded *storage.Load) int {
+	hints := rd.replica.worker.sizeHints
+	if loaded != nil {
+		if valueBytes, isSkipped := loaded.GetSkippedSizes()[string(key)]; isSkipped {
+			hints.record(key, valueBytes)
+		}
+	}
+	return hints.get(key)
+}
+
+// addValue answers the next key, unless that would exceed a strict byte limit.
 func (rd *read) addValue(row kv.Row, found bool) {
+	if rd.excludeIfTooLarge(len(row.Value)) {
+		return
+	}
 	rd.result.Values = append(rd.result.Values, &plimsollv1.Value{Found: found, Value: row.Value, Version: uint64(row.Version)})
 	rd.byteCount += len(row.Value)
 }
@@ -127,16 +171,28 @@ func (rd *read) loadAhead() {
 		return
 	}
 	keys := rd.request.Keys[len(rd.result.Values):]
-	rd.replica.load(keys[:min(len(keys), maxReadAheadKeyCount)], rd.resume)
+	remainingBytes, keyCount, maxValueBytes := rd.getByteLimit()-rd.byteCount, minReadAheadKeyCount, math.MaxInt
+	if valueCount := len(rd.result.Values); valueCount > 0 {
+		keyCount = min(remainingBytes/(rd.byteCount/valueCount+1)+1, maxReadAheadKeyCount)
+	}
+	if rd.request.StrictByteLimit {
+		maxValueBytes = max(remainingBytes, maxAlwaysLoadedBytes)
+	}
+	rd.markSlow()
+	rd.replica.loadUpTo(maxValueBytes, keys[:min(len(keys), keyCount)], rd.resume)
 }
 
-func (rd *read) fail(failure wire.Failure) { rd.replica.worker.reject(rd.from, rd.request, failure) }
+func (rd *read) fail(failure wire.Failure) {
+	rd.replica.worker.slowReads.remove(rd)
+	rd.replica.worker.reject(rd.from, rd.request, failure)
+}
 
 func (rd *read) finish() {
 	switch l := rd.leader; {
 	case l == nil:
 		rd.send()
 	case !l.isCurrent():
+		rd.replica.worker.slowReads.remove(rd)
 	case rd.round <= rd.replica.raft.ConfirmedRound():
 		rd.send()
 	default:
@@ -144,4 +200,7 @@ func (rd *read) finish() {
 	}
 }
 
-func (rd *read) send() { rd.replica.worker.env.Send(rd.from, rd.result) }
+func (rd *read) send() {
+	rd.replica.worker.slowReads.remove(rd)
+	rd.replica.worker.env.Send(rd.from, rd.result)
+}

@@ -119,6 +119,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 		r.receiveDigest(from, request)
 		return true
 	case *wire.Read:
+		if r.worker.slowReads.isRunning(from, request) {
+			return true
+		}
 		if request.Pinned {
 			r.readPinned(from, request)
 			return true

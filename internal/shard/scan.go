@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"errors"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -26,6 +27,7 @@ type pendingScan struct {
 
 func (rd *read) scan() {
 	r, keyRange, at := rd.replica, toRange(rd.request.Range), rd.at
+	rd.markSlow()
 	if rd.leader != nil {
 		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
 			rd.leader.waitForRelease(writer, rd.run)
@@ -68,6 +70,15 @@ func (r *replica) startScans() {
 }
 
 func (rd *read) setRows(rows []kv.Row, nextKey []byte, err error) error {
+	for i, row := range rows {
+		rowBytes := len(row.Key) + len(row.Value)
+		if rd.excludeIfTooLarge(rowBytes) {
+			// The key shares its memory with the value.
+			rows, nextKey = rows[:i], bytes.Clone(row.Key)
+			break
+		}
+		rd.byteCount += rowBytes
+	}
 	converted := make([]plimsollv1.Row, len(rows))
 	rd.result.Rows, rd.result.NextKey = make([]*plimsollv1.Row, len(rows)), nextKey
 	for i, row := range rows {

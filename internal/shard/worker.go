@@ -82,6 +82,8 @@ type Worker struct {
 	takeover  takeoverState
 	diffPacer rowdiff.Pacer
 	digests   []pendingDigest
+	slowReads slowReads
+	sizeHints sizeHints
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
 	nextCheckpoint time.Duration
 	maintenance    time.Duration // when it is next due
@@ -111,6 +113,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		host:    multiraft.NewHost(env, log, config.Node),
 		byShard: map[kv.ShardID]*replica{}, changing: map[kv.ShardID]bool{},
 		site: &wire.SiteState{}, progress: &wire.SiteProgress{},
+		slowReads: slowReads{}, sizeHints: sizeHints{},
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
 	w.budgets = newBudgets(config.MemoryBytes)
@@ -260,6 +263,7 @@ func (w *Worker) runMaintenance() {
 	w.reportCapacity()
 	w.divideRowCache()
 	w.paceTakeovers()
+	w.slowReads.removeExpired(w.env.Now())
 	for _, r := range w.replicas {
 		r.expirePins()
 		r.tickCatchUp()

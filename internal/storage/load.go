@@ -22,6 +22,9 @@ type Load struct {
 	keys [][]byte
 	rows []rowState
 
+	maxValueBytes int
+	skippedSizes  map[string]int
+
 	readsAhead bool
 	extraKeys  [][]byte
 	extraRows  []rowState
@@ -45,8 +48,11 @@ func (load *Load) Run() error {
 	load.keys = slices.CompactFunc(load.keys, bytes.Equal)
 	load.rows = make([]rowState, len(load.keys))
 	err := load.view.Get(load.keys, func(keyIndex int, row kv.Row) {
-		load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
+		if !load.maybeSkip(load.keys[keyIndex], row) {
+			load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
+		}
 	})
+	load.removeSkippedKeys()
 	// Only one key is followed, which bounds the latency that read-ahead adds.
 	if index := slices.IndexFunc(load.rows, func(row rowState) bool { return row.exists }); err == nil && load.readsAhead && index >= 0 {
 		err = load.readAhead(load.keys[index])

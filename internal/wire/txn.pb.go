@@ -184,9 +184,12 @@ type Read struct {
 	// With fetch_sequence: return pending writes instead of waiting for them (C6).
 	ReadPendingWrites bool `protobuf:"varint,12,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
 	// If not zero, any other leader answers FAILURE_CONFLICT.
-	LeaderToken   uint64 `protobuf:"fixed64,13,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderToken uint64 `protobuf:"fixed64,13,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	// The result ends before the value or row that would exceed byte_limit, so it may be empty.
+	// The first release ignores this field.
+	StrictByteLimit bool `protobuf:"varint,14,opt,name=strict_byte_limit,json=strictByteLimit,proto3" json:"strict_byte_limit,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Read) Reset() {
@@ -310,6 +313,13 @@ func (x *Read) GetLeaderToken() uint64 {
 	return 0
 }
 
+func (x *Read) GetStrictByteLimit() bool {
+	if x != nil {
+		return x.StrictByteLimit
+	}
+	return false
+}
+
 // ReadNotice announces the bound reads that will follow an epoch fetch, so that
 // the leader confirms its term during the fetch. It has no reply and is sent once.
 type ReadNotice struct {
@@ -379,7 +389,9 @@ type ReadResult struct {
 	LeaderToken      uint64 `protobuf:"fixed64,8,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	HasPendingWrites bool   `protobuf:"varint,9,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
 	// The key whose advisory lock was refused.
-	FailedKey     []byte `protobuf:"bytes,10,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
+	FailedKey []byte `protobuf:"bytes,10,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
+	// The size of the next value or row, if Read.strict_byte_limit has excluded it.
+	NextBytes     uint32 `protobuf:"varint,11,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +494,13 @@ func (x *ReadResult) GetFailedKey() []byte {
 		return x.FailedKey
 	}
 	return nil
+}
+
+func (x *ReadResult) GetNextBytes() uint32 {
+	if x != nil {
+		return x.NextBytes
+	}
+	return 0
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
@@ -1669,7 +1688,7 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\x9e\x03\n" +
+	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\xca\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1686,11 +1705,12 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	" \x01(\rR\tbyteLimit\x12%\n" +
 	"\x0efetch_sequence\x18\v \x01(\x04R\rfetchSequence\x12.\n" +
 	"\x13read_pending_writes\x18\f \x01(\bR\x11readPendingWrites\x12!\n" +
-	"\fleader_token\x18\r \x01(\x06R\vleaderToken\"I\n" +
+	"\fleader_token\x18\r \x01(\x06R\vleaderToken\x12*\n" +
+	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
-	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\xee\x02\n" +
+	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\x8d\x03\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1705,7 +1725,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\x12\x1d\n" +
 	"\n" +
 	"failed_key\x18\n" +
-	" \x01(\fR\tfailedKey\"\x82\x02\n" +
+	" \x01(\fR\tfailedKey\x12\x1d\n" +
+	"\n" +
+	"next_bytes\x18\v \x01(\rR\tnextBytes\"\x82\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +

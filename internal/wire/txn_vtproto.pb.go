@@ -37,6 +37,7 @@ func (m *Read) CloneVT() *Read {
 	r.FetchSequence = m.FetchSequence
 	r.ReadPendingWrites = m.ReadPendingWrites
 	r.LeaderToken = m.LeaderToken
+	r.StrictByteLimit = m.StrictByteLimit
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -93,6 +94,7 @@ func (m *ReadResult) CloneVT() *ReadResult {
 	r.Timestamp = m.Timestamp
 	r.LeaderToken = m.LeaderToken
 	r.HasPendingWrites = m.HasPendingWrites
+	r.NextBytes = m.NextBytes
 	if rhs := m.Values; rhs != nil {
 		tmpContainer := make([]*plimsollv1.Value, len(rhs))
 		for k, v := range rhs {
@@ -537,6 +539,16 @@ func (m *Read) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StrictByteLimit {
+		i--
+		if m.StrictByteLimit {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
 	if m.LeaderToken != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderToken))
@@ -715,6 +727,11 @@ func (m *ReadResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextBytes))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.FailedKey) > 0 {
 		i -= len(m.FailedKey)
@@ -1862,6 +1879,9 @@ func (m *Read) SizeVT() (n int) {
 	if m.LeaderToken != 0 {
 		n += 9
 	}
+	if m.StrictByteLimit {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1937,6 +1957,9 @@ func (m *ReadResult) SizeVT() (n int) {
 	l = len(m.FailedKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NextBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2662,6 +2685,26 @@ func (m *Read) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrictByteLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrictByteLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3060,6 +3103,25 @@ func (m *ReadResult) UnmarshalVT(dAtA []byte) error {
 				m.FailedKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBytes", wireType)
+			}
+			m.NextBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5719,6 +5781,26 @@ func (m *Read) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.LeaderToken = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StrictByteLimit", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.StrictByteLimit = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6111,6 +6193,25 @@ func (m *ReadResult) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.FailedKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextBytes", wireType)
+			}
+			m.NextBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	// minReadBytes is the byte limit of a read of one shard that has no reservation.
+	minReadBytes = 4 << 10
+	// A call first reserves minReadBytes per key or row, and at least minSpeculativeBytes.
+	minSpeculativeBytes = 128 << 10
+	// A call is large once it is known to need more than maxSmallReadBytes.
+	maxSmallReadBytes = 1 << 20
+	// largeReadLimitBytes is low, because small results queue behind large ones between nodes.
+	largeReadLimitBytes = 16 << 20
+	// maxReadWaiterCount is well below minCallLimit, so that waiters cannot displace other calls.
+	maxReadWaiterCount = 128
+	// readWaitTimeout is well below the age at which a read timestamp expires.
+	readWaitTimeout = 2 * time.Second
+)
+
+var errTooManyReadBytes = newError(pb.Error_THROTTLED, "the node is overloaded: too many large reads are in flight")
+
+// readBudget bounds the results that shards may send to a gateway. A shard never exceeds
+// the byte limit of a read, and reports the size of the first value that it has left out.
+//
+// Sizes are unknown at first, so a call starts with a speculative reservation or, if there is
+// no room, with none. Small values therefore never wait. Large calls are admitted in
+// arrival order. One that has been admitted never waits again, so there is no deadlock.
+type readBudget struct {
+	speculativeLimitBytes        int
+	speculativeBytes, largeBytes int
+	// areClientsBehind reports whether the responses that clients have not read exceed their budget.
+	areClientsBehind func() bool
+	waiters          timeoutQueue[readReservation]
+}
+
+// readReservation is one call's share of a readBudget.
+type readReservation struct {
+	speculativeBytes, largeBytes int
+	// waiter is nil unless the call has waited.
+	waiter *readWaiter
+}
+
+type readWaiter struct {
+	link      link[readReservation]
+	byteCount int
+	proceed   func(isGranted bool)
+}
+
+func newReadBudget(config Config) readBudget {
+	b := readBudget{speculativeLimitBytes: config.MaxInFlightBytes, areClientsBehind: config.AreClientsBehind}
+	if b.waiters.timeout = readWaitTimeout; b.areClientsBehind == nil {
+		b.areClientsBehind = func() bool { return false }
+	}
+	return b
+}
+
+func (r *readReservation) isLarge() bool { return r.largeBytes > 0 }
+
+// reserveFirstRound returns the byte limit for each of shardCount reads of up to itemCount keys or rows.
+func (b *readBudget) reserveFirstRound(r *readReservation, shardCount, itemCount, maxBytesPerShard int) int {
+	byteLimit := min(max(itemCount*minReadBytes, minSpeculativeBytes/shardCount), maxBytesPerShard)
+	if byteLimit <= minReadBytes || !b.trySpeculation(r, byteLimit*shardCount) {
+		return minReadBytes
+	}
+	return byteLimit
+}
+
+func (b *readBudget) trySpeculation(r *readReservation, byteCount int) bool {
+	if b.speculativeBytes+byteCount > b.speculativeLimitBytes || b.areClientsBehind() {
+		return false
+	}
+	b.speculativeBytes, r.speculativeBytes = b.speculativeBytes+byteCount, r.speculativeBytes+byteCount
+	return true
+}
+
+// reserve raises r to totalBytes. It calls proceed once, now or later, unless r is released first.
+func (b *readBudget) reserve(r *readReservation, totalBytes int, now time.Duration, proceed func(isGranted bool)) {
+	switch byteCount := totalBytes - r.speculativeBytes - r.largeBytes; {
+	case byteCount <= 0 || totalBytes <= maxSmallReadBytes && b.trySpeculation(r, byteCount):
+		proceed(true)
+	case r.isLarge() && (b.largeBytes == r.largeBytes || b.largeBytes+byteCount <= 2*largeReadLimitBytes),
+		b.waiters.Len() == 0 && b.admitsLargeRead():
+		b.addLargeBytes(r, byteCount)
+		proceed(true)
+	case r.isLarge() || b.waiters.Len() >= maxReadWaiterCount:
+		proceed(false)
+	default:
+		r.waiter = &readWaiter{byteCount: byteCount, proceed: proceed}
+		b.waiters.schedule(&r.waiter.link, r, now)
+	}
+}
+
+func (b *readBudget) admitsLargeRead() bool {
+	return b.largeBytes < largeReadLimitBytes && !b.areClientsBehind()
+}
+
+func (b *readBudget) addLargeBytes(r *readReservation, byteCount int) {
+	b.largeBytes, r.largeBytes = b.largeBytes+byteCount, r.largeBytes+byteCount
+}
+
+func (b *readBudget) release(r *readReservation) {
+	if r.waiter != nil {
+		r.waiter.link.unlink()
+	}
+	b.speculativeBytes, b.largeBytes = b.speculativeBytes-r.speculativeBytes, b.largeBytes-r.largeBytes
+	*r = readReservation{}
+}
+
+// serveWaiters admits the waiters for which there is room, and refuses those that have timed out.
+func (b *readBudget) serveWaiters(now time.Duration) {
+	for b.waiters.Len() > 0 && b.admitsLargeRead() {
+		r := b.waiters.popFront()
+		b.addLargeBytes(r, r.waiter.byteCount)
+		r.waiter.proceed(true)
+	}
+	for r := b.waiters.popExpired(now); r != nil; r = b.waiters.popExpired(now) {
+		r.waiter.proceed(false)
+	}
+}
+
+// continueRead runs sendReads once call may hold totalBytes of results, or refuses call.
+func (g *Gateway) continueRead(call *Call, totalBytes int, sendReads func()) {
+	g.reads.reserve(&call.reservation, totalBytes, g.env.Now(), func(isGranted bool) {
+		if isGranted {
+			sendReads()
+		} else {
+			g.stats.OverloadRefusalCount.Add(1)
+			g.finishCall(call, errTooManyReadBytes)
+		}
+	})
+}

@@ -1,0 +1,50 @@
+package shard_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+func TestRepeatedSlowReadRunsOnce(t *testing.T) {
+	c := newCluster(t, 1)
+	request := c.newCrossShardPrepare(newPut("key", "new"))
+	vote := c.requireVote(c.requestVote(request), prepared, noFailure)
+	read := c.newRead("key", c.issueTimestamp())
+	for range 3 {
+		c.send(c.waitForLeader(c.primary), read)
+	}
+	c.decide(request, vote)
+	c.requireResult("new")
+	c.requireNoResult()
+	c.send(c.waitForLeader(c.primary), read)
+	c.requireResult("new")
+}
+
+func TestStrictByteLimitReportsTheNextSize(t *testing.T) {
+	const valueBytes = 256 << 10
+	c := newCluster(t, 1)
+	c.commit(newPut("a", "small"), newPut("b", strings.Repeat("x", valueBytes)))
+	// The rows are in the delta at first, and in the base after the checkpoint.
+	for _, delay := range []time.Duration{0, time.Minute} {
+		c.advance(delay)
+		for _, test := range []struct {
+			keyRange                                    *plimsollv1.KeyRange
+			byteLimit, expectedCount, expectedNextBytes int
+		}{
+			{nil, 1, 0, 5}, {nil, 100, 1, valueBytes}, {nil, 100, 1, valueBytes}, {nil, valueBytes + 5, 2, 0},
+			{&plimsollv1.KeyRange{}, 100, 1, valueBytes + 1}, {&plimsollv1.KeyRange{}, valueBytes + 7, 2, 0},
+		} {
+			read := c.newRead("a", c.issueTimestamp())
+			read.Keys, read.Range, read.ByteLimit, read.StrictByteLimit = append(read.Keys, []byte("b")), test.keyRange, uint32(test.byteLimit), true
+			c.send(c.waitForLeader(c.primary), read)
+			result := take[*wire.ReadResult](c)
+			if count := len(result.Values) + len(result.Rows); count != test.expectedCount || int(result.NextBytes) != test.expectedNextBytes {
+				t.Errorf("after %v, %+v: got %d results and next_bytes %d", delay, test, count, result.NextBytes)
+			}
+		}
+	}
+}
