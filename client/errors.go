@@ -121,6 +121,7 @@ var kindOfCode = map[pb.Error_Code]error{
 	pb.Error_UNAVAILABLE:       ErrUnavailable,
 	pb.Error_WRONG_SITE:        ErrUnavailable,
 	pb.Error_PERMISSION_DENIED: ErrPermissionDenied,
+	pb.Error_UNAUTHENTICATED:   ErrPermissionDenied,
 }
 
 func convertServerError(failure *pb.Error) *Error {

@@ -208,6 +208,8 @@ const (
 	// This site's role does not serve the request. Use the other site.
 	Error_WRONG_SITE        Error_Code = 9
 	Error_PERMISSION_DENIED Error_Code = 10
+	// The caller has no client certificate and no valid token.
+	Error_UNAUTHENTICATED Error_Code = 11
 )
 
 // Enum value maps for Error_Code.
@@ -224,6 +226,7 @@ var (
 		8:  "UNAVAILABLE",
 		9:  "WRONG_SITE",
 		10: "PERMISSION_DENIED",
+		11: "UNAUTHENTICATED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -237,6 +240,7 @@ var (
 		"UNAVAILABLE":       8,
 		"WRONG_SITE":        9,
 		"PERMISSION_DENIED": 10,
+		"UNAUTHENTICATED":   11,
 	}
 )
 
@@ -2270,13 +2274,13 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\ttimelines\x18\x05 \x03(\x06R\ttimelines\x12.\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x82\x03\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x97\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
-	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\"\xdc\x01\n" +
+	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\"\xf1\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +
@@ -2290,7 +2294,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
 	"WRONG_SITE\x10\t\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\n" +
-	"\"\x96\x03\n" +
+	"\x12\x13\n" +
+	"\x0fUNAUTHENTICATED\x10\v\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05begin\x18\x02 \x01(\v2\x19.plimsoll.v1.BeginRequestR\x05begin\x12)\n" +

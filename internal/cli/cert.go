@@ -74,7 +74,7 @@ func (a *app) newAuthorityCommand(use, short string, change func(*security.Autho
 }
 
 func registerRoleFlag(command *cobra.Command, roleName *string) {
-	command.Flags().StringVar(roleName, "role", "", "`role` to grant: read, write or admin")
+	command.Flags().StringVar(roleName, "role", "", "`role` to grant: monitor, read, write or admin")
 	cobra.CheckErr(command.MarkFlagRequired("role"))
 }
 

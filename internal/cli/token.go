@@ -46,7 +46,7 @@ func newTokenCreateCommand(a *app) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "create NAME --role ROLE",
 		Short:   "Create a bearer token and print it; only its hash is stored",
-		Example: "  plimsoll token create dashboard --role read > dashboard.token",
+		Example: "  plimsoll token create prometheus --role monitor > prometheus.token",
 		Args:    cobra.ExactArgs(1),
 		RunE: a.runWithTLSFiles(func(files tlsFiles, arguments []string) error {
 			role, err := security.ParseRole(roleName)

@@ -79,7 +79,7 @@ type Call struct {
 // error through sink. The call aliases request, which must not be modified
 // afterwards. Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
-	call := &Call{sink: sink, byteCount: request.SizeVT(), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
+	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.response.Id = request.GetId()
 	planner := planner{shardCount: g.config.ShardCount, isInternal: options.Internal}
 	switch count := countOperations(request); {
@@ -105,6 +105,17 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	}
 	return call
 }
+
+// measureRequest estimates the memory that a call holds. Mutations are packed, and the other lists stay decoded.
+func measureRequest(request *pb.Request) int {
+	const elementBytes = 96
+	commit := request.GetCommit()
+	elementCount := len(request.GetGet().GetKeys()) + len(commit.GetReadKeys()) + len(commit.GetReadRanges()) + len(commit.GetConditions())
+	return request.SizeVT() + elementCount*elementBytes
+}
+
+// GetByteCount returns the approximate memory of the call's request.
+func (call *Call) GetByteCount() int { return call.byteCount }
 
 func (p planner) checkReadPoint(point *pb.ReadPoint) *pb.Error {
 	switch shard := point.GetBinding().GetShard(); {

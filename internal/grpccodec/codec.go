@@ -70,12 +70,16 @@ func marshalSized(message sizedMarshaler) (mem.BufferSlice, error) {
 
 // Unmarshal decodes data into a protobuf message.
 func (Codec) Unmarshal(data mem.BufferSlice, message any) error {
-	switch message := message.(type) {
-	case aliasingUnmarshaler:
-		return message.UnmarshalVTUnsafe(data.Materialize())
-	case proto.Message:
-		return proto.Unmarshal(data.Materialize(), message)
-	default:
-		return fmt.Errorf("cannot unmarshal into %T: not a protobuf message", message)
+	if message, ok := message.(proto.Message); ok {
+		return Decode(data.Materialize(), message)
 	}
+	return fmt.Errorf("cannot unmarshal into %T: not a protobuf message", message)
+}
+
+// Decode fills message, which may then alias encoded.
+func Decode(encoded []byte, message proto.Message) error {
+	if message, ok := message.(aliasingUnmarshaler); ok {
+		return message.UnmarshalVTUnsafe(encoded)
+	}
+	return proto.Unmarshal(encoded, message)
 }

@@ -39,6 +39,8 @@ type Config struct {
 	GetWorkerMemoryLimit func() int64
 	// RequestBytes is gateway.Config.MaxInFlightBytes.
 	RequestBytes int
+	// AreClientsBehind is that of gateway.Config.
+	AreClientsBehind func() bool
 	// ShardStats, which may be nil, receives the statistics of the workers.
 	ShardStats *shard.Stats
 }
@@ -79,6 +81,7 @@ func New(config Config, host Host) (*Node, error) {
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
+		AreClientsBehind: config.AreClientsBehind,
 	})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}

@@ -24,12 +24,14 @@ type Role uint8
 
 // The roles, in ascending order. The zero Role permits nothing.
 const (
-	RoleRead Role = iota + 1
+	// RoleMonitor permits status and metrics, and no keys or values.
+	RoleMonitor Role = iota + 1
+	RoleRead
 	RoleWrite
 	RoleAdmin
 )
 
-var roleNames = map[Role]string{RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin"}
+var roleNames = map[Role]string{RoleMonitor: "monitor", RoleRead: "read", RoleWrite: "write", RoleAdmin: "admin"}
 
 // ParseRole reverses Role.String.
 func ParseRole(name string) (Role, error) {
@@ -38,7 +40,7 @@ func ParseRole(name string) (Role, error) {
 			return role, nil
 		}
 	}
-	return 0, fmt.Errorf("role %q is not read, write or admin", name)
+	return 0, fmt.Errorf("role %q is not monitor, read, write or admin", name)
 }
 
 func (r Role) String() string { return roleNames[r] }

@@ -31,6 +31,8 @@ type Token struct {
 type tokenFile struct {
 	FormatVersion int     `json:"format_version"`
 	Tokens        []Token `json:"tokens"`
+	// MonitorTokens are listed apart, because the first release refuses a file with an unknown role in Tokens.
+	MonitorTokens []Token `json:"monitor_tokens,omitempty"`
 }
 
 // ListTokens returns the valid tokens.
@@ -76,7 +78,15 @@ func (d Directory) updateTokens(update func([]Token) ([]Token, error)) error {
 	if tokens, err = update(tokens); err != nil {
 		return err
 	}
-	text, err := json.MarshalIndent(tokenFile{FormatVersion: tokenFormatVersion, Tokens: tokens}, "", "  ")
+	file := tokenFile{FormatVersion: tokenFormatVersion}
+	for _, token := range tokens {
+		if token.Role == RoleMonitor {
+			file.MonitorTokens = append(file.MonitorTokens, token)
+		} else {
+			file.Tokens = append(file.Tokens, token)
+		}
+	}
+	text, err := json.MarshalIndent(file, "", "  ")
 	if err != nil {
 		return err
 	}
@@ -107,7 +117,7 @@ func readTokens(path string) ([]Token, error) {
 	if file.FormatVersion != tokenFormatVersion {
 		return nil, fmt.Errorf("%s has format_version %d; this binary reads version %d", path, file.FormatVersion, tokenFormatVersion)
 	}
-	return file.Tokens, nil
+	return append(file.Tokens, file.MonitorTokens...), nil
 }
 
 // readTokenIdentities returns the identities by token hash.

@@ -6,12 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/security"
@@ -29,9 +26,10 @@ var methodRoles = []struct {
 	prefix string
 	role   security.Role
 }{
+	{pb.KeyValue_GetTopology_FullMethodName, security.RoleMonitor},
 	{"/plimsoll.v1.KeyValue/", security.RoleRead},
-	{pb.Admin_GetStatus_FullMethodName, security.RoleRead},
-	{"/grpc.reflection.", security.RoleRead},
+	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
+	{"/grpc.reflection.", security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},
 }
 
@@ -82,7 +80,7 @@ func (c *caller) revalidate() (err error) {
 		return nil
 	}
 	if c.identity, err = c.credentials.Authenticate(c.connection, c.authorization); err != nil {
-		return status.Error(codes.Unauthenticated, err.Error())
+		return convertError(&pb.Error{Code: pb.Error_UNAUTHENTICATED, Message: err.Error()})
 	}
 	c.validatedAt = time.Now()
 	return nil
@@ -104,36 +102,10 @@ func (c *caller) authorizeRequest(request *pb.Request) *pb.Error {
 	return c.authorize(security.RoleWrite)
 }
 
-func (s *server) authenticateCall(ctx context.Context, method string) (context.Context, error) {
+func (s *server) authenticateCall(ctx context.Context, remote *peer.Peer, role security.Role) (context.Context, error) {
 	var connection *tls.ConnectionState
-	if remote, ok := peer.FromContext(ctx); ok {
-		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
-			connection = &info.State
-		}
+	if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
+		connection = &info.State
 	}
-	authorization := strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ",")
-	return s.authenticate(ctx, connection, authorization, getMethodRole(method))
+	return s.authenticate(ctx, connection, strings.Join(metadata.ValueFromIncomingContext(ctx, "authorization"), ","), role)
 }
-
-func (s *server) interceptUnaryCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	ctx, err := s.authenticateCall(ctx, info.FullMethod)
-	if err != nil {
-		return nil, err
-	}
-	return handler(ctx, request)
-}
-
-func (s *server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	ctx, err := s.authenticateCall(stream.Context(), info.FullMethod)
-	if err != nil {
-		return err
-	}
-	return handler(service, authenticatedStream{stream, ctx})
-}
-
-type authenticatedStream struct {
-	grpc.ServerStream
-	ctx context.Context
-}
-
-func (s authenticatedStream) Context() context.Context { return s.ctx }

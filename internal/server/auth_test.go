@@ -20,7 +20,7 @@ func TestRoles(t *testing.T) {
 	t.Parallel()
 	cluster := startSingleNode(t, localcluster.Options{UseTLS: true, Debug: config.Debug{Profiling: true, FaultControls: true}})
 	callers := map[security.Role]*endpoint{noRole: connect(t, cluster, "")}
-	for _, role := range []security.Role{security.RoleRead, security.RoleWrite, security.RoleAdmin} {
+	for _, role := range []security.Role{security.RoleMonitor, security.RoleRead, security.RoleWrite, security.RoleAdmin} {
 		callers[role] = connect(t, cluster, createToken(t, cluster, role))
 		waitUntil(t, "the node accepts the new token", func() bool {
 			statusCode, _ := callers[role].sendHTTP(t, "GET /metrics", "")
@@ -61,7 +61,7 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 	check := func(name string, required security.Role, err error) {
 		t.Helper()
 		code := status.Code(err)
-		isRefused := code == codes.Unauthenticated && role == noRole || code == codes.PermissionDenied
+		isRefused := code == codes.Unauthenticated && getErrorDetail(err).GetCode() == pb.Error_UNAUTHENTICATED && role == noRole || code == codes.PermissionDenied
 		if isRefused != (role < required) {
 			t.Errorf("%s with role %q returned %v, and needs role %q", name, role, err, required)
 		}
@@ -77,7 +77,7 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 	_, err = node.Resolve(ctx, &pb.ResolveRequest{})
 	check("Resolve", security.RoleWrite, err)
 	_, err = node.GetStatus(ctx, &pb.GetStatusRequest{})
-	check("GetStatus", security.RoleRead, err)
+	check("GetStatus", security.RoleMonitor, err)
 	if role == security.RoleAdmin {
 		return // These calls would change the site.
 	}
@@ -91,7 +91,7 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 func checkHTTPRoles(t *testing.T, role security.Role, node *endpoint) {
 	for line, required := range map[string]security.Role{
 		"GET /healthz": noRole, "GET /readyz": noRole, "GET /": noRole,
-		"GET /metrics": security.RoleRead, "GET /status/site.json": security.RoleRead, "GET /status/other-site.json": security.RoleRead,
+		"GET /metrics": security.RoleMonitor, "GET /status/site.json": security.RoleMonitor, "GET /status/other-site.json": security.RoleMonitor,
 		"GET /v1/keys/key": security.RoleRead, "POST /v1/KeyValue/Get": security.RoleRead,
 		"PUT /v1/keys/key": security.RoleWrite, "DELETE /v1/keys/key": security.RoleWrite, "POST /v1/KeyValue/Commit": security.RoleWrite,
 		"GET /debug/pprof/": security.RoleAdmin, "PUT /debug/faults": security.RoleAdmin,

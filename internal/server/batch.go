@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"io"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
@@ -21,10 +19,10 @@ import (
 const (
 	// Above pauseUnsentBytes of unsent responses, no more requests are read.
 	pauseUnsentBytes = 32 << 20
-	// Above maxUnsentBytes, the results of reads are replaced by THROTTLED errors.
-	// While the node's budget is exhausted, that happens above minUnsentBytes.
-	maxUnsentBytes = 128 << 20
+	// minUnsentBytes replaces pauseUnsentBytes while the node's budget is exhausted.
 	minUnsentBytes = 256 << 10
+	// Above maxUnsentBytes, or half of the node's budget, the results of reads are replaced by THROTTLED errors.
+	maxUnsentBytes = 128 << 20
 	// A stream whose client accepts no message for sendTimeout is closed.
 	sendTimeout = 30 * time.Second
 
@@ -32,7 +30,6 @@ const (
 	// Its client may be waiting for each response, so the limit would cap its request rate.
 	minLimitedRequestCount = 8
 
-	maxCallsPerPost = 1024
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
 )
@@ -48,7 +45,7 @@ type sizedResponse struct {
 // have accumulated, so messages grow with the load.
 type batchStream struct {
 	frontend *frontend
-	stream   pb.KeyValue_BatchServer
+	stream   *limitedStream
 	caller   *caller
 
 	// unansweredCount counts the requests that were read and whose response is not yet sent.
@@ -68,7 +65,7 @@ type batchStream struct {
 	isClosed    bool
 }
 
-func (f *frontend) serveBatch(stream pb.KeyValue_BatchServer) error {
+func (f *frontend) serveBatch(stream *limitedStream) error {
 	b := &batchStream{
 		frontend: f, stream: stream, caller: getCaller(stream.Context()),
 		senderWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
@@ -125,34 +122,11 @@ func (b *batchStream) close() {
 	b.ready, b.unsentBytes, b.isClosed = nil, 0, true
 }
 
-func (b *batchStream) receiveRequests() error {
-	ctx := b.stream.Context()
-	for {
-		batch, err := b.stream.Recv()
-		if err != nil {
-			return err
-		}
-		if err := b.caller.revalidate(); err != nil {
-			return err
-		}
-		options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
-		b.unansweredCount.Add(int64(len(batch.Requests)))
-		for requests := range slices.Chunk(batch.Requests, maxCallsPerPost) {
-			if err := b.waitForClient(ctx); err != nil {
-				return err
-			}
-			if err := b.submitRequests(ctx, requests, options); err != nil {
-				return err
-			}
-		}
-	}
-}
-
 // waitForClient blocks while the client is behind with reading responses.
 func (b *batchStream) waitForClient(ctx context.Context) error {
 	for {
 		b.mutex.Lock()
-		isBehind := b.exceedsLimit(b.unsentBytes, pauseUnsentBytes)
+		isBehind := b.unsentBytes > pauseUnsentBytes || b.unsentBytes > minUnsentBytes && b.frontend.areClientsBehind()
 		b.mutex.Unlock()
 		if !isBehind {
 			return nil
@@ -163,33 +137,6 @@ func (b *batchStream) waitForClient(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// exceedsLimit compares a stream's unsent bytes with limit, or with
-// minUnsentBytes while the node's budget for responses is exhausted.
-func (b *batchStream) exceedsLimit(unsentBytes, limit int) bool {
-	return unsentBytes > limit || unsentBytes > minUnsentBytes && b.frontend.unsentBytes.Load() > b.frontend.responseBudget
-}
-
-func (b *batchStream) submitRequests(ctx context.Context, requests []*pb.Request, options gateway.CallOptions) error {
-	calls := make([]*gateway.Call, 0, len(requests))
-	var answered []sizedResponse
-	byteCount := 0
-	for _, request := range requests {
-		if response := b.answerDirectly(request); response != nil {
-			answered = append(answered, measureResponse(response))
-			continue
-		}
-		calls = append(calls, b.frontend.newCall(request, b, options))
-		byteCount += request.SizeVT() + messageOverheadBytes
-	}
-	if len(answered) > 0 {
-		b.publish(answered)
-	}
-	if len(calls) == 0 {
-		return nil
-	}
-	return b.frontend.submitCalls(ctx, byteCount, calls...)
 }
 
 // answerDirectly returns the response to a request that does not go to the gateway, or nil.
@@ -231,7 +178,7 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	for _, next := range responses {
 		// Only reads are large, and a client can repeat them safely.
 		isRead := next.response.Get != nil || next.response.Scan != nil
-		if isRead && b.exceedsLimit(b.unsentBytes+next.byteCount, maxUnsentBytes) {
+		if isRead && b.unsentBytes > min(maxUnsentBytes, int(b.frontend.responseBudget/2)) {
 			next = measureResponse(&pb.Response{Id: next.response.Id, Error: &pb.Error{
 				Code: pb.Error_THROTTLED, Message: "too many response bytes are waiting to be read by clients",
 			}})
@@ -288,8 +235,13 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 		message.Responses = append(message.Responses, responses[count].response)
 		byteCount += responses[count].byteCount
 	}
-	// The codec encodes the message before Send returns, and no stats handler retains it.
-	err := b.stream.Send(message)
+	// Both calls encode the message before they return, and no stats handler retains it.
+	var err error
+	if byteCount > count*messageOverheadBytes+socketBufferBytes {
+		err = b.stream.sendAndWait(message)
+	} else {
+		err = b.stream.ServerStream.SendMsg(message)
+	}
 	clear(message.Responses)
 	message.Responses = message.Responses[:0]
 

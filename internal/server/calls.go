@@ -15,6 +15,8 @@ import (
 // errStopping has no Error detail, because the request may have taken effect.
 var errStopping = status.Error(codes.Unavailable, "the node is stopping")
 
+var errMalformedBatch = status.Error(codes.Internal, "a message of the stream is not a BatchRequest")
+
 // callLoop runs start on an actor's loop, and waits until reply is called. That
 // may happen later, on any goroutine, but at most once.
 func callLoop[Result any](ctx context.Context, runtime *eventloop.Runtime, id actor.ID, start func(reply func(Result, error))) (Result, error) {
@@ -67,6 +69,7 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 	pb.Error_UNAVAILABLE:       codes.Unavailable,
 	pb.Error_WRONG_SITE:        codes.FailedPrecondition,
 	pb.Error_PERMISSION_DENIED: codes.PermissionDenied,
+	pb.Error_UNAUTHENTICATED:   codes.Unauthenticated,
 }
 
 // convertError returns a gRPC status error with failure in its details.

@@ -33,8 +33,11 @@ type frontend struct {
 	runtime *eventloop.Runtime
 	loop    *eventloop.Loop
 
+	requests           *requestBudget
 	queuedRequestBytes *semaphore.Weighted
-	// unsentBytes is the size of the responses that wait in all streams.
+	// callCount is the number of open gRPC calls that need a role.
+	callCount atomic.Int64
+	// unsentBytes is the size of the responses that clients have not read.
 	unsentBytes    atomic.Int64
 	responseBudget int64
 	sendLimiter    *wakeup.Limiter
@@ -56,9 +59,10 @@ type frontend struct {
 	announcedTopologyVersion uint64
 }
 
-func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, responseBytes int64) *frontend {
+func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits budgets) *frontend {
 	return &frontend{
-		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway), responseBudget: responseBytes,
+		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway),
+		requests: newRequestBudget(limits.requestBytes), responseBudget: limits.responseBytes,
 		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes), sendLimiter: wakeup.NewLimiter(responseMessagesPerSecond),
 		stopping: make(chan struct{}), streams: map[*batchStream]struct{}{},
 	}
@@ -111,9 +115,14 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 // error. internal permits system keys.
 func (f *frontend) callGateway(ctx context.Context, request *pb.Request, internal bool) (*pb.Response, error) {
 	responses := make(chan *pb.Response, 1)
-	sink := gateway.SinkFunc(func(response *pb.Response) { responses <- response })
+	sink := gateway.SinkFunc(func(response *pb.Response) {
+		if !internal {
+			f.chargeResponse(ctx, response)
+		}
+		responses <- response
+	})
 	call := f.newCall(request, sink, gateway.CallOptions{Internal: internal, ArrivalTime: f.runtime.Now()})
-	if err := f.submitCalls(ctx, request.SizeVT()+messageOverheadBytes, call); err != nil {
+	if err := f.submitCalls(ctx, call.GetByteCount()+messageOverheadBytes, call); err != nil {
 		return nil, convertError(&pb.Error{Code: pb.Error_THROTTLED, Message: "the request was not started: " + err.Error()})
 	}
 	response, err := receiveResult(ctx, f.runtime, responses)
@@ -122,6 +131,16 @@ func (f *frontend) callGateway(ctx context.Context, request *pb.Request, interna
 	}
 	return response, err
 }
+
+// chargeResponse counts a large response and its encoding as unsent until ctx ends, which follows the write.
+func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) {
+	if byteCount := int64(response.SizeVT()); byteCount > maxSmallMessageBytes {
+		f.unsentBytes.Add(2 * byteCount)
+		context.AfterFunc(ctx, func() { f.unsentBytes.Add(-2 * byteCount) })
+	}
+}
+
+func (f *frontend) areClientsBehind() bool { return f.unsentBytes.Load() > f.responseBudget }
 
 // topologyWatcher is the gateway's actor. It also tells idle streams of a new
 // topology version, so that clients reroute before their next request.

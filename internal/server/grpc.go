@@ -19,7 +19,7 @@ import (
 
 const (
 	// Fixed windows avoid the ping that gRPC's window estimation adds to each burst.
-	streamWindowBytes     = 4 << 20
+	streamWindowBytes     = 1 << 20
 	connectionWindowBytes = 16 << 20
 	maxConcurrentStreams  = 4096
 	socketBufferBytes     = 128 << 10
@@ -42,7 +42,7 @@ func (s *server) listServices() []grpcService {
 func (s *server) serveGRPC() {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
-		grpc.MaxRecvMsgSize(kv.MaxMessageBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
+		grpc.ConnectionTimeout(handshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.WriteBufferSize(socketBufferBytes),
@@ -51,11 +51,9 @@ func (s *server) serveGRPC() {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.credentials != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())),
-			grpc.ChainUnaryInterceptor(s.interceptUnaryCall), grpc.ChainStreamInterceptor(s.interceptStream))
+		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())))
 	}
-	options = append(options, grpc.ChainUnaryInterceptor(s.checkCallDeployment), grpc.ChainStreamInterceptor(s.checkStreamDeployment))
-	grpcServer := grpc.NewServer(options...)
+	grpcServer := registrar{grpc.NewServer(options...), s}
 	s.addCleanup(grpcServer.Stop)
 	for _, service := range s.listServices() {
 		grpcServer.RegisterService(service.description, service.implementation)

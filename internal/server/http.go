@@ -9,14 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/connlimit"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
 const (
-	httpHeaderTimeout = 10 * time.Second
-	httpReadTimeout   = 2 * time.Minute
-	httpIdleTimeout   = 2 * time.Minute
+	httpReadTimeout = 2 * time.Minute
+	httpIdleTimeout = 2 * time.Minute
 )
 
 func (s *server) serveHTTP() {
@@ -27,7 +27,7 @@ func (s *server) serveHTTP() {
 
 	httpServer := &http.Server{
 		Handler:           s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux))),
-		ReadHeaderTimeout: httpHeaderTimeout, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		ReadHeaderTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
 	s.frontend.shutdowns = append(s.frontend.shutdowns, httpServer.Shutdown)
@@ -60,7 +60,8 @@ func (s *server) requireRole(role security.Role, next http.Handler) http.Handler
 			writeHTTPError(writer, err)
 			return
 		}
-		next.ServeHTTP(writer, request.WithContext(ctx))
+		connlimit.FindConn(ctx.Value(http.LocalAddrContextKey).(net.Addr)).Confirm()
+		s.frontend.serveWithinLimits(ctx, next, writer, request)
 	})
 }
 

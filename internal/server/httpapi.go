@@ -1,9 +1,6 @@
 package server
 
 import (
-	"errors"
-	"fmt"
-	"io"
 	"net/http"
 	"strings"
 
@@ -14,7 +11,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 )
 
@@ -39,7 +35,7 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) {
 func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		decode := func(message any) error {
-			body, err := readBody(writer, request, kv.MaxMessageBytes)
+			body, err := readJSONBody(writer, request)
 			if err != nil || len(body) == 0 {
 				return err
 			}
@@ -56,16 +52,6 @@ func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.Handle
 		}
 		writeJSON(writer, http.StatusOK, response.(proto.Message))
 	}
-}
-
-func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
-	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the request body exceeds the limit of %d bytes", maxBytes)})
-	} else if err != nil {
-		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the request body: " + err.Error()})
-	}
-	return body, nil
 }
 
 func writeJSON(writer http.ResponseWriter, httpStatus int, message proto.Message) {

@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 
+	"google.golang.org/grpc"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
@@ -54,5 +56,5 @@ func (k keyValueService) GetTopology(context.Context, *pb.GetTopologyRequest) (*
 }
 
 func (k keyValueService) Batch(stream pb.KeyValue_BatchServer) error {
-	return k.frontend.serveBatch(stream)
+	return k.frontend.serveBatch(stream.(*grpc.GenericServerStream[pb.BatchRequest, pb.BatchResponse]).ServerStream.(*limitedStream))
 }

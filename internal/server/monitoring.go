@@ -22,10 +22,10 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	if s.credentials != nil {
 		sources.GetCertificateExpiry = s.credentials.CertificateExpiry
 	}
-	mux.Handle("GET /metrics", s.requireRole(security.RoleRead, metrics.NewHandler(sources)))
+	mux.Handle("GET /metrics", s.requireRole(security.RoleMonitor, metrics.NewHandler(sources)))
 
 	page := s.newStatusPage()
-	page.AddRoutes(mux, func(next http.Handler) http.Handler { return s.requireRole(security.RoleRead, next) })
+	page.AddRoutes(mux, func(next http.Handler) http.Handler { return s.requireRole(security.RoleMonitor, next) })
 	lifetime := s.runtime.Context()
 	go runPeriodically(lifetime, statuspage.SampleInterval, func() { page.RecordSample(lifetime) })
 }

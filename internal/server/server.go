@@ -10,8 +10,8 @@
 //   - An error with a plimsoll.v1.Error detail comes from the gateway, or was
 //     raised before the request reached it. Any other error leaves the outcome of
 //     a commit unknown.
-//   - Requests waiting for the gateway and responses waiting for a client are
-//     bounded in bytes.
+//   - A caller is authenticated, and a large request has its memory reserved, before
+//     the request is read. Connections, calls and unread responses are bounded.
 package server
 
 import (
@@ -24,6 +24,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/connlimit"
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/diskpacer"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
@@ -58,6 +59,7 @@ type server struct {
 	credentials *security.Credentials
 
 	peerListener, clientListener, httpListener net.Listener
+	connectionLimits                           connectionLimits
 
 	directory    *dataDirectory
 	log          *faults.Log
@@ -157,6 +159,9 @@ func (s *server) listen() error {
 		*endpoint.listener = listener
 		s.addCleanup(func() { listener.Close() })
 	}
+	s.connectionLimits = newConnectionLimits(s.budgets.Memory)
+	s.clientListener = connlimit.LimitListener(s.clientListener, s.connectionLimits.grpcCount)
+	s.httpListener = connlimit.LimitListener(s.httpListener, s.connectionLimits.httpCount)
 	return nil
 }
 
@@ -167,6 +172,7 @@ func (s *server) createRuntime() {
 		ObserveSiteState: s.observeSiteState,
 	})
 	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, Wakeups: &s.runtime.Wakeups}
+	settings.MaxHandshakeCount = s.connectionLimits.peerHandshakeCount
 	s.describeNode(&settings)
 	if s.credentials != nil {
 		settings.Authenticator = s.credentials
@@ -250,6 +256,7 @@ func (s *server) startActors() (err error) {
 		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
 		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.getWorkerMemoryLimit, RequestBytes: int(s.budgets.requestBytes),
+		AreClientsBehind: func() bool { return s.frontend.areClientsBehind() },
 	}, node.Host{
 		GetEnv: s.getEnv,
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
@@ -257,7 +264,7 @@ func (s *server) startActors() (err error) {
 	if err != nil {
 		return err
 	}
-	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets.responseBytes)
+	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets)
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	if s.deployment.Debug.FaultControls {

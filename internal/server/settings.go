@@ -1,7 +1,6 @@
 package server
 
 import (
-	"context"
 	"fmt"
 	"maps"
 	"net/http"
@@ -9,8 +8,6 @@ import (
 	"strconv"
 
 	"github.com/cespare/xxhash/v2"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/metadata"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -77,20 +74,6 @@ func (s *server) checkDeployment(names []string) error {
 		}
 	}
 	return nil
-}
-
-func (s *server) checkCallDeployment(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
-	if err := s.checkDeployment(metadata.ValueFromIncomingContext(ctx, kv.DeploymentHeader)); err != nil {
-		return nil, err
-	}
-	return handler(ctx, request)
-}
-
-func (s *server) checkStreamDeployment(service any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if err := s.checkDeployment(metadata.ValueFromIncomingContext(stream.Context(), kv.DeploymentHeader)); err != nil {
-		return err
-	}
-	return handler(service, stream)
 }
 
 func (s *server) rejectOtherDeployments(next http.Handler) http.Handler {

@@ -2,18 +2,22 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"github.com/jinhai-freight/plimsoll/internal/connlimit"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -33,6 +37,7 @@ func (t *Transport) Serve(listener net.Listener) {
 	context.AfterFunc(t.lifetime, func() { listener.Close() })
 	t.startGoroutine(func() {
 		warnings := &rate.Sometimes{First: 5, Interval: 5 * time.Second}
+		handshakes := connlimit.NewLimiter(cmp.Or(t.config.MaxHandshakeCount, math.MaxInt))
 		for {
 			socket, err := listener.Accept()
 			switch {
@@ -41,17 +46,21 @@ func (t *Transport) Serve(listener net.Listener) {
 			case err != nil:
 				warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
 				time.Sleep(acceptRetryDelay)
-			case !t.startGoroutine(func() { t.serveSocket(socket, warnings) }):
-				socket.Close()
+			default:
+				// No slot is ever confirmed, so the newest connection always gets one.
+				if slot := handshakes.Admit(socket); !t.startGoroutine(func() { t.serveSocket(socket, slot, warnings) }) {
+					socket.Close()
+				}
 			}
 		}
 	})
 }
 
-func (t *Transport) serveSocket(socket net.Conn, warnings *rate.Sometimes) {
+func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings *rate.Sometimes) {
 	defer socket.Close()
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
 	key, stream, err := t.acceptHandshake(socket)
+	slot.Release()
 	if err != nil {
 		if !errors.Is(err, io.EOF) && t.lifetime.Err() == nil {
 			warnings.Do(func() {

@@ -65,6 +65,9 @@ type Authenticator interface {
 
 // Config identifies the local end of all connections.
 type Config struct {
+	// MaxHandshakeCount bounds the accepted connections that have not finished their handshake. Zero is no limit.
+	MaxHandshakeCount int
+
 	// Wakeups, which may be nil, merges the writes that concurrent senders cause on a data connection.
 	Wakeups      *wakeup.Coalescer
 	Node         kv.NodeID

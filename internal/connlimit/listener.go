@@ -1,0 +1,54 @@
+package connlimit
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+// Conn is a connection from a listener that LimitListener returned.
+type Conn struct {
+	*net.TCPConn
+	*Slot
+	// AnonymousCallCount lets a server bound the connection's calls that need no credentials.
+	AnonymousCallCount atomic.Int64
+}
+
+// localAddress leads from a request to its connection. Both gRPC and net/http expose it.
+type localAddress struct {
+	net.Addr
+	conn *Conn
+}
+
+// FindConn returns the connection whose LocalAddr method returned address.
+func FindConn(address net.Addr) *Conn { return address.(localAddress).conn }
+
+// LocalAddr implements net.Conn.
+func (c *Conn) LocalAddr() net.Addr { return localAddress{c.TCPConn.LocalAddr(), c} }
+
+// Close implements net.Conn.
+func (c *Conn) Close() error {
+	c.Release()
+	return c.TCPConn.Close()
+}
+
+type listener struct {
+	net.Listener
+	limiter *Limiter
+}
+
+// LimitListener returns a listener with at most maxCount open connections. inner must listen on TCP.
+func LimitListener(inner net.Listener, maxCount int) net.Listener {
+	return listener{inner, NewLimiter(maxCount)}
+}
+
+func (l listener) Accept() (net.Conn, error) {
+	for {
+		socket, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		if slot := l.limiter.Admit(socket); slot != nil {
+			return &Conn{TCPConn: socket.(*net.TCPConn), Slot: slot}, nil
+		}
+	}
+}

@@ -1,0 +1,123 @@
+package server
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+)
+
+const (
+	maxCallsPerPost = 1024
+	maxBytesPerPost = 1 << 20
+
+	batchRequestsField = 1
+	requestIDField     = 1
+)
+
+// callGroup holds the requests of a stream that go to the gateway together.
+type callGroup struct {
+	calls     []*gateway.Call
+	byteCount int
+	// answered holds the responses that need no gateway.
+	answered []sizedResponse
+}
+
+func (b *batchStream) receiveRequests() error {
+	for {
+		// Flow control lets the client send streamWindowBytes whether or not they are read.
+		encoded, reservation, err := b.stream.readMessage(streamWindowBytes)
+		if err != nil {
+			return err
+		}
+		err = b.submitMessage(encoded, &reservation)
+		if b.frontend.requests.release(&reservation); err != nil {
+			return err
+		}
+	}
+}
+
+// submitMessage decodes a BatchRequest one request at a time, so that a refusal affects only that request.
+func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservation) error {
+	if err := b.caller.revalidate(); err != nil {
+		return err
+	}
+	options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
+	for len(encoded) > 0 {
+		if err := b.waitForClient(b.stream.ctx); err != nil {
+			return err
+		}
+		group := callGroup{calls: make([]*gateway.Call, 0, min(len(encoded)/decodedElementBytes+1, maxCallsPerPost))}
+		for len(encoded) > 0 && len(group.calls)+len(group.answered) < maxCallsPerPost && group.byteCount < maxBytesPerPost {
+			field, rest, err := grpccodec.CutField(encoded)
+			if err != nil {
+				return errMalformedBatch
+			}
+			if encoded = rest; field.Number == batchRequestsField {
+				b.addRequest(&group, field.Bytes, reservation, options)
+			}
+		}
+		if err := b.submitGroup(group); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addRequest lets a large request keep its part of messageReservation until it is answered.
+func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReservation *requestReservation, options gateway.CallOptions) {
+	var reservation requestReservation
+	if len(encoded) > maxSmallMessageBytes {
+		reservation = messageReservation.split(len(encoded))
+	}
+	var response *pb.Response
+	request := &pb.Request{}
+	if failure := b.frontend.requests.decode(encoded, request, &reservation); failure != nil {
+		response = &pb.Response{Id: findRequestID(encoded), Error: failure}
+	} else {
+		response = b.answerDirectly(request)
+	}
+	if response != nil {
+		b.frontend.requests.release(&reservation)
+		group.answered = append(group.answered, measureResponse(response))
+		return
+	}
+	var sink gateway.Sink = b
+	if reservation != (requestReservation{}) {
+		sink = &releasingSink{b, reservation}
+	}
+	call := b.frontend.newCall(request, sink, options)
+	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
+}
+
+func (b *batchStream) submitGroup(group callGroup) error {
+	b.unansweredCount.Add(int64(len(group.calls) + len(group.answered)))
+	if len(group.answered) > 0 {
+		b.publish(group.answered)
+	}
+	if len(group.calls) == 0 {
+		return nil
+	}
+	return b.frontend.submitCalls(b.stream.ctx, group.byteCount, group.calls...)
+}
+
+// findRequestID returns the id of a Request that could not be decoded, or zero.
+func findRequestID(encoded []byte) uint64 {
+	for {
+		field, rest, err := grpccodec.CutField(encoded)
+		if encoded = rest; err != nil || field.Number == requestIDField {
+			return field.Varint
+		}
+	}
+}
+
+// releasingSink ends a reservation with the response to its request.
+type releasingSink struct {
+	stream      *batchStream
+	reservation requestReservation
+}
+
+// Reply implements gateway.Sink.
+func (s *releasingSink) Reply(response *pb.Response) {
+	s.stream.frontend.requests.release(&s.reservation)
+	s.stream.Reply(response)
+}

@@ -1,0 +1,137 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// httpExchange is one HTTP request's use of the request budget.
+type httpExchange struct {
+	requests    *requestBudget
+	reservation requestReservation
+}
+
+type httpExchangeKey struct{}
+
+// serveWithinLimits lets next use readBody, and ends a response that the client does not read.
+func (f *frontend) serveWithinLimits(ctx context.Context, next http.Handler, writer http.ResponseWriter, request *http.Request) {
+	exchange := &httpExchange{requests: f.requests}
+	defer f.requests.release(&exchange.reservation)
+	next.ServeHTTP(timedWriter{writer}, request.WithContext(context.WithValue(ctx, httpExchangeKey{}, exchange)))
+}
+
+func getExchange(request *http.Request) *httpExchange {
+	return request.Context().Value(httpExchangeKey{}).(*httpExchange)
+}
+
+// readBody reserves memory for a large body before it reads it. One of unknown length counts as maxBytes.
+func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
+	exchange, length := getExchange(request), request.ContentLength
+	if length > maxBytes {
+		return nil, newBodyLimitError(maxBytes)
+	} else if length < 0 {
+		length = maxBytes
+	}
+	body, err := io.ReadAll(io.LimitReader(request.Body, maxSmallMessageBytes+1))
+	if err == nil && len(body) > maxSmallMessageBytes {
+		if exchange.reservation, err = exchange.requests.reserve(request.Context(), length); err != nil {
+			return nil, err
+		}
+		body, err = readRemainingBody(writer, io.LimitReader(request.Body, length), slices.Grow(body, int(max(request.ContentLength, 0))))
+	}
+	if err != nil {
+		return nil, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "read the request body: " + err.Error()})
+	}
+	if int64(len(body)) > maxBytes {
+		return nil, newBodyLimitError(maxBytes)
+	}
+	return body, nil
+}
+
+func newBodyLimitError(maxBytes int64) error {
+	return convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the request body exceeds the limit of %d bytes", maxBytes)})
+}
+
+func readRemainingBody(writer http.ResponseWriter, source io.Reader, prefix []byte) ([]byte, error) {
+	controller, body := http.NewResponseController(writer), bytes.NewBuffer(prefix)
+	for {
+		if err := controller.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+			return nil, err
+		}
+		if _, err := io.CopyN(body, source, transferChunkBytes); errors.Is(err, io.EOF) {
+			return body.Bytes(), controller.SetReadDeadline(time.Time{})
+		} else if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// readJSONBody is readBody, and also reserves the memory that decoding the body's arrays takes.
+func readJSONBody(writer http.ResponseWriter, request *http.Request) ([]byte, error) {
+	body, err := readBody(writer, request, kv.MaxMessageBytes)
+	if len(body) <= maxSmallMessageBytes {
+		return body, err
+	}
+	exchange, elementCount := getExchange(request), countJSONElements(body)
+	if elementCount > grpccodec.MaxElementCount {
+		return nil, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: grpccodec.ErrTooManyElements.Error()})
+	}
+	if failure := exchange.requests.reserveElements(&exchange.reservation, elementCount); failure != nil {
+		return nil, convertError(failure)
+	}
+	return body, nil
+}
+
+// countJSONElements returns the number of array elements in text that follow another one.
+// It tracks 64 levels of nesting, which is more than any request can have.
+func countJSONElements(text []byte) (count int) {
+	var isArrayByDepth uint64
+	isInString := false
+	for index := 0; index < len(text); index++ {
+		switch character := text[index]; {
+		case character == '"':
+			isInString = !isInString
+		case character == '\\':
+			index++
+		case isInString:
+		case character == '[':
+			isArrayByDepth = isArrayByDepth<<1 | 1
+		case character == '{':
+			isArrayByDepth <<= 1
+		case character == ']' || character == '}':
+			isArrayByDepth >>= 1
+		case character == ',':
+			count += int(isArrayByDepth & 1)
+		}
+	}
+	return count
+}
+
+// timedWriter gives the client transferTimeout for each transferChunkBytes of a response.
+type timedWriter struct{ http.ResponseWriter }
+
+func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w timedWriter) Write(data []byte) (total int, err error) {
+	controller := http.NewResponseController(w.ResponseWriter)
+	for chunk := range slices.Chunk(data, transferChunkBytes) {
+		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+			return total, err
+		}
+		written, err := w.ResponseWriter.Write(chunk)
+		if total += written; err != nil {
+			return total, err
+		}
+	}
+	return total, nil
+}

@@ -1,0 +1,161 @@
+package server
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/connlimit"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+)
+
+// A connection is closed if it moves less than transferChunkBytes of a large message in transferTimeout.
+const (
+	transferChunkBytes = 1 << 20
+	transferTimeout    = 10 * time.Second
+)
+
+// messageReader is implemented by gRPC's transport stream. ServerStream.RecvMsg
+// buffers a whole message before the server can learn its length.
+type messageReader interface {
+	ReadMessageHeader(header []byte) error
+	Read(byteCount int) (mem.BufferSlice, error)
+}
+
+// limitedStream is a gRPC call whose messages stay within the node's budgets.
+type limitedStream struct {
+	grpc.ServerStream
+	// ctx has the caller.
+	ctx    context.Context
+	conn   *connlimit.Conn
+	reader messageReader
+
+	requests        *requestBudget
+	maxMessageBytes int
+	hasOneRequest   bool
+	// reservation is that of the last message from RecvMsg.
+	reservation requestReservation
+}
+
+func (s *limitedStream) Context() context.Context { return s.ctx }
+
+func (s *limitedStream) RecvMsg(message any) (err error) {
+	s.requests.release(&s.reservation)
+	var encoded []byte
+	if encoded, s.reservation, err = s.readMessage(maxSmallMessageBytes); err != nil {
+		return err
+	}
+	if s.hasOneRequest {
+		if _, err := s.readLength(); !errors.Is(err, io.EOF) {
+			return status.Error(codes.Internal, "the request stream did not end after its only message")
+		}
+	}
+	if failure := s.requests.decode(encoded, message.(proto.Message), &s.reservation); failure != nil {
+		return convertError(failure)
+	}
+	return nil
+}
+
+// readLength reads the prefix of the next message: a compression flag and a big-endian length.
+func (s *limitedStream) readLength() (int, error) {
+	var header [5]byte
+	if err := s.reader.ReadMessageHeader(header[:]); err != nil {
+		return 0, err
+	}
+	if header[0] != 0 {
+		return 0, status.Error(codes.Unimplemented, "compressed messages are not supported")
+	}
+	length := int(binary.BigEndian.Uint32(header[1:]))
+	if length > s.maxMessageBytes {
+		return 0, convertError(&pb.Error{Code: pb.Error_LIMIT_EXCEEDED, Message: fmt.Sprintf("the message has %d bytes, and the limit is %d", length, s.maxMessageBytes)})
+	}
+	return length, nil
+}
+
+// readMessage returns the next message, with a reservation if it is longer than maxUnreservedBytes.
+func (s *limitedStream) readMessage(maxUnreservedBytes int) (encoded []byte, reservation requestReservation, err error) {
+	length, err := s.readLength()
+	if err != nil {
+		return nil, reservation, err
+	}
+	if length <= maxUnreservedBytes {
+		// The copy is allocated only once the bytes have arrived.
+		buffers, err := s.reader.Read(length)
+		defer buffers.Free()
+		return buffers.Materialize(), reservation, err
+	}
+	if reservation, err = s.requests.reserve(s.ctx, int64(length)); err != nil {
+		return nil, reservation, err
+	}
+	if encoded, err = s.readChunks(length); err != nil {
+		s.requests.release(&reservation)
+	}
+	return encoded, reservation, err
+}
+
+func (s *limitedStream) readChunks(length int) ([]byte, error) {
+	timer := time.AfterFunc(transferTimeout, s.closeConnection)
+	defer timer.Stop()
+	encoded := make([]byte, length)
+	for offset := 0; offset < length; timer.Reset(transferTimeout) {
+		buffers, err := s.reader.Read(min(length-offset, transferChunkBytes))
+		if err != nil {
+			return nil, err
+		}
+		offset += buffers.CopyTo(encoded[offset:])
+		buffers.Free()
+	}
+	return encoded, nil
+}
+
+func (s *limitedStream) closeConnection() { s.conn.Close() }
+
+// sizedMessage is a message of the public API.
+type sizedMessage interface {
+	SizeVT() int
+	MarshalVT() ([]byte, error)
+}
+
+func (s *limitedStream) SendMsg(message any) error {
+	if sized, ok := message.(sizedMessage); ok && sized.SizeVT() > maxSmallMessageBytes {
+		return s.sendAndWait(sized)
+	}
+	return s.ServerStream.SendMsg(message)
+}
+
+// sendAndWait returns once gRPC, which only queues a message, has freed its encoding.
+// Closing the connection is the only way to free one that the client does not read.
+func (s *limitedStream) sendAndWait(message sizedMessage) error {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		return err
+	}
+	timer := time.AfterFunc(transferTimeout*time.Duration(len(encoded)/transferChunkBytes+1), s.closeConnection)
+	defer timer.Stop()
+	freed, isTracked := make(freeNotifier), !mem.IsBelowBufferPoolingThreshold(cap(encoded))
+	if err := s.ServerStream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, freed)}); err != nil || !isTracked {
+		return err
+	}
+	select {
+	case <-freed:
+		return nil
+	case <-s.ctx.Done():
+		return status.FromContextError(s.ctx.Err()).Err()
+	}
+}
+
+// freeNotifier is a mem.BufferPool for one buffer. It is closed when that buffer is freed.
+type freeNotifier chan struct{}
+
+func (freeNotifier) Get(length int) *[]byte { return new(make([]byte, length)) }
+func (freed freeNotifier) Put(*[]byte)      { close(freed) }
