@@ -67,6 +67,7 @@ var randomFaults = []struct {
 	{"disk", 1, (*run).loseDisk},
 	{"disk-of-witness", 1, (*run).loseDiskOfWitnessAtRandom},
 	{"cut-link", 1, (*run).cutLink},
+	{"raise-lag-limit", 1, (*run).raisePrimaryLagLimit},
 	{"degrade-link", 1, (*run).degradeLink},
 	{"stop-standby", 1, (*run).stopStandby},
 	{"suspend-standby", 1, (*run).suspendStandby},

@@ -49,7 +49,7 @@ func TestBenchVerifiesAcrossNodeFailuresAndCleansUp(t *testing.T) {
 
 func TestBenchOnRunningCluster(t *testing.T) {
 	t.Parallel()
-	c := commandLine{t, filepath.Join(t.TempDir(), "cluster")}
+	c := commandLine{t: t, directory: filepath.Join(t.TempDir(), "cluster")}
 	closeAtCleanup(t, c.directory)
 	c.run("local", "up", "--shards", "8", "--standby-nodes", "1", "--memory", "256MiB")
 	expectVerifiedReport(t, c.run(listBenchArguments("--workload", "freight-hot", "--rate", "30")...))
@@ -74,7 +74,7 @@ func TestBenchOnRunningCluster(t *testing.T) {
 func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{StandbyNodeCount: 1})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	clientConfig, err := cluster.LoadClientConfig()
 	requireNoError(t, err)
 	store, err := workload.OpenClientStore(t.Context(), clientConfig, 1)
@@ -109,7 +109,7 @@ func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
 
 func TestBenchRefusesInvalidFlags(t *testing.T) {
 	t.Parallel()
-	c := commandLine{t, t.TempDir()}
+	c := commandLine{t: t, directory: t.TempDir()}
 	for flags, expected := range map[string]string{
 		"--workload tpcc":     "freight, freight-hot, freight-heavy",
 		"--rate -1":           "--rate must be",

@@ -24,7 +24,7 @@ type initResult struct {
 
 func TestInitOnOneMachineIsSecureAndComplete(t *testing.T) {
 	t.Parallel()
-	c := commandLine{t, t.TempDir()}
+	c := commandLine{t: t, directory: t.TempDir()}
 	result := runForJSON[initResult](c, "init", "--primary-hosts", "localhost,localhost,localhost", "--standby-hosts", "localhost", "--shards", "2")
 	if !slices.Equal(result.InitializedNodes, []int{1, 2, 3, 4}) {
 		t.Errorf("initialized nodes %v", result.InitializedNodes)
@@ -42,7 +42,7 @@ func TestInitOnOneMachineIsSecureAndComplete(t *testing.T) {
 
 func TestInitForSeveralMachinesLeavesDataDirectoriesToEachNode(t *testing.T) {
 	t.Parallel()
-	c, dataRoot := commandLine{t, t.TempDir()}, filepath.Join(t.TempDir(), "data")
+	c, dataRoot := commandLine{t: t, directory: t.TempDir()}, filepath.Join(t.TempDir(), "data")
 	arguments := []string{"init", "--primary-hosts", "a.example,b.example,c.example", "--data-root", dataRoot}
 	c.expectFailure("beyond loopback and TLS is off", append(arguments, "--no-tls")...)
 	c.expectFailure("replica_count: 5 exceeds the 3 nodes", append(arguments, "--primary-replicas", "5")...)
@@ -56,7 +56,7 @@ func TestInitForSeveralMachinesLeavesDataDirectoriesToEachNode(t *testing.T) {
 // reinitializePrimary runs `init` again on every node of the primary, and starts them without a link to the standby.
 func reinitializePrimary(t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
-	c, nodes := commandLine{t, cluster.Directory()}, cluster.NodeIDsOf("east")
+	c, nodes := commandLine{t: t, directory: cluster.Directory()}, cluster.NodeIDsOf("east")
 	requireNoError(t, cluster.Kill(nodes...))
 	requireNoError(t, cluster.Wipe(nodes...))
 	for _, node := range nodes {
@@ -75,7 +75,7 @@ func reinitializePrimary(t *testing.T, cluster *localcluster.Cluster) {
 func TestReinitializedPrimaryNeverReadsAsEmpty(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	c.run("put", "order/1", "accepted")
 	c.waitForOutput("accepted", "get", "--standby", "order/1")
 	reinitializePrimary(t, cluster)
@@ -97,7 +97,7 @@ func TestReinitializedPrimaryNeverReadsAsEmpty(t *testing.T) {
 func TestNewPrimaryServesWithoutStandbyAfterSuspension(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	reinitializePrimary(t, cluster)
 	c.run("standby", "suspend")
 	c.run("put", "order/1", "accepted")
@@ -107,7 +107,7 @@ func TestNewPrimaryServesWithoutStandbyAfterSuspension(t *testing.T) {
 func TestErrorsGoToStderrInTheSelectedFormat(t *testing.T) {
 	t.Parallel()
 	for _, arguments := range [][]string{{"status"}, {"local", "unknown"}, {"version", "extra"}} {
-		stdout, err := commandLine{t, t.TempDir()}.tryRun(append(arguments, "--output", "json")...)
+		stdout, err := commandLine{t: t, directory: t.TempDir()}.tryRun(append(arguments, "--output", "json")...)
 		if err == nil || stdout != "" {
 			t.Fatalf("%q printed %q and returned %v", arguments, stdout, err)
 		}

@@ -46,7 +46,7 @@ func closeAtCleanup(t *testing.T, directory string) {
 
 func TestLocalClusterLifecycle(t *testing.T) {
 	t.Parallel()
-	c := commandLine{t, filepath.Join(t.TempDir(), "a cluster")}
+	c := commandLine{t: t, directory: filepath.Join(t.TempDir(), "a cluster")}
 	closeAtCleanup(t, c.directory)
 	c.expectFailure("no local cluster", "local", "down")
 	c.expectState("running", 4, "local", "up", "--shards", "4", "--standby-nodes", "1", "--memory", "256MiB")
@@ -87,7 +87,7 @@ func TestLocalClusterLifecycle(t *testing.T) {
 
 func TestStatusExplainsACutLinkAndALostQuorum(t *testing.T) {
 	t.Parallel()
-	c := commandLine{t, localclustertest.Start(t, localcluster.Options{StandbyNodeCount: 1, LagLimit: 3 * time.Second}).Directory()}
+	c := commandLine{t: t, directory: localclustertest.Start(t, localcluster.Options{StandbyNodeCount: 1, LagLimit: 3 * time.Second}).Directory()}
 	c.expectFailure("link loss 100% is outside", "local", "link", "--loss", "100")
 	link := runForJSON[localcluster.LinkStatus](c, "local", "link", "--cut", "--from", "west")
 	if link.EastToWest.IsCut || !link.WestToEast.IsCut || link.WestToEast.Delay != localcluster.DefaultLinkDelay {
@@ -106,7 +106,7 @@ func TestStatusExplainsACutLinkAndALostQuorum(t *testing.T) {
 func TestRestoredNodeCatchesUp(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{OmitStandby: true})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	c.run("put", "key", "old")
 	requireNoError(t, cluster.SaveDisk(1))
 	c.run("put", "key", "new")
@@ -134,7 +134,7 @@ func TestNodesDieWithTheirOwner(t *testing.T) {
 	waitUntil(t, func() (bool, string) {
 		paths, _ := filepath.Glob(filepath.Join(parent, "*", "run", "node-1.pid"))
 		if len(paths) == 1 {
-			c = commandLine{t, filepath.Dir(filepath.Dir(paths[0]))}
+			c = commandLine{t: t, directory: filepath.Dir(filepath.Dir(paths[0]))}
 		}
 		return len(paths) == 1, fmt.Sprintf("found PID files %q", paths)
 	})

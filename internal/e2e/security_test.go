@@ -31,7 +31,7 @@ func readFile(t *testing.T, path string) string {
 func TestCredentialsGrantTheirRoles(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, PrimaryNodeCount: 1, OmitStandby: true})
-	c, files := commandLine{t, cluster.Directory()}, security.Directory(cluster.Config().Security.TLSDirectory)
+	c, files := commandLine{t: t, directory: cluster.Directory()}, security.Directory(cluster.Config().Security.TLSDirectory)
 
 	c.run("cert", "issue", "billing", "--role", "write")
 	c.run("put", "key", "value", "--cert-file", files.ClientPath("billing"))
@@ -55,7 +55,7 @@ func TestCredentialsGrantTheirRoles(t *testing.T) {
 func TestAuthorityIsReplacedWithoutDowntime(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, StandbyNodeCount: 1})
-	c, files := commandLine{t, cluster.Directory()}, security.Directory(cluster.Config().Security.TLSDirectory)
+	c, files := commandLine{t: t, directory: cluster.Directory()}, security.Directory(cluster.Config().Security.TLSDirectory)
 	previousAdmin := writeTemporaryFile(t, readFile(t, files.ClientPath(security.AdminClientName)))
 	database := localclustertest.OpenClient(t, cluster)
 
@@ -89,7 +89,7 @@ func TestAuthorityIsReplacedWithoutDowntime(t *testing.T) {
 func TestNodeRefusesToStartUnsafely(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	c.expectFailure("in use by another process", "start", "--node", "1")
 	c.expectFailure("node 2 is not in the configuration", "start", "--node", "2")
 	c.run("put", "key", "value")
@@ -113,7 +113,7 @@ func TestNodeRefusesToStartUnsafely(t *testing.T) {
 func TestPeerOfAnotherDeploymentIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{OmitStandby: true})
-	c := commandLine{t, cluster.Directory()}
+	c := commandLine{t: t, directory: cluster.Directory()}
 	requireNoError(t, cluster.Wipe(3))
 
 	// Node 3 returns at its own address, configured for another deployment.
@@ -126,6 +126,8 @@ func TestPeerOfAnotherDeploymentIsRefused(t *testing.T) {
 		log := readFile(t, cluster.LogPath(1))
 		return strings.Contains(log, "is not the deployment of node"), log
 	})
+	_, err = cluster.Config().Save(cluster.ConfigPath())
+	requireNoError(t, err)
 	c.waitForOutput("site east has lost contact with node 3", "status", "--endpoints", foreign.Nodes[0].ClientAddress)
 	c.run("put", "key", "value", "--endpoints", foreign.Nodes[0].ClientAddress)
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"cmp"
 	"encoding/json"
 	"strings"
 	"testing"
@@ -18,16 +19,22 @@ const (
 type commandLine struct {
 	t         *testing.T
 	directory string
+	// binary is empty for the one that this module builds.
+	binary string
 }
 
 func (c commandLine) tryRun(arguments ...string) (string, error) {
 	c.t.Helper()
-	return localclustertest.RunCommand(c.t, append(arguments, "--dir", c.directory)...)
+	return localclustertest.RunBinary(c.t, cmp.Or(c.binary, localclustertest.BuildBinary(c.t)), append(arguments, "--dir", c.directory)...)
 }
 
 func (c commandLine) run(arguments ...string) string {
 	c.t.Helper()
-	return localclustertest.MustRunCommand(c.t, append(arguments, "--dir", c.directory)...)
+	output, err := c.tryRun(arguments...)
+	if err != nil {
+		c.t.Fatalf("%v\n%s", err, output)
+	}
+	return output
 }
 
 func (c commandLine) expectOutput(expected string, arguments ...string) {

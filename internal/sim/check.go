@@ -101,7 +101,7 @@ func (s *simulation) checkLossWindow(t *transaction, successor *timeline) {
 
 // replayTimeline checks the commits, reads and failed conditions of line, up to end, against a model.
 func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
-	m := &model{versions: map[string][]version{}}
+	m := &model{versions: map[string][]rowVersion{}}
 	var commits []*transaction
 	for _, t := range s.history.transactionOrder {
 		if limit, _ := line.getSharedLimit(t.timeline); t.commitTimestamp != 0 && t.commitTimestamp <= min(limit, end) {
@@ -245,13 +245,13 @@ func getRow(rows []*pb.Row, index int) *pb.Row {
 // checkFailedCondition requires a moment during t's call at which its condition did not hold.
 func (s *simulation) checkFailedCondition(m *model, t *transaction) {
 	key, begin := t.abortReason.Error.Key, t.first.getProgress(t.timeline).completed
-	candidates := []version{m.getVersion(key, begin)}
+	candidates := []rowVersion{m.getVersion(key, begin)}
 	for _, v := range m.versions[string(key)] {
 		if v.timestamp > begin && v.timestamp < t.abortLimit {
 			candidates = append(candidates, v)
 		}
 	}
-	if !slices.ContainsFunc(candidates, func(v version) bool { return !isSatisfied(t.request, key, v) }) {
+	if !slices.ContainsFunc(candidates, func(v rowVersion) bool { return !isSatisfied(t.request, key, v) }) {
 		s.fail("P4 failed condition", "transaction %v got %v, but the key had only the versions %+v: %v", t.id, t.abortReason, candidates, t.request)
 	}
 }

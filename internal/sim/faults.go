@@ -47,6 +47,7 @@ var faultKinds = slices.Concat(transientFaultKinds, []faultKind{
 	{"wall clock jump", (*simulation).jumpWallClock},
 	{"time skip", (*simulation).skipTime},
 	{"membership change", (*simulation).changeMembership},
+	{"lag limit change", (*simulation).changeLagLimit},
 	{"suspension", (*simulation).toggleSuspension},
 	{"switchover", (*simulation).switchOver},
 	{"forced failover", (*simulation).forceFailover},
@@ -165,8 +166,9 @@ func (s *simulation) crashSite() bool {
 	return true
 }
 
-func (s *simulation) restartNode() bool {
-	m := s.drawTarget()
+func (s *simulation) restartNode() bool { return s.restartMachine(s.drawTarget()) }
+
+func (s *simulation) restartMachine(m *machine) bool {
 	i := m.instance
 	if i == nil {
 		return false

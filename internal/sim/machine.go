@@ -17,10 +17,11 @@ var wallClockStart = time.Unix(1_800_000_000, 0)
 
 // machine is a node's hardware: what outlasts its process.
 type machine struct {
-	sim          *simulation
-	settings     config.Node
-	initialState *wire.SiteState
-	logger       *slog.Logger
+	sim           *simulation
+	settings      config.Node
+	startSettings startSettings
+	initialState  *wire.SiteState
+	logger        *slog.Logger
 
 	disk *disk
 	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.
@@ -36,6 +37,7 @@ type instance struct {
 	tickerCount  int
 	tickInterval time.Duration
 	machine      *machine
+	settings     startSettings
 	node         *node.Node
 	loops        []*loop
 	startTime    time.Duration
@@ -51,6 +53,7 @@ type instance struct {
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
 	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID)}
+	m.startSettings = startSettings{s.options.initialBinaryVersion, s.scenario.deployment.LagLimit.Duration}
 	m.disk = newDisk(m)
 	if !settings.JoinsLater {
 		m.disk.appendDurably(node.Bootstrap(settings.ID, initialState))
@@ -65,7 +68,7 @@ func (m *machine) start() {
 	}
 	s := m.sim
 	m.logger.Info("starting")
-	i := &instance{machine: m, startTime: s.getClock()}
+	i := &instance{machine: m, settings: m.startSettings, startTime: s.getClock()}
 	m.instance = i
 	m.startCount++
 	for id := range actor.FirstWorker + actor.ID(s.scenario.workerCount) {
@@ -77,7 +80,8 @@ func (m *machine) start() {
 	var err error
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
-		LagLimit: s.scenario.deployment.LagLimit.Duration, WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes,
+		LagLimit: i.settings.lagLimit, BinaryVersion: i.settings.binaryVersion,
+		WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)

@@ -15,27 +15,27 @@ import (
 // It shares no code with the storage package.
 type model struct {
 	// versions ascend by timestamp.
-	versions map[string][]version
+	versions map[string][]rowVersion
 	// sortedKeys is nil while it is out of date.
 	sortedKeys []string
 }
 
-type version struct {
+type rowVersion struct {
 	timestamp kv.Timestamp
 	exists    bool
 	value     []byte
 }
 
-func (m *model) getVersion(key []byte, at kv.Timestamp) version {
+func (m *model) getVersion(key []byte, at kv.Timestamp) rowVersion {
 	versions := m.versions[string(key)]
 	count := sort.Search(len(versions), func(index int) bool { return versions[index].timestamp > at })
 	if count == 0 {
-		return version{}
+		return rowVersion{}
 	}
 	return versions[count-1]
 }
 
-func (m *model) getLatest(key []byte) version { return m.getVersion(key, kv.MaxTimestamp) }
+func (m *model) getLatest(key []byte) rowVersion { return m.getVersion(key, kv.MaxTimestamp) }
 
 // listKeys returns the keys in keyRange that were ever written, in ascending order.
 func (m *model) listKeys(keyRange kv.Range) []string {
@@ -66,7 +66,7 @@ func (m *model) scanRows(keyRange kv.Range, at kv.Timestamp) (rows []*pb.Row) {
 	return rows
 }
 
-func (v version) getInteger() int64 {
+func (v rowVersion) getInteger() int64 {
 	integer, _ := strconv.ParseInt(string(v.value), 10, 64)
 	return integer
 }
@@ -80,7 +80,7 @@ func (m *model) addKeys(request *pb.CommitRequest) {
 
 func (m *model) applyMutations(request *pb.CommitRequest, at kv.Timestamp) {
 	for _, mutation := range request.Mutations {
-		next := version{timestamp: at, exists: mutation.Kind != pb.Mutation_DELETE, value: mutation.Value}
+		next := rowVersion{timestamp: at, exists: mutation.Kind != pb.Mutation_DELETE, value: mutation.Value}
 		if mutation.Kind == pb.Mutation_ADD {
 			next.value = strconv.AppendInt(nil, m.getLatest(mutation.Key).getInteger()+mutation.Amount, 10)
 		}
@@ -89,7 +89,7 @@ func (m *model) applyMutations(request *pb.CommitRequest, at kv.Timestamp) {
 }
 
 // isSatisfied reports whether request's conditions and bounds on key hold for its version v.
-func isSatisfied(request *pb.CommitRequest, key []byte, v version) bool {
+func isSatisfied(request *pb.CommitRequest, key []byte, v rowVersion) bool {
 	for _, condition := range request.Conditions {
 		holds := v.exists == (condition.Kind != pb.Condition_ABSENT)
 		if condition.Kind == pb.Condition_VALUE_EQUALS {

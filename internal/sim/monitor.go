@@ -175,7 +175,7 @@ func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timest
 	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() || commitTimestamp <= t.cut {
 		return
 	}
-	oldest := s.getClock() - s.scenario.deployment.LagLimit.Duration
+	oldest := s.getClock() - m.instance.settings.lagLimit
 	visible := t.epochs[:t.countEpochsUpTo(t.visibleCut.Epoch())]
 	for _, issued := range slices.Backward(visible) {
 		if issued.clock >= oldest {

@@ -9,6 +9,7 @@ package sim
 
 import (
 	"fmt"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -23,6 +24,8 @@ type Options struct {
 	standbyShapes []siteShape
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
+	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
+	initialBinaryVersion version.Deployment
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.

@@ -150,8 +150,13 @@ func OpenClient(t testing.TB, cluster *localcluster.Cluster) *client.Client {
 // exit code, the error includes its stderr.
 func RunCommand(t testing.TB, arguments ...string) (string, error) {
 	t.Helper()
+	return RunBinary(t, BuildBinary(t), arguments...)
+}
+
+// RunBinary is RunCommand with another build of plimsoll.
+func RunBinary(t testing.TB, binary string, arguments ...string) (string, error) {
 	var stdout, stderr bytes.Buffer
-	command := exec.CommandContext(t.Context(), BuildBinary(t), arguments...)
+	command := exec.CommandContext(t.Context(), binary, arguments...)
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {
 		return stdout.String(), fmt.Errorf("plimsoll %s: %w\n%s", arguments[0], err, &stderr)
