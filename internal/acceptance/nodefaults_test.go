@@ -132,6 +132,7 @@ func (r *run) crashSites() {
 
 // overlapFaults changes the state of random nodes in quick succession, without waiting for any recovery.
 func (r *run) overlapFaults() {
+	defer r.forbidDiscardedState()()
 	nodes := slices.Concat(r.shuffleNodes(r.primary), r.shuffleNodes(r.standby)[:1])
 	isDown := map[kv.NodeID]bool{}
 	for range 12 {

@@ -20,8 +20,32 @@ func (r *Replica) contradictsLog(entry logEnd) bool {
 	return entry.index > r.log.last || err == nil && term != entry.term
 }
 
-func (r *Replica) orderRebuild(replicaID uint64) {
-	r.host.env.Send(NodeOfReplica(replicaID), &wire.Removal{Shard: uint32(r.group), To: replicaID, Term: r.Term(), Diverged: true})
+func (r *Replica) orderRebuild(replicaID uint64, contradicted logEnd, rivalTerm uint64) {
+	r.host.env.Send(NodeOfReplica(replicaID), &wire.Removal{
+		Shard: uint32(r.group), To: replicaID, Term: r.Term(), Diverged: true,
+		ContradictedIndex: contradicted.index, ContradictedTerm: contradicted.term, RivalTerm: rivalTerm,
+	})
+}
+
+// confirmsDivergence reports whether the evidence in order, which may be delayed, still holds for this replica.
+func (r *Replica) confirmsDivergence(order *wire.Removal) bool {
+	switch {
+	case order.ContradictedTerm != 0:
+		term, err := r.log.Term(order.ContradictedIndex)
+		return err == nil && term == order.ContradictedTerm && order.ContradictedIndex <= r.applied.Index
+	case order.RivalTerm != 0:
+		// Raft cannot tell the entries of two leaders of one term apart, so that evidence never expires.
+		return order.RivalTerm == r.Term() || order.RivalTerm == order.Term
+	default:
+		// The first release sends no evidence.
+		return order.Term >= r.Term()
+	}
+}
+
+// isStaleAcknowledgment reports whether message is for a deposed leader. Its successor
+// may have overwritten the entry, whose term would then pass for a divergence.
+func (r *Replica) isStaleAcknowledgment(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && !message.GetReject() && message.GetTerm() < r.Term()
 }
 
 // addAcknowledgedTerm names the term of an acknowledged entry, unless it is the leader's own. The
@@ -40,13 +64,17 @@ func (r *Replica) verifyAcknowledgment(response *wire.Raft) bool {
 	if response.Reject || response.LogTerm == 0 || response.Term != r.Term() || !r.isRaftLeader() {
 		return true
 	}
+	if response.LogTerm > response.Term {
+		// A follower of the first release names the entry of this leader's successor.
+		return false
+	}
 	// Only durable entries can be compared. A heartbeat makes the follower repeat its response.
 	if findTerm(r.log.terms, r.log.last) != r.Term() {
 		return false
 	}
 	hasDiverged := r.contradictsLog(logEnd{response.LogTerm, response.Index})
 	if hasDiverged {
-		r.orderRebuild(response.From)
+		r.orderRebuild(response.From, logEnd{response.LogTerm, response.Index}, 0)
 	}
 	return !hasDiverged
 }
@@ -69,6 +97,6 @@ func (r *Replica) removeRivalLeader(report *wire.LogReport) {
 	isSeparate := !r.isMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), r.isMember)
 	outranks := r.IsLeading() && report.Term < r.Term() && isSeparate || r.isRaftLeader() && report.Term == r.Term() && report.From < r.id
 	if report.IsLeader && outranks {
-		r.orderRebuild(report.From)
+		r.orderRebuild(report.From, logEnd{}, report.Term)
 	}
 }

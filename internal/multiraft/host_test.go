@@ -3,8 +3,12 @@ package multiraft
 import (
 	"testing"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 func TestCommitNeedsDurableMajority(t *testing.T) {
@@ -114,5 +118,28 @@ func TestReportOfLostReplicaDoesNotPreventElection(t *testing.T) {
 	g.advance(5 * settleTime)
 	if !g.nodes[2].replica.IsLeading() && !g.nodes[3].replica.IsLeading() {
 		t.Fatal("the nodes 2 and 3 elected no leader after node 1 had lost its log")
+	}
+}
+
+func TestVoteInAKnownTermIsDurableBeforeItIsSent(t *testing.T) {
+	g := startGroup(t)
+	voter := g.nodes[3]
+	term := voter.replica.Term() + 1
+	// A candidate with a shorter log raises the term and gets no vote.
+	rejected := g.newMessage(raftpb.MsgVote, 1, 3, term)
+	rejected.Index--
+	voter.Receive(1, rejected)
+	voter.syncLog()
+	actortest.Take[*wire.Raft](voter.env)
+
+	voter.env.Deliver(voter, 2, g.newMessage(raftpb.MsgVote, 2, 3, term))
+	if sent := actortest.Take[*wire.Raft](voter.env); len(sent) > 0 {
+		t.Fatalf("the voter sent %v before its log was synced", sent)
+	}
+	voter.syncLog()
+	state, _ := voter.log.GetGroup(testShard)
+	sent := actortest.Take[*wire.Raft](voter.env)
+	if len(sent) != 1 || sent[0].Message.Reject || state.HardState.Vote != g.nodes[2].replica.ID() {
+		t.Fatalf("the voter sent %v and logged %+v, expected a vote for node 2 in both", sent, state.HardState)
 	}
 }

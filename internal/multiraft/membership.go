@@ -113,7 +113,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	switch {
 	case !r.IsLeading() || r.isMember(request.From) || len(r.placement) == 0:
 	case request.AppliedTerm < r.Term() && r.contradictsLog(logEnd{request.AppliedTerm, request.AppliedIndex}):
-		r.orderRebuild(request.From)
+		r.orderRebuild(request.From, logEnd{request.AppliedTerm, request.AppliedIndex}, 0)
 	case r.isPlaced(request.From):
 		r.leader.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
@@ -122,7 +122,13 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 }
 
 func (r *Replica) receiveRemoval(removal *wire.Removal) {
-	r.joining.hasDiverged = r.joining.hasDiverged || removal.Diverged
+	if removal.Diverged {
+		if !r.joining.hasDiverged && r.confirmsDivergence(removal) {
+			r.joining.hasDiverged = true
+			r.host.env.Logger().Warn("the replica has diverged from its group and is rebuilt", "group", r.group, "order", removal)
+		}
+		return
+	}
 	if removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.placement) > 0 && !r.isPlaced(r.id) {
 		r.joining.removedAt = logEnd{removal.Term, removal.LastIndex}
 	}

@@ -189,7 +189,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
 	}
-	if r.wouldDisruptElection(message) {
+	if r.wouldDisruptElection(message) || r.isStaleAcknowledgment(message) {
 		return
 	}
 	encoded := encodeRaftMessage(r.group, message)

@@ -130,3 +130,10 @@ func (g *testGroup) requireApplied(ids []kv.NodeID, expected ...string) {
 		}
 	}
 }
+
+// syncLog makes the pending writes durable, and sends the responses that wait for them.
+func (n *testNode) syncLog() {
+	n.env.Flush(n)
+	n.log.Sync()
+	n.env.Flush(n)
+}

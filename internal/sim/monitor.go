@@ -124,15 +124,23 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	if monitor.seenVersions[version] {
 		return
 	}
-	monitor.seenVersions[version] = true
-	m.logger.Info("new site state", "state", state)
-	monitor.siteStates[state.Site] = state
+	// A restored disk may publish an old state that no node has published before.
+	if !s.hasNodeWithNewerState(state) {
+		m.logger.Info("new site state", "state", state)
+		monitor.seenVersions[version], monitor.siteStates[state.Site] = true, state
+	}
 	if monitor.timelines[state.Mode.Timeline] == nil {
 		s.addTimeline(state)
 	}
 	if state.LimitLiftedReason != "" {
 		monitor.timelines[state.Mode.Timeline].wasUnprotected = true
 	}
+}
+
+func (s *simulation) hasNodeWithNewerState(state *wire.SiteState) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.settings.Site == state.Site && m.instance != nil && m.instance.gatewayState.GetVersion() > state.Version
+	})
 }
 
 func (s *simulation) addTimeline(state *wire.SiteState) {

@@ -52,8 +52,8 @@
 //   - The manifest records that the frame was synced. It is updated by Open, by Close
 //     and once a second.
 //   - A sector of a later frame exists.
-//   - A sector has the right segment number or the right CRC, but not both. An
-//     unwritten or stale sector has neither, so this sector was written and then changed.
+//   - A sector has the right segment number or the right CRC, but not both, and is not
+//     blank. A stale sector has neither, so this sector was written and then changed.
 //
 // These cases, and a missing file, are reported as a *CorruptionError. One kind of
 // damage is indistinguishable from a torn write: after a crash, the loss of both

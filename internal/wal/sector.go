@@ -41,12 +41,15 @@ type segmentID struct {
 	sequence uint64
 }
 
-func (id segmentID) computeChecksum(sector []byte, offset int64) uint32 {
+func (id segmentID) computeSeed(offset int64) uint32 {
 	// An odd multiplier gives each sequence a different seed at the same offset, and
 	// different seeds always give different CRCs of the same bytes.
 	const multiplier = 0x9e3779b1
-	seed := id.logID + uint32(id.sequence)*multiplier + uint32(offset/sectorSize)
-	return crc32.Update(seed, castagnoliTable, sector[:sequenceOffset])
+	return id.logID + uint32(id.sequence)*multiplier + uint32(offset/sectorSize)
+}
+
+func (id segmentID) computeChecksum(sector []byte, offset int64) uint32 {
+	return crc32.Update(id.computeSeed(offset), castagnoliTable, sector[:sequenceOffset])
 }
 
 // classifySector checks the sector that was read at the file offset.
@@ -56,7 +59,8 @@ func (id segmentID) classifySector(sector []byte, offset int64) sectorStatus {
 	switch {
 	case sequenceMatches && checksumMatches:
 		return sectorValid
-	case sequenceMatches || checksumMatches:
+	case (sequenceMatches || checksumMatches) && [sectorSize]byte(sector) != [sectorSize]byte{}:
+		// For one seed and one segment number in 2^32, a field of a blank sector matches.
 		return sectorDamaged
 	}
 	return sectorUnwritten

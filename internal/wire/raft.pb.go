@@ -719,7 +719,12 @@ type Removal struct {
 	// The replica has applied entries that the group lost when it was re-formed.
 	Diverged bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The end of the leader's log, at which the replica is no member.
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// With diverged: the entry of the replica that the leader's log contradicts.
+	ContradictedIndex uint64 `protobuf:"varint,6,opt,name=contradicted_index,json=contradictedIndex,proto3" json:"contradicted_index,omitempty"`
+	ContradictedTerm  uint64 `protobuf:"varint,7,opt,name=contradicted_term,json=contradictedTerm,proto3" json:"contradicted_term,omitempty"`
+	// With diverged: the term in which the replica has led a rival group.
+	RivalTerm     uint64 `protobuf:"varint,8,opt,name=rival_term,json=rivalTerm,proto3" json:"rival_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -785,6 +790,27 @@ func (x *Removal) GetDiverged() bool {
 func (x *Removal) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Removal) GetContradictedIndex() uint64 {
+	if x != nil {
+		return x.ContradictedIndex
+	}
+	return 0
+}
+
+func (x *Removal) GetContradictedTerm() uint64 {
+	if x != nil {
+		return x.ContradictedTerm
+	}
+	return 0
+}
+
+func (x *Removal) GetRivalTerm() uint64 {
+	if x != nil {
+		return x.RivalTerm
 	}
 	return 0
 }
@@ -1092,14 +1118,18 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"~\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\xf9\x01\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bdiverged\x18\x04 \x01(\bR\bdiverged\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"}\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
+	"\x12contradicted_index\x18\x06 \x01(\x04R\x11contradictedIndex\x12+\n" +
+	"\x11contradicted_term\x18\a \x01(\x04R\x10contradictedTerm\x12\x1d\n" +
+	"\n" +
+	"rival_term\x18\b \x01(\x04R\trivalTerm\"}\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +

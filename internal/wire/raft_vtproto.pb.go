@@ -228,6 +228,9 @@ func (m *Removal) CloneVT() *Removal {
 	r.Term = m.Term
 	r.Diverged = m.Diverged
 	r.LastIndex = m.LastIndex
+	r.ContradictedIndex = m.ContradictedIndex
+	r.ContradictedTerm = m.ContradictedTerm
+	r.RivalTerm = m.RivalTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -911,6 +914,21 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RivalTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RivalTerm))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.ContradictedTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContradictedTerm))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ContradictedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ContradictedIndex))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
 		i--
@@ -1401,6 +1419,15 @@ func (m *Removal) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.ContradictedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContradictedIndex))
+	}
+	if m.ContradictedTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContradictedTerm))
+	}
+	if m.RivalTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RivalTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2958,6 +2985,63 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedIndex", wireType)
+			}
+			m.ContradictedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContradictedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedTerm", wireType)
+			}
+			m.ContradictedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContradictedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RivalTerm", wireType)
+			}
+			m.RivalTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RivalTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4887,6 +4971,63 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedIndex", wireType)
+			}
+			m.ContradictedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContradictedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ContradictedTerm", wireType)
+			}
+			m.ContradictedTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ContradictedTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RivalTerm", wireType)
+			}
+			m.RivalTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RivalTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
