@@ -40,7 +40,6 @@ type Host struct {
 	// remoteNodes are the other site's. stateVersion is the version of the site's state.
 	remoteNodes  []kv.NodeID
 	stateVersion uint64
-	isStandby    bool
 
 	// updates and writers form the log batch that Flush is building.
 	// writers has one element per pendingWrite that the batch completes.
@@ -161,7 +160,6 @@ func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
 	h.nodes, h.remoteNodes, h.stateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
-	h.isStandby = state.Mode.GetRole().IsStandby()
 }
 
 // AddRemoteNode adds a node of the other site that the state may not list, until the next state.

@@ -143,3 +143,21 @@ func TestVoteInAKnownTermIsDurableBeforeItIsSent(t *testing.T) {
 		t.Fatalf("the voter sent %v and logged %+v, expected a vote for node 2 in both", sent, state.HardState)
 	}
 }
+
+// Raft would take the entries of the term's two leaders for the same ones when node 1 returns.
+func TestMajorityThatWasRolledBackUnnoticedRepeatsNoTerm(t *testing.T) {
+	g := startGroup(t)
+	oldDisks := map[kv.NodeID]*memlog.Log{2: g.nodes[2].log.Clone(), 3: g.nodes[3].log.Clone()}
+	g.nodes[2].Receive(1, g.newMessage(raftpb.MsgTimeoutNow, 1, 2, g.nodes[1].replica.Term()))
+	g.advance(settleTime)
+	g.propose(2, "forgotten")
+	forgottenTerm := g.nodes[1].replica.Term()
+
+	g.startNode(2, oldDisks[2])
+	g.startNode(3, oldDisks[3])
+	g.isolate(1)
+	g.advance(settleTime)
+	if lastTerm := g.nodes[2].replica.lastTerm; lastTerm <= forgottenTerm {
+		t.Fatalf("the last entry has term %d, expected one above %d", lastTerm, forgottenTerm)
+	}
+}

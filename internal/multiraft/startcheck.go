@@ -339,8 +339,7 @@ func (r *Replica) maybeAcceptReports() {
 	check.hasReports = true
 	// If a majority was rolled back, no report has the terms that it went on to. A second leader in one of
 	// them would write other entries than the first, and Raft could not tell a disk that has those from its own.
-	mayRepeatTerms := !check.hasSeenLeader && (check.isSuspect || r.host.isStandby)
-	if mayRepeatTerms && slices.Contains(voters, r.id) && r.lastTerm != initialTerm {
+	if !check.hasSeenLeader && slices.Contains(voters, r.id) && r.lastTerm != initialTerm {
 		check.term = max(check.term, r.Term()) + r.host.env.Random()%maxSkippedTermCount
 	}
 	term := check.term
