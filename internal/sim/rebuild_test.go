@@ -35,8 +35,8 @@ func (s *simulation) holdLearner(p *process) *heldLearner {
 		return held.leader != nil && raft.Shard == held.shard && raftpb.MessageType(raft.Type) == raftpb.MsgHeartbeatResp
 	})
 	s.faults.hasChangedMembers[east] = true
-	held.machine.start()
 	s.startProcedure(east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_ADD_NODES, Nodes: held.machine.describe()})
+	held.machine.start()
 	if p.sleep(3 * time.Second); held.leader == nil {
 		// With few shards, a new node gets a replica only from a node that leaves.
 		leaving := s.machines[s.monitor.siteStates[east].Shards[0].Nodes[1]-1]

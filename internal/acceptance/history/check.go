@@ -46,6 +46,8 @@ type Counts struct {
 	PrimaryReads, RetriedAttemptReads, StandbyReads              int
 	Timelines, LostCommits, LostAcknowledged, AppliedEntries     int
 	LongestProbe                                                 time.Duration
+	// MaxCatchUpPercent is the largest share of its byte limit that a catch-up has used.
+	MaxCatchUpPercent int64
 }
 
 type checker struct {

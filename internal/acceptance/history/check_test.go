@@ -109,7 +109,7 @@ func TestSampleHistoryPasses(t *testing.T) {
 	report := Check(newSampleHistory())
 	expected := Counts{
 		Commits: 5, UnknownOutcomes: 1, UnknownCommitted: 1, FailedConditions: 1, PrimaryReads: 3, RetriedAttemptReads: 1, StandbyReads: 2,
-		Timelines: 3, LostCommits: 1, LostAcknowledged: 1, AppliedEntries: 1, LongestProbe: time.Second,
+		Timelines: 3, LostCommits: 1, LostAcknowledged: 1, AppliedEntries: 1, LongestProbe: time.Second, MaxCatchUpPercent: 63,
 	}
 	if len(report.Violations) > 0 || report.Counts != expected {
 		t.Errorf("report %+v, expected no violation and %+v", report, expected)

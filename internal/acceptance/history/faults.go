@@ -104,7 +104,9 @@ func (c *checker) checkCatchUps() {
 				missedBytes += int64(len(mutation.Key) + len(mutation.Value) + mutationOverheadBytes)
 			}
 		}
-		if limit := 2*missedBytes + int64(catchUp.TransferDuration.Seconds()*idleBytesPerSecond); catchUp.TransferredBytes > limit {
+		limit := 2*missedBytes + int64(catchUp.TransferDuration.Seconds()*idleBytesPerSecond)
+		c.report.MaxCatchUpPercent = max(c.report.MaxCatchUpPercent, 100*catchUp.TransferredBytes/max(limit, 1))
+		if catchUp.TransferredBytes > limit {
 			c.addViolation(IncrementalCatchUp, "%s moved %d bytes in %v for %d missed bytes; the limit is %d",
 				catchUp.Cause, catchUp.TransferredBytes, catchUp.TransferDuration, missedBytes, limit)
 		}
