@@ -162,7 +162,7 @@ func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
 	previous.run("reconcile", "apply", "--all")
 	previous.expectOutput("111", "get", "account")
 	previous.run("delete", "invoice/1")
-	previous.expectOutput("invoice/2", "scan", "--prefix", "invoice/")
+	previous.expectOutput("invoice/2", "scan", "invoice/")
 	previous.run("switchover")
 	previous.waitForOutput("No problems", "status", "--check")
 	previous.run("verify")
