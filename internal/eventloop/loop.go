@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -36,28 +37,30 @@ type Loop struct {
 	local      *router
 	remote     Outbox
 	afterFlush []func()
+	stages     stageRecorder
 }
 
 var _ actor.Env = (*Loop)(nil)
 
 func newLoop(r *Runtime, id actor.ID) *Loop {
-	return &Loop{id: id, runtime: r, mailbox: newMailbox(), local: newRouter(r)}
+	return &Loop{id: id, runtime: r, mailbox: newMailbox(r.Now), local: newRouter(r), stages: newStageRecorder(id, &r.Stages)}
 }
 
 func (l *Loop) run(target actor.Actor) {
-	var events []event
+	var taken mail
 	for {
-		var tickDue, open bool
-		if events, tickDue, open = l.mailbox.take(events[:0]); !open {
+		var open bool
+		if taken, open = l.mailbox.take(taken); !open {
 			return
 		}
-		remaining := events
+		l.stages.recordArrivals(taken.arrivals, l.runtime.Now())
+		remaining := taken.events
 		for len(remaining) > maxBatchEvents {
 			l.runBatch(target, remaining[:maxBatchEvents], false)
 			remaining = remaining[maxBatchEvents:]
 		}
-		l.runBatch(target, remaining, tickDue)
-		clear(events)
+		l.runBatch(target, remaining, taken.tickDue)
+		clear(taken.events)
 		l.waitForNextBatch()
 	}
 }
@@ -86,7 +89,9 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.sendOutput()
 	l.Stats.BatchCount.Add(1)
 	l.Stats.EventCount.Add(uint64(len(events)))
-	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
+	duration := timer.FinishBatch(l.runtime.Now())
+	l.stages.recordBatch(duration, len(events))
+	if duration > slowBatchDuration {
 		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
 	}
 }
@@ -148,6 +153,11 @@ func (l *Loop) Post(posted func()) { l.mailbox.put(acceptOverflow, 0, event{post
 func (l *Loop) SetTickInterval(interval time.Duration) {
 	l.runtime.tickInterval.Store(int64(interval))
 	wakeup.Notify(l.runtime.tickIntervalChanged)
+}
+
+// RecordStage implements actor.Env.
+func (l *Loop) RecordStage(stage stagetime.Stage, start time.Duration) {
+	l.stages.recordSample(stage, l.now-start)
 }
 
 // Fail implements actor.Env.

@@ -2,6 +2,7 @@ package eventloop
 
 import (
 	"sync"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -22,6 +23,19 @@ type event struct {
 	posted  func()
 }
 
+// arrival is the time at which eventCount events entered a mailbox.
+type arrival struct {
+	time       time.Duration
+	eventCount int
+}
+
+// mail is the content of a mailbox.
+type mail struct {
+	events   []event
+	arrivals []arrival
+	tickDue  bool
+}
+
 // overflowPolicy says what put does with a full mailbox.
 type overflowPolicy int
 
@@ -34,17 +48,17 @@ const (
 
 // mailbox is a queue with many producers and one consumer, which takes all events at once.
 type mailbox struct {
-	mutex     sync.Mutex
-	notEmpty  sync.Cond
-	notFull   sync.Cond
-	events    []event
+	mutex    sync.Mutex
+	notEmpty sync.Cond
+	notFull  sync.Cond
+	getTime  func() time.Duration
+	mail
 	byteCount int
-	tickDue   bool
 	closed    bool
 }
 
-func newMailbox() *mailbox {
-	m := &mailbox{}
+func newMailbox(getTime func() time.Duration) *mailbox {
+	m := &mailbox{getTime: getTime}
 	m.notEmpty.L, m.notFull.L = &m.mutex, &m.mutex
 	return m
 }
@@ -55,6 +69,7 @@ func (m *mailbox) exceedsLimits(factor int) bool {
 
 // put copies events, whose encoded size is byteCount, to the queue.
 func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
+	now := m.getTime()
 	m.mutex.Lock()
 	for policy == waitOnOverflow && m.exceedsLimits(1) && !m.closed {
 		m.notFull.Wait()
@@ -64,7 +79,7 @@ func (m *mailbox) put(policy overflowPolicy, byteCount int, events ...event) {
 		return
 	}
 	wasEmpty := len(m.events) == 0
-	m.events = append(m.events, events...)
+	m.events, m.arrivals = append(m.events, events...), append(m.arrivals, arrival{now, len(events)})
 	m.byteCount += byteCount
 	m.mutex.Unlock()
 	if wasEmpty {
@@ -79,18 +94,17 @@ func (m *mailbox) putTick() {
 	m.notEmpty.Signal()
 }
 
-// take waits for events or a tick, and makes empty the new queue. It returns
+// take waits for events or a tick, and reuses the slices of previous. It returns
 // false once the mailbox is closed.
-func (m *mailbox) take(empty []event) (events []event, tickDue, open bool) {
+func (m *mailbox) take(previous mail) (taken mail, open bool) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for len(m.events) == 0 && !m.tickDue && !m.closed {
 		m.notEmpty.Wait()
 	}
-	events, tickDue = m.events, m.tickDue
-	m.events, m.byteCount, m.tickDue = empty, 0, false
+	taken, m.mail, m.byteCount = m.mail, mail{events: previous.events[:0], arrivals: previous.arrivals[:0]}, 0
 	m.notFull.Broadcast()
-	return events, tickDue, !m.closed
+	return taken, !m.closed
 }
 
 func (m *mailbox) close() {

@@ -65,5 +65,6 @@ func (l *Loop) waitForNextBatch() {
 		interval /= 2
 	}
 	// Batches start at multiples of the interval, so that the workers run side by side and share their writes.
-	time.Sleep(l.now.Truncate(interval) + interval - l.runtime.Now())
+	l.stages.pacingStart, l.stages.pacingEnd = l.runtime.Now(), l.now.Truncate(interval)+interval
+	time.Sleep(l.stages.pacingEnd - l.stages.pacingStart)
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -52,6 +53,8 @@ var ErrStopped = errors.New("the node is stopping")
 
 // Runtime holds the loops of one node.
 type Runtime struct {
+	Stages stagetime.Histograms
+
 	config     Config
 	startTime  time.Time
 	loops      []*Loop

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -28,6 +29,8 @@ const (
 	// maxHealthyTickCount is how many ticks a fetch may take before commits stop
 	// taking locks that only the fetch can release.
 	maxHealthyTickCount = 1
+	// maxTimedRequestCount bounds the samples of stagetime.Epoch per fetch.
+	maxTimedRequestCount = 4096
 	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
 	transactionIDLifetime = 10 * time.Second
 )
@@ -44,6 +47,7 @@ type epochFetch struct {
 	startTime     time.Duration
 	startWallTime int64
 	responses     []*wire.EpochResponse
+	requestTimes  []time.Duration
 }
 
 // fetchNumber counts the fetches of a process, from 1.
@@ -62,8 +66,9 @@ type epochFetcher struct {
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
 	fetches                              [maxFetchCount]epochFetch
-	// requestCount counts the calls of requestFetch since a fetch last started.
+	// requestCount counts the calls of requestFetch since a fetch last started, and requestTimes has the first ones.
 	requestCount   int
+	requestTimes   []time.Duration
 	waitingWorkers []*wire.FreshEpochRequest
 
 	sendTime time.Duration
@@ -93,7 +98,9 @@ func (f *epochFetcher) setSite(site *wire.SiteState) {
 // requestFetch returns the number of a fetch that has not been sent yet.
 func (f *epochFetcher) requestFetch() fetchNumber {
 	f.requested = f.started + 1
-	f.requestCount++
+	if f.requestCount++; f.requestCount <= maxTimedRequestCount {
+		f.requestTimes = append(f.requestTimes, f.env.Now())
+	}
 	return f.requested
 }
 
@@ -209,6 +216,7 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	}
 	f.started, f.requestCount, f.isIdleFetchDue = f.started+1, 0, false
 	fetch := f.getFetch(f.started)
+	fetch.requestTimes, f.requestTimes = f.requestTimes, fetch.requestTimes[:0]
 	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]
 	f.assignDueWorkers(fetch)
 	f.sendRequest()
@@ -257,6 +265,9 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	for f.finished < number {
 		f.finished++
 		f.answerWorkers(f.getFetch(f.finished), leader, answered.startWallTime)
+		for _, requestTime := range f.getFetch(f.finished).requestTimes {
+			f.env.RecordStage(stagetime.Epoch, requestTime)
+		}
 	}
 	f.unansweredTickCount, f.isPaused = 0, leader.Timeline != f.site.GetMode().GetTimeline()
 	if f.isPaused {

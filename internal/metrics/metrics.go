@@ -8,6 +8,7 @@ package metrics
 import (
 	"context"
 	"net/http"
+	"regexp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/background"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
@@ -44,9 +46,10 @@ type Sources struct {
 
 // NewHandler returns the handler of /metrics.
 func NewHandler(sources Sources) http.Handler {
+	schedulerLatency := collectors.WithGoCollectorRuntimeMetrics(collectors.GoRuntimeMetricsRule{Matcher: regexp.MustCompile("^/sched/latencies:")})
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(nodeCollector{sources},
-		collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		collectors.NewGoCollector(schedulerLatency), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return promhttp.HandlerFor(registry, promhttp.HandlerOpts{MaxRequestsInFlight: maxConcurrentScrapes})
 }
 
@@ -63,6 +66,8 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectEngine(c.sources.Engine.GetStats())
 	s.collectTransport(c.sources.Transport)
 	s.collectLoops(c.sources.Runtime)
+	s.collectStages(c.sources)
+	s.collectBackground(background.GetStats())
 	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(c.sources.GetHeldCommitCount()))
 	if getExpiry := c.sources.GetCertificateExpiry; getExpiry != nil {
 		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(getExpiry().Unix()))

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -76,6 +77,9 @@ type frameQueue struct {
 	byteCount int
 	// isUrgent means that the sender has been woken without regard to the write rate.
 	isUrgent bool
+	// sampleTime is when a random one of the frameCount frames was added.
+	sampleTime time.Time
+	frameCount int
 }
 
 func (q *frameQueue) addFrame(frame []byte) {
@@ -83,6 +87,9 @@ func (q *frameQueue) addFrame(frame []byte) {
 		q.full, q.last = append(q.full, q.last), nil
 	}
 	q.last, q.byteCount = append(q.last, frame...), q.byteCount+len(frame)
+	if q.frameCount++; rand.IntN(q.frameCount) == 0 {
+		q.sampleTime = time.Now()
+	}
 }
 
 func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
@@ -322,6 +329,9 @@ func (c *outbound) writeFrames(current *session, frames frameQueue) error {
 		frames.byteCount -= len(chunk)
 		c.stats.WriteCount.Add(1)
 		c.stats.SentBytes.Add(uint64(len(encoded)))
+	}
+	if c.lane == wire.DataLane && c.peer.profile == &sameSiteProfile {
+		c.transport.QueueTimes.Record(time.Since(frames.sampleTime), frames.frameCount)
 	}
 	return nil
 }

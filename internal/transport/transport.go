@@ -26,6 +26,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -94,6 +95,9 @@ type Stats struct {
 
 // Transport holds a node's connections to and from its peers.
 type Transport struct {
+	// QueueTimes is the stage stagetime.PeerQueue.
+	QueueTimes stagetime.Histogram
+
 	config  Config
 	handler Handler
 	// lifetime ends when Close is called.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -55,6 +56,9 @@ func (env *Env) Post(event func()) { env.events = append(env.events, event) }
 
 // SetTickInterval implements actor.Env. Advance ignores it.
 func (*Env) SetTickInterval(time.Duration) {}
+
+// RecordStage implements actor.Env.
+func (*Env) RecordStage(stagetime.Stage, time.Duration) {}
 
 // Fail implements actor.Env by panicking with err.
 func (*Env) Fail(err error) { panic(err) }
