@@ -1,0 +1,169 @@
+package mutation
+
+// mutant breaks one rule. The prefixes of the names refer to docs/architecture.md and docs/guarantees.md.
+type mutant struct {
+	name string
+	// test is the test function that must fail.
+	test string
+	// original occurs exactly once in the non-test code of the module. A space matches any whitespace.
+	original    string
+	replacement string
+}
+
+var mutants = []mutant{
+	{
+		name: "T1 join the fetch in flight", test: "TestSeeds",
+		original:    `f.requested = f.started + 1`,
+		replacement: `f.requested = f.finished + 1`,
+	},
+	{
+		name: "T1 trust the sequencer without a majority", test: "TestSeeds",
+		original:    `> len(leader.Voters)/2`,
+		replacement: `> 0`,
+	},
+	{
+		name: "T1 a late prepare has an old epoch", test: "TestSeeds",
+		original:    `prepare.StartTimestamp = uint64(epoch.Timestamp())`,
+		replacement: ``,
+	},
+	{
+		name: "T2 reads do not raise max_ts", test: "TestSeeds",
+		original:    `round, max(l.maxTimestamp, rd.at)`,
+		replacement: `round, l.maxTimestamp`,
+	},
+	{
+		name: "T2 decisions do not raise max_ts", test: "TestSeeds",
+		original:    `max(l.maxTimestamp, commitTimestamp)`,
+		replacement: `l.maxTimestamp`,
+	},
+	{
+		name: "T2 a new leader votes without a fresh epoch", test: "TestSeeds",
+		original:    `!ok || !l.hasFreshEpoch`,
+		replacement: `!ok`,
+	},
+	{
+		name: "T2 reads do not confirm the leadership", test: "TestSeeds",
+		original:    `return q.round`,
+		replacement: `return 0`,
+	},
+	{
+		name: "T5 a bound read does not confirm the leadership", test: "TestSeeds",
+		original:    `return notice.round`,
+		replacement: `return 0`,
+	},
+	{
+		name: "T5 any leader accepts a bound read point", test: "TestSeeds",
+		original:    `token == 0 || token == l.token`,
+		replacement: `true`,
+	},
+	{
+		name: "C6 every bound read returns pending writes", test: "TestSeeds",
+		original:    `!rd.request.ReadPendingWrites`,
+		replacement: `false`,
+	},
+	{
+		name: "C1 a timeout aborts", test: "TestSeeds",
+		original:    `c.preparing.popExpired(now) {`,
+		replacement: `c.preparing.popExpired(now) { c.decide(t, outcome{err: convertFailure(0, nil)}); continue`,
+	},
+	{
+		name: "C1 a no vote is not replicated", test: "TestSeeds",
+		original:    `l.appendRecords().AddDecision(t.id, 0)`,
+		replacement: `l.observe(t.id, l.replica.state.GetStatus(t.id)); vote := l.newVote(t.id, t.fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_ABORTED}); vote.Failure, vote.Key = failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
+	},
+	{
+		name: "C3 a refusal is not recorded", test: "TestSeeds",
+		original:    `s.outcomes.add(id, outcome{})`,
+		replacement: ``,
+	},
+	{
+		name: "C3 a vote is sent before it is applied", test: "TestSeeds",
+		original:    `l.appendRecords().AddPrepare(`,
+		replacement: `l.env.Send(t.coordinator, l.newVote(t.id, t.fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: vote, Fingerprint: t.fingerprint})); l.appendRecords().AddPrepare(`,
+	},
+	{
+		name: "C4 a forgotten ID counts as new", test: "TestSeeds",
+		original:    `id.Epoch().Timestamp() <= s.horizon`,
+		replacement: `false`,
+	},
+	{
+		name: "C4 the horizon passes the watermark", test: "TestSeeds",
+		original:    `max(kv.Timestamp(limit), 1)-1`,
+		replacement: `kv.Timestamp(limit)|kv.MaxTimestamp`,
+	},
+	{
+		name: "S1 a checkpoint passes the confirmed cut", test: "TestSeeds",
+		original:    `kv.Timestamp(progress.GetCut())`,
+		replacement: `kv.Timestamp(progress.GetWatermark())`,
+	},
+	{
+		name: "S1 a read below the checkpoint succeeds", test: "TestSeeds",
+		original:    `if at < s.checkpointTimestamp { return nil, 0, Expired }`,
+		replacement: `at = max(at, s.checkpointTimestamp)`,
+	},
+	{
+		name: "S1 a validation below the checkpoint succeeds", test: "TestSeeds",
+		original:    `start < store.CheckpointTimestamp()`,
+		replacement: `false`,
+	},
+	{
+		name: "S2 a checkpoint omits undecided prepares", test: "TestSeeds",
+		original:    `state.Prepares = append(state.Prepares, prepare.body)`,
+		replacement: `_ = prepare`,
+	},
+	{
+		name: "S2 a checkpoint omits outcomes", test: "TestSeeds",
+		original:    `if len(journal) == 0 {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "S2 replay repeats checkpointed mutations", test: "TestSeeds",
+		original:    `if commit.Timestamp <= s.checkpointTimestamp {`,
+		replacement: `if commit.Timestamp = max(commit.Timestamp, s.checkpointTimestamp+1); false {`,
+	},
+	{
+		name: "P5 the resolved timestamp passes undecided prepares", test: "TestSeeds",
+		original:    `resolved = min(resolved, s.prepareQueue[0].Timestamp-1)`,
+		replacement: ``,
+	},
+	{
+		name: "P6 no lag check before an acknowledgment", test: "TestSeeds",
+		original:    `return a.lag.isWithin(a.lag.limit, a.env.Now())`,
+		replacement: `return true`,
+	},
+	{
+		name: "P10 a restored disk is trusted", test: "TestSeeds",
+		original:    `func (r *Replica) startCheck() {`,
+		replacement: `func (r *Replica) startCheck() { if r.check == nil && r.lastTerm >= 0 { defer func() { r.check.hasReports, r.check.isSuspect = true, false }() }`,
+	},
+	{
+		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",
+		original:    `ExportsPrepares = len(state.DestroyedShards) > 0`,
+		replacement: `ExportsPrepares = false`,
+	},
+	{
+		name: "P10 a leadership never returns", test: "TestOverloadedSites",
+		original:    `r.leader.followerLoads[replicaID] > max(maxReturnPercent, r.host.loadPercent)`,
+		replacement: `true`,
+	},
+	{
+		name: "P8 lost batches are discarded before the standby has their rows", test: "TestLostBatchesAreKeptUntilTheStandbyHasTheirRows",
+		original:    `c.visibleCut >= s.barrier { request.DiscardUpTo`,
+		replacement: `true { request.DiscardUpTo`,
+	},
+	{
+		name: "P10 a vote in a known term is not persisted", test: "TestVoteInAKnownTermIsDurableBeforeItIsSent",
+		original:    `|| state.Vote != r.loggedState.Vote`,
+		replacement: ``,
+	},
+	{
+		name: "P10 a deposed leader gets an acknowledgment", test: "TestDeposedLeaderGetsNoAcknowledgmentOfAnOverwrittenEntry",
+		original:    `|| r.isStaleAcknowledgment(message)`,
+		replacement: ``,
+	},
+	{
+		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",
+		original:    `|| !bytes.Equal(decoded, chunk)`,
+		replacement: `&& !bytes.Equal(decoded, chunk)`,
+	},
+}

@@ -1,0 +1,90 @@
+package mutation
+
+import (
+	"cmp"
+	"flag"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+)
+
+var seedCount = flag.Int("seeds", 0, "run TestMutantsAreCaught, with at most this many simulator seeds per mutant")
+
+// failedSeedPattern matches the simulator's report of a seed and the check that it failed.
+var failedSeedPattern = regexp.MustCompile(`seed (\d+): [^:]*`)
+
+// TestMutantsMatchAndCompile builds each package once, with all of its mutants.
+func TestMutantsMatchAndCompile(t *testing.T) {
+	code, tests := loadModule(t)
+	packages := map[string]sourceFiles{}
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			tests.findTestDirectory(t, m.test)
+			path := code.findOnlyMatch(t, m.original)
+			directory := filepath.Dir(path)
+			if packages[directory] == nil {
+				packages[directory] = sourceFiles{}
+			}
+			packages[directory][path] = m.applyTo(cmp.Or(packages[directory][path], code[path]))
+		})
+	}
+	for directory, files := range packages {
+		t.Run(filepath.Base(directory), func(t *testing.T) { runGo(t, "build", "-overlay", writeOverlay(t, files), directory) })
+	}
+}
+
+// testBinary is the compiled tests of the package in directory.
+type testBinary struct{ path, directory string }
+
+func buildTestBinary(t *testing.T, directory string, replaced sourceFiles) testBinary {
+	binary := testBinary{filepath.Join(t.TempDir(), "mutant.test"), directory}
+	runGo(t, "test", "-c", "-vet", "off", "-ldflags", "-s -w", "-overlay", writeOverlay(t, replaced), "-o", binary.path, directory)
+	return binary
+}
+
+func (b testBinary) runTest(t *testing.T, test string, flags ...string) (string, error) {
+	command := exec.CommandContext(t.Context(), b.path, append(flags, "-test.run", "^"+test+"$")...)
+	command.Dir = b.directory
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+// TestMutantsAreCaught counts only a failed check, on a seed that passes without the mutant.
+func TestMutantsAreCaught(t *testing.T) {
+	if *seedCount == 0 {
+		t.Skip("needs -seeds N")
+	}
+	code, tests := loadModule(t)
+	simulatorDirectory := tests.findTestDirectory(t, "TestSeeds")
+	simulator := buildTestBinary(t, simulatorDirectory, nil)
+	// The builds run in parallel. A sweep of seeds uses all cores by itself.
+	var sweepMutex sync.Mutex
+	for _, m := range mutants {
+		t.Run(m.name, func(t *testing.T) {
+			t.Parallel()
+			path, directory := code.findOnlyMatch(t, m.original), tests.findTestDirectory(t, m.test)
+			mutated := buildTestBinary(t, directory, sourceFiles{path: m.applyTo(code[path])})
+			original, flags := simulator, []string{"-max-failures", "1", "-seeds", fmt.Sprint(*seedCount)}
+			if directory != simulatorDirectory {
+				original, flags = buildTestBinary(t, directory, nil), nil
+			}
+			sweepMutex.Lock()
+			output, err := mutated.runTest(t, m.test, flags...)
+			sweepMutex.Unlock()
+			if !strings.Contains(output, "--- FAIL: "+m.test) {
+				t.Fatalf("%s %v did not catch the mutant (error %v):\n%s", m.test, flags, err, output)
+			}
+			if match := failedSeedPattern.FindStringSubmatch(output); match != nil {
+				t.Log(m.name+":", match[0])
+				flags = []string{"-first-seed", match[1], "-seeds", "1"}
+			}
+			if output, err := original.runTest(t, m.test, flags...); err != nil {
+				t.Fatalf("%s %v fails without the mutant too: %v\n%s", m.test, flags, err, output)
+			}
+		})
+	}
+}
