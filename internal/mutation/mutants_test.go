@@ -69,7 +69,7 @@ var mutants = []mutant{
 	{
 		name: "C1 a no vote is not replicated", test: "TestSeeds",
 		original:    `l.appendRecords().AddDecision(t.id, 0)`,
-		replacement: `l.observe(t.id, l.replica.state.GetStatus(t.id)); vote := l.newVote(t.id, t.fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_ABORTED}); vote.Failure, vote.Key = failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
+		replacement: `l.observe(t.id, l.replica.state.GetStatus(t.id)); vote := l.newVote(t.id, t.fingerprint, l.replica.state.GetStatus(t.id)); vote.State, vote.Failure, vote.Key = wire.TxnState_TXN_STATE_ABORTED, failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
 	},
 	{
 		name: "C3 a refusal is not recorded", test: "TestSeeds",
@@ -79,7 +79,7 @@ var mutants = []mutant{
 	{
 		name: "C3 a vote is sent before it is applied", test: "TestSeeds",
 		original:    `l.appendRecords().AddPrepare(`,
-		replacement: `l.env.Send(t.coordinator, l.newVote(t.id, t.fingerprint, shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: vote, Fingerprint: t.fingerprint})); l.appendRecords().AddPrepare(`,
+		replacement: `early := l.newVote(t.id, t.fingerprint, l.replica.state.GetStatus(t.id)); early.State, early.Timestamp = wire.TxnState_TXN_STATE_PREPARED, uint64(vote); l.env.Send(t.coordinator, early); l.appendRecords().AddPrepare(`,
 	},
 	{
 		name: "C4 a forgotten ID counts as new", test: "TestSeeds",
