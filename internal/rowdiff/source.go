@@ -25,7 +25,10 @@ type JobRunner func(job, done func())
 // Offer is the state that a source serves in one transfer.
 type Offer struct {
 	// Snapshot is closed when the transfer ends.
-	Snapshot *storage.Snapshot
+	Snapshot interface {
+		NewExport() *storage.Export
+		Close()
+	}
 	// InitialPosition and WallTimes are passed to the target with every response.
 	InitialPosition *wire.LogPosition
 	WallTimes       *wire.RefillWallTimes

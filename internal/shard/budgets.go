@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -14,85 +15,108 @@ const throttledAppendInterval = 2 * time.Second
 // logCacheDivisor relates the cache of applied log entries to a worker's budget, which does not include it.
 const logCacheDivisor = 32
 
+// Shares of the workers' budget, in percent.
+const (
+	// deltaPercent is reserved: neither caches, snapshots nor the rest of the process can take it.
+	deltaPercent = 70
+	// minCachePercent is what the row caches, or a standby's backlogs, keep during a shortage.
+	minCachePercent    = 10
+	maxRowCachePercent = 40
+	// maxFixedPercent bounds what lost batches and outcomes take from the others. They are freed only while commits flow.
+	maxFixedPercent = 70
+)
+
 // budgets divides a worker's memory, and tracks its use (S4).
 type budgets struct {
-	totalBytes int
-	// retainedBytes is held by lost batches and pinned snapshots. No checkpoint
-	// can free it, so it is taken from the other budgets.
-	retainedBytes int
-	// outcomeBytes is taken from them too. It grows for as long as the watermark stands still.
-	outcomeBytes int
-	// shortageBytes is the part of totalBytes that connections, queues and buffers have taken.
-	shortageBytes int
-	// deltaBytes bounds the sum of the deltas.
+	// totalBytes is an equal share of nodeBytes, the budget of all workers.
+	totalBytes, nodeBytes int
+	maxRowCacheBytes      int
+
+	// deltaBytes bounds the sum of this worker's deltas.
 	deltaBytes int
-	// backlogBytes bounds the sum of a standby's received, unapplied batches.
+	// backlogBytes bounds the sum of this worker's received, unapplied batches.
 	backlogBytes int
-	// rowCacheBytes bounds the sum of the row caches.
+	// rowCacheBytes bounds the row caches of all workers together.
 	rowCacheBytes int
 
 	usedDeltaBytes int
+	// outcomeBytes grows for as long as the watermark stands still.
+	outcomeBytes   int
 	isDiskSpaceLow bool
 	// pinningShards keep the shared log over its budget.
 	pinningShards []kv.ShardID
 }
 
-func newBudgets(memoryBytes int64) budgets {
-	b := budgets{totalBytes: int(memoryBytes)}
-	b.divide()
+// memoryUsage describes one worker, or all workers of a node.
+type memoryUsage struct {
+	replicaCount, deltaBytes int
+	// fixedBytes is the memory that no checkpoint can free: lost batches, outcomes and retired replicas.
+	fixedBytes int
+}
+
+func newBudgets(config Config) budgets {
+	b := budgets{totalBytes: int(config.MemoryBytes), nodeBytes: int(config.MemoryBytes) * config.WorkerCount}
+	b.maxRowCacheBytes = cmp.Or(int(config.RowCacheBytes), b.getShare(maxRowCachePercent))
+	b.divide(memoryUsage{replicaCount: 1}, memoryUsage{replicaCount: config.WorkerCount}, b.nodeBytes)
 	return b
 }
 
-// divide shrinks the backlogs and row caches first, and then the deltas.
-// Each keeps a minimum, because lost batches are freed only while commits flow.
-func (b *budgets) divide() {
-	available := b.totalBytes - min(b.retainedBytes+b.outcomeBytes+b.shortageBytes, b.getRetentionLimit())
-	b.deltaBytes = min(b.totalBytes*3/5, available-b.totalBytes/10)
-	// The row caches share the backlog's budget, which a primary does not need.
-	b.backlogBytes = available - b.deltaBytes
-	// A cache can shrink at once, so up to its usual size it may borrow what the deltas do not need yet.
-	b.rowCacheBytes = max(b.backlogBytes, min(b.totalBytes*2/5, available-b.usedDeltaBytes/4*5))
-}
+func (b *budgets) getShare(percent int) int { return b.nodeBytes / 100 * percent }
 
-// getRetentionLimit is above the deltas' budget, so that a fork or a pin can take all of them.
-func (b *budgets) getRetentionLimit() int { return b.totalBytes * 7 / 10 }
+// divide sets the bounds from the usage of this worker and of its node. limitBytes is what the
+// rest of the process leaves to the workers. The deltas ignore it: queues grow when a node falls
+// behind, and refusing writes for their memory would keep it behind. See journal/memory-reserve.md.
+func (b *budgets) divide(own, node memoryUsage, limitBytes int) {
+	fixedBytes, minCacheBytes := min(node.fixedBytes, b.getShare(maxFixedPercent)), b.getShare(minCachePercent)
+	deltaBytes := min(b.getShare(deltaPercent), b.nodeBytes-fixedBytes-minCacheBytes)
+	availableBytes := min(b.nodeBytes, limitBytes) - fixedBytes
+	// A cache can shrink at once, so it may borrow what the deltas do not need yet.
+	b.rowCacheBytes = min(max(availableBytes-min(node.deltaBytes/4*5, deltaBytes), minCacheBytes), b.maxRowCacheBytes)
 
-// canPin reports whether a snapshot may be pinned, which can come to retain today's deltas.
-func (b *budgets) canPin() bool {
-	return b.retainedBytes == 0 || b.retainedBytes+b.usedDeltaBytes <= b.getRetentionLimit()
-}
-
-// divideRowCache gives the row cache budget to the leaders, which serve all reads.
-func (w *Worker) divideRowCache() {
-	leaderCount := 0
-	for _, r := range w.replicas {
-		if r.leader != nil {
-			leaderCount++
-		}
+	replicaShare := float64(max(own.replicaCount, 1)) / float64(max(node.replicaCount, 1))
+	b.backlogBytes = int(replicaShare * float64(max(availableBytes-deltaBytes, minCacheBytes)))
+	// Half of the deltas' budget follows their use, so a busy worker gets more and cannot take all.
+	usageShare := replicaShare
+	if node.deltaBytes > deltaBytes/8 {
+		usageShare = float64(own.deltaBytes) / float64(node.deltaBytes)
 	}
+	b.deltaBytes = int((replicaShare + usageShare) / 2 * float64(deltaBytes))
+}
+
+// divideRowCache gives the budget to the leaders, which serve all reads, and up to a quarter to their successors.
+func (w *Worker) divideRowCache() {
+	stats, totalBytes := w.config.Stats, w.budgets.rowCacheBytes
+	successorBytes := totalBytes / 4 / max(int(stats.SuccessorCount.Load()), 1)
+	leaderBytes := (totalBytes - min(int(stats.SuccessorCacheBytes.Load()), totalBytes/4)) / max(int(stats.LeaderCount.Load()), 1)
 	for _, r := range w.replicas {
-		if r.leader != nil {
-			r.store.SetRowCacheBytes(w.budgets.rowCacheBytes / leaderCount)
-		} else {
+		switch {
+		case r.leader != nil:
+			r.store.SetRowCacheBytes(leaderBytes)
+		case r.isSuccessor:
+			r.store.SetRowCacheBytes(successorBytes)
+		default:
 			r.store.SetRowCacheBytes(0)
 		}
 	}
 }
 
 func (w *Worker) measureUsage() {
-	b := &w.budgets
-	b.usedDeltaBytes, b.retainedBytes, b.outcomeBytes = 0, 0, 0
-	for _, r := range w.replicas {
-		b.usedDeltaBytes += r.store.DeltaBytes()
-		b.retainedBytes += r.state.LostBytes() + r.measurePinnedBytes()
-		b.outcomeBytes += r.state.OutcomeBytes()
+	w.publishStats()
+	b, own, stats := &w.budgets, w.published, w.config.Stats
+	b.usedDeltaBytes, b.outcomeBytes = own.deltaBytes, own.outcomeBytes
+	limitBytes := b.nodeBytes
+	if w.config.GetMemoryLimit != nil {
+		limitBytes = int(w.config.GetMemoryLimit())
 	}
-	if getLimit := w.config.GetMemoryLimit; getLimit != nil {
-		b.shortageBytes = max(b.totalBytes-int(getLimit())/w.config.WorkerCount, 0)
+	b.divide(memoryUsage{replicaCount: own.replicaCount, deltaBytes: own.deltaBytes}, memoryUsage{
+		replicaCount: int(stats.ReplicaCount.Load()), deltaBytes: int(stats.DeltaBytes.Load()),
+		fixedBytes: int(stats.RetainedBytes.Load() + stats.OutcomeBytes.Load()),
+	}, limitBytes)
+	logStats := w.log.GetStats()
+	if logStats.LowSpace && !b.isDiskSpaceLow {
+		w.releasePinsForSpace()
 	}
-	b.divide()
-	stats := w.log.GetStats()
-	b.isDiskSpaceLow, b.pinningShards = stats.LowSpace, stats.PinningGroups
+	b.isDiskSpaceLow, b.pinningShards = logStats.LowSpace, logStats.PinningGroups
 }
 
 // isUnderPressure reports whether checkpoints should run as early as they may.
@@ -102,8 +126,10 @@ func (b *budgets) isNearlyFull() bool { return b.isDiskSpaceLow || b.usedDeltaBy
 
 // isCheckpointUrgent reports whether checkpoints must run at full speed, whatever that costs in latency.
 func (b *budgets) isCheckpointUrgent() bool {
-	return b.isDiskSpaceLow || b.usedDeltaBytes > b.deltaBytes/10*9
+	return b.isDiskSpaceLow || b.isDeltaAlmostFull()
 }
+
+func (b *budgets) isDeltaAlmostFull() bool { return b.usedDeltaBytes > b.deltaBytes/10*9 }
 
 func (b *budgets) isDeltaFull() bool { return b.usedDeltaBytes > b.deltaBytes }
 
@@ -120,11 +146,14 @@ func (b *budgets) checkCapacity(hasMutations bool) wire.Failure {
 
 // admitAppend returns false for entries that would take a follower far over its
 // budget. The retained log arrives faster than checkpoints free memory, and leaders
-// only check their own budgets. Such entries are committed already, and are sent again.
+// only check their own budgets. Such entries are sent again.
 func (r *replica) admitAppend(message *wire.Raft) bool {
 	w := r.worker
 	isCommitted := len(message.Entries) > 0 && message.Commit >= message.Index+uint64(len(message.Entries))
-	if !isCommitted || r.store.DeltaBytes() <= w.budgets.deltaBytes/len(w.replicas) || r.state.Applied() >= r.getCheckpointLimit() {
+	isCatchingUp := isCommitted && r.state.Applied() < r.getCheckpointLimit()
+	// A follower that is current falls behind on purpose if its disk cannot keep up with the other replicas.
+	isDiskBound := len(message.Entries) > 0 && r.checkpoints.isRunning && w.budgets.usedDeltaBytes > w.budgets.deltaBytes/4*5
+	if !isCatchingUp && !isDiskBound || r.store.MeasureDeltaMemory() <= w.budgets.deltaBytes/len(w.replicas) {
 		return true
 	}
 	if w.measureUsage(); !w.budgets.isDeltaFull() {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -118,42 +119,6 @@ func TestReplicaThatWaitsForRowDiffFreesItsLogWhenSpaceIsLow(t *testing.T) {
 	}
 }
 
-func TestPinnedSnapshotsCountAgainstMemory(t *testing.T) {
-	const memoryBytes = 4 << 20
-	c := newCluster(t, 1)
-	for _, n := range c.primary.nodes {
-		c.restartWithMemory(n, memoryBytes)
-	}
-	c.advance(2 * time.Second)
-	var pins []*wire.Pin
-	var peakBytes int64
-	n := c.getNode(1)
-	for failure := noFailure; failure != wire.Failure_FAILURE_OVERLOADED; {
-		if len(pins) == 16 {
-			t.Fatalf("%d pins were accepted, which retain %d bytes with a budget of %d", len(pins), n.stats.RetainedBytes.Load(), memoryBytes)
-		}
-		c.writeRowsOverTime(500)
-		pin := &wire.Pin{Timestamp: uint64(c.issueTimestamp()), Timeline: firstTimeline, TtlMs: uint64(time.Hour.Milliseconds())}
-		c.send(n, pin)
-		c.advance(20 * time.Second)
-		failure, pins = take[*wire.ReadResult](c).Failure, append(pins, pin)
-		peakBytes = max(peakBytes, n.stats.RetainedBytes.Load())
-	}
-	if peakBytes < memoryBytes/2 || peakBytes > memoryBytes {
-		t.Fatalf("the pins retained %d bytes, expected most of the budget of %d", peakBytes, memoryBytes)
-	}
-	for _, pin := range pins {
-		pin.TtlMs = 0
-		c.send(n, pin)
-	}
-	c.inbox = nil
-	c.advance(time.Second)
-	if retainedBytes := n.stats.RetainedBytes.Load(); retainedBytes != 0 {
-		t.Fatalf("%d bytes are retained without a pin", retainedBytes)
-	}
-	c.requireEqualReplicas(500, 1, 2, 3)
-}
-
 func TestLostCommitsShrinkTheOtherBudgetsUntilDiscarded(t *testing.T) {
 	const memoryBytes, valueBytes, lostCount = 4 << 20, 50 << 10, 40
 	c := newCluster(t, 1)
@@ -228,26 +193,48 @@ func TestRefusalsStopWhileWatermarkIsHeldBack(t *testing.T) {
 	c.commit(newPut("key", "2"))
 }
 
-func TestWorkerYieldsMemoryToRestOfProcess(t *testing.T) {
-	const memoryBytes, rowCount = 8 << 20, 2500
+func TestDeltasKeepTheirBudgetDuringShortageAndNoMore(t *testing.T) {
+	const memoryBytes = 8 << 20
 	c := newCluster(t, 1)
 	for _, n := range c.primary.nodes {
 		c.restartWithMemory(n, memoryBytes)
 	}
 	c.advance(5 * time.Second)
-	c.isCutFrozen = true
-	c.writeRows(0, rowCount)
-	c.advance(time.Second)
-	c.commit(newPut("key", "1"))
-
-	c.memoryLimit = rowCount * rowBytes
-	c.advance(time.Second)
-	c.requireVote(c.requestVote(c.newPrepare(newPut("key", "2"))), aborted, wire.Failure_FAILURE_OVERLOADED)
-
-	// However low the limit is, a checkpoint makes room.
-	c.memoryLimit, c.isCutFrozen = 0, false
+	c.memoryLimit, c.isCutFrozen = 0, true
+	leader := c.waitForLeader(c.primary)
+	for value := strings.Repeat("x", 20<<10); c.requestVote(c.newPrepare(newPut("key", value))).State == committed; c.advance(10 * time.Millisecond) {
+		if byteCount := leader.stats.DeltaBytes.Load(); byteCount > memoryBytes {
+			t.Fatalf("a write was accepted with %d bytes of deltas and a budget of %d", byteCount, memoryBytes)
+		}
+	}
+	if byteCount := leader.stats.DeltaBytes.Load(); byteCount < memoryBytes*2/3 {
+		t.Fatalf("a write was refused with %d bytes of deltas and a budget of %d", byteCount, memoryBytes)
+	}
+	c.isCutFrozen = false
 	c.advance(15 * time.Second)
-	c.commit(newPut("key", "3"))
+	c.commit(newPut("key", "1"))
+}
+
+func TestFullLeaderHandsOverOnlyToFollowerWithRoom(t *testing.T) {
+	const smallBytes = 2 << 20
+	for fullCount, expectedLeaders := range map[int][]kv.NodeID{1: {2, 3}, 2: {3}, 3: {1}} {
+		c := newCluster(t, 1)
+		for _, n := range c.primary.nodes[:fullCount] {
+			c.restartWithMemory(n, smallBytes)
+		}
+		c.waitUntil("node 1 leads", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(1) })
+		c.isCutFrozen = true
+		c.writeRows(0, smallBytes*3/4/rowBytes)
+		for range 30 {
+			c.advance(100 * time.Millisecond)
+			for _, n := range c.primary.nodes {
+				n.worker.Receive(n.id, &wire.Load{})
+			}
+		}
+		if leader := c.waitForLeader(c.primary).id; !slices.Contains(expectedLeaders, leader) {
+			t.Errorf("node %d leads with %d full nodes, expected one of %v", leader, fullCount, expectedLeaders)
+		}
+	}
 }
 
 func TestSmallDeltaOfLargeBaseIsCheckpointedLessOften(t *testing.T) {

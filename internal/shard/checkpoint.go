@@ -108,17 +108,42 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 	return timestamp, found && !schedule.isRunning && r.catchUp == nil && now-schedule.last >= r.getCheckpointInterval()
 }
 
-// startCheckpoint folds the delta up to timestamp into the base.
+// startCheckpoint folds the delta up to timestamp into the base. If snapshots are pinned
+// on the way, it takes one step to each, which leaves that snapshot wholly on disk.
 func (r *replica) startCheckpoint(timestamp kv.Timestamp) {
-	w, now, schedule := r.worker, r.worker.env.Now(), &r.checkpoints
+	r.checkpoints.isRequested, r.checkpoints.last = false, r.worker.env.Now()
+	r.startCheckpointStep(timestamp)
+}
+
+func (r *replica) startCheckpointStep(goal kv.Timestamp) {
+	timestamp, isPinned := r.findPinnedCheckpoint(goal)
+	if !isPinned {
+		timestamp = goal
+	}
+	schedule, timeline := &r.checkpoints, r.state.Mode().Timeline
 	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
-	schedule.isRunning, schedule.isRequested, schedule.last = true, false, now
+	schedule.isRunning = true
 	r.runJob(checkpoint.Run, func() {
 		schedule.isRunning = false
 		r.store.FinishCheckpoint(checkpoint)
-		schedule.replayIndex = replayIndex
-		w.config.Stats.CheckpointCount.Add(1)
+		schedule.replayIndex = cmp.Or(replayIndex, schedule.replayIndex)
+		r.worker.config.Stats.CheckpointCount.Add(1)
+		// A fork or a refill record has dropped the mark of goal.
+		if timestamp < goal && !r.isClosed && r.isOnTimeline(timeline) {
+			r.startCheckpointStep(goal)
+		}
 	})
+}
+
+// findPinnedCheckpoint returns the lowest timestamp up to limit at which a pinned snapshot can get its checkpoint.
+func (r *replica) findPinnedCheckpoint(limit kv.Timestamp) (kv.Timestamp, bool) {
+	r.syncPins()
+	for _, timestamp := range r.store.ListPendingPins(limit) {
+		if timestamp == r.store.CheckpointTimestamp() || r.state.CanCheckpointAt(timestamp) {
+			return timestamp, true
+		}
+	}
+	return 0, false
 }
 
 // getReleasableIndex returns how much of the log the replica can do without. One

@@ -43,7 +43,7 @@ func (w *Worker) startNextDigest() {
 		pending := w.digests[0]
 		request := pending.request
 		var page storage.PageDigest
-		failure := pending.replica.startPinJob(kv.Timestamp(request.Timestamp), func(snapshot *storage.Snapshot) (err error) {
+		failure := pending.replica.startPinJob(request.Timestamp, pending.replica.state.Mode().Timeline, func(snapshot *storage.Snapshot) (err error) {
 			page, err = snapshot.DigestPage(request.StartKey, request.PreviousDigest, digestPageBytes)
 			return err
 		}, func() {

@@ -87,14 +87,17 @@ func (w *Worker) updateInitialHold() {
 // followPlacement creates the replicas that the placement puts on this node. An
 // existing base is reused: it holds only committed data.
 func (w *Worker) followPlacement() {
-	for index, placement := range w.site.Shards {
+	for index := range w.site.Shards {
 		shard := kv.ShardID(index)
-		isPlaced := w.isResponsibleFor(shard) && slices.Contains(placement.Nodes, uint32(w.config.Node))
-		if isPlaced && w.byShard[shard] == nil && !w.changing[shard] {
+		if w.isResponsibleFor(shard) && w.isPlacedHere(shard) && w.byShard[shard] == nil && !w.changing[shard] {
 			w.changing[shard] = true
 			w.host.CreateReplica(shard, func() { w.openInBackground(shard) })
 		}
 	}
+}
+
+func (w *Worker) isPlacedHere(shard kv.ShardID) bool {
+	return int(shard) < len(w.site.Shards) && slices.Contains(w.site.Shards[shard].Nodes, uint32(w.config.Node))
 }
 
 // openInBackground opens a shard that is marked as changing.
@@ -118,9 +121,16 @@ func (w *Worker) finishChange(shard kv.ShardID) {
 	w.followPlacement()
 }
 
-// close stops the replica. When its jobs and log writes have finished, it runs
-// lastJob and closes the store in the background, and then calls done.
+// close stops the replica, runs lastJob and closes the store in the background, and then calls done.
 func (r *replica) close(lastJob func() error, done func()) {
+	r.stop(func() {
+		r.closeExports()
+		r.runJob(func() error { return errors.Join(lastJob(), r.store.Close()) }, done)
+	})
+}
+
+// stop takes the replica out of its worker, and calls done when its jobs and log writes have finished.
+func (r *replica) stop(done func()) {
 	w := r.worker
 	r.startScans()
 	w.host.CloseReplica(r.raft)
@@ -130,8 +140,7 @@ func (r *replica) close(lastJob func() error, done func()) {
 	w.host.WaitForWrites(func() {
 		r.afterClosing = func() {
 			w.closing = slices.DeleteFunc(w.closing, func(other *replica) bool { return other == r })
-			r.closeSnapshots()
-			r.runJob(func() error { return errors.Join(lastJob(), r.store.Close()) }, done)
+			done()
 		}
 		r.maybeFinishClosing()
 	})
@@ -144,8 +153,8 @@ func (r *replica) maybeFinishClosing() {
 	}
 }
 
-func (r *replica) closeSnapshots() {
-	r.closePins(0)
+func (r *replica) closeExports() {
+	r.refillPin.release()
 	r.diffSource.Close()
 }
 
@@ -153,6 +162,10 @@ func (r *replica) closeSnapshots() {
 func (w *Worker) deleteRemovedReplicas() {
 	for _, r := range w.replicas {
 		if !r.raft.IsRemoved() || r.catchUp != nil {
+			continue
+		}
+		if len(r.snapshots) > 0 && !w.isPlacedHere(r.shard) {
+			r.retire()
 			continue
 		}
 		w.env.Logger().Info("deleting a replica that has moved to another node", "shard", r.shard)

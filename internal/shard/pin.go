@@ -2,127 +2,181 @@ package shard
 
 import (
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// maxPinCount bounds the disk space that pinned snapshots retain.
-const maxPinCount = 32
-
-// pin is one holder's pinned snapshot of a replica.
-type pin struct {
-	id       uint64
-	snapshot *storage.Snapshot
-	expiry   time.Duration
-	// jobCount delays closing the snapshot.
-	jobCount  int
-	isDropped bool
+// heldSnapshot is a replica's state for one of its worker's pins.
+type heldSnapshot struct {
+	pin      *pin
+	snapshot *storage.PinnedSnapshot
 }
 
-func (r *replica) receivePin(from kv.NodeID, request *wire.Pin) {
-	at := kv.Timestamp(request.Timestamp)
-	if !r.isOnTimeline(request.Timeline) {
-		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
-		return
+// maintainPins removes the pins that have ended, and frees their snapshots.
+func (w *Worker) maintainPins() {
+	w.pins.removeExpired(w.env.Now())
+	w.pins.removeFunc(func(p *pin) bool { return p.isRolledBack(w.site.Timelines) })
+	w.savePins()
+	for _, r := range w.replicas {
+		r.expireRefillPin()
+		r.syncPins()
+		r.collectUnpinned()
 	}
-	r.waitUntilApplied(at, func() {
-		r.worker.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Failure: r.updatePin(request)})
+	w.tickRetiredReplicas()
+}
+
+// releasePinsForSpace gives up this worker's copies of all snapshots, because their files keep writes refused.
+func (w *Worker) releasePinsForSpace() {
+	if count := len(w.pins.pins); count > 0 {
+		w.env.Logger().Warn("releasing pinned snapshots because disk space is low", "count", count)
+		w.pins.removeFunc(func(*pin) bool { return true })
+	}
+}
+
+// syncPins makes the replica hold a snapshot for each pin that it can serve, and for no other.
+func (r *replica) syncPins() {
+	for _, p := range r.worker.pins.pins {
+		if slices.ContainsFunc(r.snapshots, func(held heldSnapshot) bool { return held.pin == p }) {
+			continue
+		}
+		if snapshot := r.pinSnapshot(p); snapshot != nil {
+			r.snapshots = append(r.snapshots, heldSnapshot{p, snapshot})
+		}
+	}
+	r.snapshots = slices.DeleteFunc(r.snapshots, func(held heldSnapshot) bool {
+		if held.pin.isRemoved {
+			held.snapshot.Close()
+		}
+		return held.pin.isRemoved
 	})
 }
 
-func (r *replica) updatePin(request *wire.Pin) wire.Failure {
-	at, expiry := kv.Timestamp(request.Timestamp), r.worker.env.Now()+time.Duration(request.TtlMs)*time.Millisecond
-	if i := slices.IndexFunc(r.pins, func(p *pin) bool { return p.id == request.PinId && p.snapshot.Timestamp() == at }); i >= 0 {
-		r.pins[i].expiry = expiry
-		r.expirePins()
-		return wire.Failure_FAILURE_NONE
+// pinSnapshot returns nil if the replica has not reached the state of p, or no longer has it.
+func (r *replica) pinSnapshot(p *pin) *storage.PinnedSnapshot {
+	if snapshot := r.store.FindPin(p.name); snapshot != nil {
+		return snapshot
 	}
-	if request.TtlMs == 0 {
-		return wire.Failure_FAILURE_NONE
+	if snapshot := r.findHeldSnapshot(p.Timestamp, p.Timeline); snapshot != nil {
+		return snapshot.Share()
 	}
-	if len(r.pins) >= maxPinCount || r.findPin(at) == nil && !r.worker.budgets.canPin() {
-		return wire.Failure_FAILURE_OVERLOADED
+	at := kv.Timestamp(p.Timestamp)
+	if r.isClosed || r.state.IsStale() || at > r.state.Applied() || !p.isValidOn(r.state.Mode().Timeline, r.worker.site.Timelines) {
+		return nil
 	}
-	snapshot, ok := r.store.Pin(at)
-	if !ok {
-		return wire.Failure_FAILURE_EXPIRED
-	}
-	r.pins = append(r.pins, &pin{id: request.PinId, snapshot: snapshot, expiry: expiry})
-	return wire.Failure_FAILURE_NONE
+	return r.store.Pin(at, p.name)
 }
 
-// findPin returns any pin at timestamp, or nil.
-func (r *replica) findPin(timestamp kv.Timestamp) *pin {
-	if index := slices.IndexFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == timestamp }); index >= 0 {
-		return r.pins[index]
+func (r *replica) findHeldSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {
+	for _, held := range r.snapshots {
+		if held.pin.Timestamp == timestamp && held.pin.isValidOn(timeline, r.worker.site.Timelines) {
+			return held.snapshot
+		}
 	}
 	return nil
 }
 
-// measurePinnedBytes returns the memory that only the pins keep alive.
-func (r *replica) measurePinnedBytes() int {
-	snapshots := make([]*storage.Snapshot, len(r.pins))
-	for index, p := range r.pins {
-		snapshots[index] = p.snapshot
+// findPinnedSnapshot returns the state of timeline at timestamp, or nil unless that is pinned here.
+func (r *replica) findPinnedSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {
+	r.syncPins()
+	return r.findHeldSnapshot(timestamp, timeline)
+}
+
+// collectUnpinned frees the disk space of the snapshots that nothing holds.
+func (r *replica) collectUnpinned() {
+	if r.checkpoints.isRunning {
+		return
 	}
-	return r.store.MeasureRetainedBytes(snapshots)
+	if job := r.store.CollectUnpinned(); job != nil {
+		r.checkpoints.isRunning = true
+		r.runJob(job, func() { r.checkpoints.isRunning = false })
+	}
 }
 
-func (r *replica) expirePins() {
-	r.dropPins(func(p *pin) bool { return p.expiry <= r.worker.env.Now() })
+// awaitPinnedState calls resume once the replica holds the state of timeline at timestamp, or has applied it.
+func (r *replica) awaitPinnedState(from kv.NodeID, request wire.Message, timestamp, timeline uint64, resume func()) {
+	switch {
+	case r.findPinnedSnapshot(timestamp, timeline) != nil:
+		resume()
+	case !r.isOnTimeline(timeline):
+		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+	default:
+		r.waitUntilApplied(kv.Timestamp(timestamp), resume)
+	}
 }
 
-// closePins drops the pins at or above timestamp.
-func (r *replica) closePins(timestamp kv.Timestamp) {
-	r.dropPins(func(p *pin) bool { return p.snapshot.Timestamp() >= timestamp })
-}
-
-func (r *replica) dropPins(shouldDrop func(*pin) bool) {
-	r.pins = slices.DeleteFunc(r.pins, func(p *pin) bool {
-		p.isDropped = shouldDrop(p)
-		p.maybeClose()
-		return p.isDropped
+// receivePin updates the worker's table at once, so that a replica that lags keeps the state when it gets there.
+func (r *replica) receivePin(from kv.NodeID, request *wire.Pin) {
+	w := r.worker
+	failure := r.updatePinTable(request)
+	w.savePins()
+	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Failure: failure}
+	if failure != wire.Failure_FAILURE_NONE || request.TtlMs == 0 {
+		w.env.Send(from, result)
+		return
+	}
+	r.awaitPinnedState(from, request, request.Timestamp, request.Timeline, func() {
+		if r.findPinnedSnapshot(request.Timestamp, request.Timeline) == nil {
+			result.Failure = wire.Failure_FAILURE_EXPIRED
+		}
+		w.env.Send(from, result)
 	})
 }
 
-func (p *pin) maybeClose() {
-	if p.isDropped && p.jobCount == 0 {
-		p.snapshot.Close()
+func (r *replica) updatePinTable(request *wire.Pin) wire.Failure {
+	w := r.worker
+	switch {
+	case request.TtlMs == 0 || w.pins.find(request.PinId, request.Timestamp) != nil:
+		w.pins.renew(request.PinId, request.Timestamp, request.TtlMs, w.env.Now())
+		return wire.Failure_FAILURE_NONE
+	case request.IsRenewal:
+		return wire.Failure_FAILURE_EXPIRED
+	case !r.isOnTimeline(request.Timeline):
+		return wire.Failure_FAILURE_WRONG_MODE
+	case kv.Timestamp(request.Timestamp) < r.store.CheckpointTimestamp() && r.findPinnedSnapshot(request.Timestamp, request.Timeline) == nil:
+		return wire.Failure_FAILURE_EXPIRED
 	}
+	record := &wire.PinRecord{
+		Id: request.PinId, Timestamp: request.Timestamp, Timeline: request.Timeline, TtlMs: request.TtlMs, CreationWallTime: w.env.WallTime().UnixNano(),
+		// The request's strings refer to the frame that it arrived in.
+		Holder: &wire.PinHolder{
+			Name: strings.Clone(request.Holder.GetName()), Label: strings.Clone(request.Holder.GetLabel()), IsAdministrator: request.Holder.GetIsAdministrator(),
+		},
+	}
+	if !w.pins.add(record, w.env.Now()) {
+		return wire.Failure_FAILURE_OVERLOADED
+	}
+	return wire.Failure_FAILURE_NONE
 }
 
-// startPinJob runs job on a snapshot that is pinned at timestamp, and then done. It
+// startPinJob runs job on the pinned state of timeline at timestamp, and then done. It
 // returns why it cannot, or FAILURE_NONE.
-func (r *replica) startPinJob(timestamp kv.Timestamp, job func(*storage.Snapshot) error, done func()) wire.Failure {
-	i := slices.IndexFunc(r.pins, func(p *pin) bool { return p.snapshot.Timestamp() == timestamp })
+func (r *replica) startPinJob(timestamp, timeline uint64, job func(*storage.Snapshot) error, done func()) wire.Failure {
+	if r.isClosed && !slices.Contains(r.worker.retired, r) {
+		return wire.Failure_FAILURE_NOT_LEADER
+	}
+	pinned := r.findPinnedSnapshot(timestamp, timeline)
 	switch {
-	case i < 0 || r.isClosed:
+	case pinned == nil:
 		return wire.Failure_FAILURE_EXPIRED
 	case r.jobCount >= maxJobCount:
 		return wire.Failure_FAILURE_OVERLOADED
 	}
-	p := r.pins[i]
-	p.jobCount++
-	r.runJob(func() error { return job(p.snapshot) }, func() {
-		p.jobCount--
-		p.maybeClose()
-		done()
-	})
+	snapshot := pinned.OpenSnapshot()
+	r.runJob(func() error {
+		defer snapshot.Close()
+		return job(snapshot)
+	}, done)
 	return wire.Failure_FAILURE_NONE
 }
 
 func (r *replica) readPinned(from kv.NodeID, request *wire.Read) {
-	if !r.isOnTimeline(request.Timeline) {
-		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
-		return
-	}
 	rd := r.newRead(from, request, nil)
-	r.waitUntilApplied(rd.at, func() {
+	r.awaitPinnedState(from, request, request.Timestamp, request.Timeline, func() {
 		rd.markSlow()
-		if failure := r.startPinJob(rd.at, rd.readSnapshot, rd.finish); failure != wire.Failure_FAILURE_NONE {
+		if failure := r.startPinJob(request.Timestamp, request.Timeline, rd.readSnapshot, rd.finish); failure != wire.Failure_FAILURE_NONE {
 			rd.fail(failure)
 		}
 	})

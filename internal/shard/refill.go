@@ -2,7 +2,6 @@ package shard
 
 import (
 	"errors"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
@@ -31,13 +30,6 @@ const (
 	refillFetching refillPhase = iota
 	refillStaged
 	refillProposed
-)
-
-const (
-	// refillPinID holds a primary's snapshot for the standby. The IDs of clients' pins are random.
-	refillPinID = 1
-	// refillPinTTL outlasts a short failure of the link.
-	refillPinTTL = 5 * time.Minute
 )
 
 var errRefillAbandoned = errors.New("the replica no longer leads the standby shard, or needs no refill")
@@ -137,19 +129,6 @@ func (r *replica) installRefill(c *catchUp) {
 	r.worker.env.Post(func() { r.installDiff(metadata) })
 }
 
-// updateRefillPin keeps the rows as of the standby's round while checkpoints pass its timestamp.
-func (r *replica) updateRefillPin(ack *wire.StreamAck) {
-	at := kv.Timestamp(ack.RefillTimestamp)
-	if len(r.pins) == 0 && at == 0 || !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(ack.Timeline) {
-		return
-	}
-	r.dropPins(func(p *pin) bool { return p.id == refillPinID && p.snapshot.Timestamp() != at })
-	if at != 0 && at <= r.state.Applied() {
-		// After a failure, offerRefill falls back to the checkpoint.
-		r.updatePin(&wire.Pin{PinId: refillPinID, Timestamp: uint64(at), TtlMs: uint64(refillPinTTL.Milliseconds())})
-	}
-}
-
 // offerRefill serves the rows at the requested timestamp or, if those are gone,
 // at the checkpoint, where the retained commits start.
 func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
@@ -159,14 +138,13 @@ func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(request.Timeline) || r.state.Applied() < at {
 		return rowdiff.Offer{}, false
 	}
-	if p := r.findPin(requested); p != nil {
-		return r.newRefillOffer(p.snapshot.Clone(), requested), true
+	if r.refillPin.isAt(requested) {
+		return r.newRefillOffer(r.refillPin.snapshot.Share(), requested), true
 	}
-	snapshot, ok := r.store.Pin(at)
-	return r.newRefillOffer(snapshot, at), ok
+	return r.newRefillOffer(r.store.Pin(at, ""), at), true
 }
 
-func (r *replica) newRefillOffer(snapshot *storage.Snapshot, at kv.Timestamp) rowdiff.Offer {
+func (r *replica) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
 	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}, WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: r.state.GetEarliestWallTime(at), WallTime: r.state.GetWallTime(at), StartWallTime: r.worker.env.WallTime().UnixNano(),
 	}}

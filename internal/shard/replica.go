@@ -22,11 +22,14 @@ type replica struct {
 	state  *shardstate.State
 	// leader is nil unless the replica leads.
 	leader *leader
+	// isSuccessor marks the follower that would win the election if the leader failed.
+	isSuccessor bool
 
 	loads       loadQueue
 	scans       []pendingScan
 	checkpoints checkpointSchedule
-	pins        []*pin
+	snapshots   []heldSnapshot
+	refillPin   refillPin
 	history     timestampHistory
 	// awaitingApplied holds the requests for timestamps above state.Applied().
 	awaitingApplied []appliedWaiter
@@ -41,6 +44,8 @@ type replica struct {
 	jobCount int
 	isDirty  bool
 	isClosed bool
+	// hasRetiredLog is set while a retired replica deletes its log.
+	hasRetiredLog bool
 	// afterClosing runs once a closed replica has no job left.
 	afterClosing func()
 }
@@ -75,7 +80,9 @@ func (r *replica) changeMode(previous, mode *wire.Mode) {
 		// Each replica's own checkpoint decides whether its base is past the fork.
 		r.raft.RecheckFollowers()
 	}
-	r.closePins(kv.Timestamp(mode.ForkTimestamp) + 1)
+	r.refillPin.release()
+	// A snapshot on the new timeline can move to disk only if a mark precedes it.
+	r.state.AddMark(r.raft.AppliedPosition())
 	r.awaitingApplied = nil
 	// A leader's timestamps and streams belong to one timeline.
 	r.SetLeading(r.leader != nil)

@@ -8,6 +8,10 @@ type Stats struct {
 	ElectionCount, ShedCount, CheckpointCount, CatchUpBytes atomic.Uint64
 	// Gauges.
 	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes, RowCacheBytes atomic.Int64
+	// SuccessorCount counts the followers that would lead next. SuccessorCacheBytes is their part of RowCacheBytes.
+	SuccessorCount, SuccessorCacheBytes atomic.Int64
+	// IndexedCount counts the replicas whose delta has an index.
+	IndexedCount atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
 	UrgentWorkerCount atomic.Int64
 }
@@ -22,16 +26,29 @@ type publishedStats struct {
 	electionCount, shedCount                                                         uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
 	outcomeBytes, rowCacheBytes, urgentCount                                         int
+	successorCount, successorCacheBytes, indexedCount                                int
 }
 
 func (w *Worker) publishStats() {
-	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), deltaBytes: w.budgets.usedDeltaBytes}
+	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas)}
 	current.shedCount = w.host.ShedCount()
-	current.retainedBytes, current.outcomeBytes = w.budgets.retainedBytes, w.budgets.outcomeBytes
+	for _, r := range w.retired {
+		current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
+	}
 	if w.budgets.isCheckpointUrgent() {
 		current.urgentCount = 1
 	}
 	for _, r := range w.replicas {
+		current.deltaBytes += r.store.MeasureDeltaMemory()
+		current.retainedBytes += r.state.LostBytes() + r.store.MeasurePinnedBytes()
+		current.outcomeBytes += r.state.OutcomeBytes()
+		if r.store.IsIndexed() {
+			current.indexedCount++
+		}
+		if r.isSuccessor {
+			current.successorCount++
+			current.successorCacheBytes += r.store.RowCacheBytes()
+		}
 		current.backlogBytes += r.state.BacklogBytes()
 		current.rowCacheBytes += r.store.RowCacheBytes()
 		if r.leader != nil {
@@ -50,6 +67,9 @@ func (w *Worker) publishStats() {
 	stats.RetainedBytes.Add(int64(current.retainedBytes - previous.retainedBytes))
 	stats.OutcomeBytes.Add(int64(current.outcomeBytes - previous.outcomeBytes))
 	stats.RowCacheBytes.Add(int64(current.rowCacheBytes - previous.rowCacheBytes))
+	stats.SuccessorCount.Add(int64(current.successorCount - previous.successorCount))
+	stats.SuccessorCacheBytes.Add(int64(current.successorCacheBytes - previous.successorCacheBytes))
+	stats.IndexedCount.Add(int64(current.indexedCount - previous.indexedCount))
 	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
 	w.published = current
 }

@@ -3,11 +3,14 @@ package shard
 import (
 	"slices"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
-// A new leader needs an index of its delta, and starts with an empty row cache. A node that
-// returns is offered all its leaderships at once, so a worker takes them one at a time, and
-// builds each index in the background first. See journal/returning-node.md.
+// A new leader needs an index of its delta and its counters in the row cache. The follower that
+// would succeed a primary's leader keeps both. A node that returns is offered all its leaderships
+// at once, so a worker takes them one at a time. See journal/returning-node.md.
 
 const (
 	// maxUnpreparedDeltaBytes is the delta that a new leader indexes in about a millisecond.
@@ -15,6 +18,8 @@ const (
 	maxUnpreparedDeltaBytes = 512 << 10
 	// takeoverInterval lets a new leader cache its hottest rows before the next one begins.
 	takeoverInterval = 300 * time.Millisecond
+	// warmedCounterCount bounds the counters that a successor loads per maintenanceInterval.
+	warmedCounterCount = 16
 )
 
 type takeoverState struct {
@@ -35,13 +40,8 @@ func (w *Worker) paceTakeovers() {
 			state.replica = w.replicas[index]
 		}
 	}
-	if r := state.replica; r != nil && !state.isIndexing && !r.store.IsIndexed() {
-		build := r.store.BeginIndexBuild()
-		state.isIndexing = true
-		r.runInfallibleJob(build.Run, func() {
-			state.isIndexing = false
-			r.store.FinishIndexBuild(build)
-		})
+	if state.replica != nil {
+		state.replica.maybeBuildIndex()
 	}
 	for _, r := range w.replicas {
 		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != state.replica || !r.store.IsIndexed()))
@@ -52,4 +52,52 @@ func (r *replica) needsPreparation() bool { return r.store.DeltaBytes() > maxUnp
 
 func (r *replica) isAwaitingTakeover() bool {
 	return !r.isClosed && r.raft.IsOfferedLeadership() && r.needsPreparation()
+}
+
+// maybeBuildIndex indexes the delta in the background, unless another replica of the worker does.
+func (r *replica) maybeBuildIndex() {
+	state := &r.worker.takeover
+	if state.isIndexing || r.store.IsIndexed() {
+		return
+	}
+	build := r.store.BeginIndexBuild()
+	state.isIndexing = true
+	r.runInfallibleJob(build.Run, func() {
+		state.isIndexing = false
+		r.store.FinishIndexBuild(build)
+	})
+}
+
+// prepareSuccessors keeps the replicas that would lead next ready for it.
+func (w *Worker) prepareSuccessors() {
+	for _, r := range w.replicas {
+		// During an election, the previous answer stands.
+		if leader := r.raft.Leader(); leader != 0 {
+			r.isSuccessor = r.leader == nil && r.state.Mode().Role.IsPrimary() && (leader == w.config.Node || r.findSuccessor(leader) == w.config.Node)
+		}
+		if !r.isSuccessor || r.catchUp != nil || r.state.IsStale() {
+			continue
+		}
+		if r.needsPreparation() {
+			r.maybeBuildIndex()
+			r.store.KeepIndex()
+		}
+		if keys := r.store.TakeColdCounters(warmedCounterCount); len(keys) > 0 && !r.loads.isFull() {
+			r.load(keys, func(*storage.Load) {})
+		}
+	}
+}
+
+// findSuccessor returns the node that campaigns first if leader fails, or zero.
+func (r *replica) findSuccessor(leader kv.NodeID) kv.NodeID {
+	w := r.worker
+	if int(r.shard) >= len(w.site.Shards) {
+		return 0
+	}
+	for _, placed := range w.site.Shards[r.shard].Nodes {
+		if node := kv.NodeID(placed); node != leader && !w.host.IsDead(node) {
+			return node
+		}
+	}
+	return 0
 }

@@ -8,15 +8,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 func TestReturningNodeIndexesAndTakesOneLeadershipAtATime(t *testing.T) {
 	const shardCount, rowCount, minInterval = 3, 1000, 300 * time.Millisecond
 	c := newClusterWithShards(t, 1, shardCount)
-	// Without checkpoints, the deltas of two followers differ only by their indexes.
 	c.isCutFrozen = true
-	returning, follower := c.getNode(1), c.getNode(3)
+	returning := c.getNode(1)
 	c.crash(returning)
 	c.advance(time.Second)
 	for index := range shardCount * rowCount {
@@ -26,14 +26,12 @@ func TestReturningNodeIndexesAndTakesOneLeadershipAtATime(t *testing.T) {
 	}
 
 	var transferTimes []time.Duration
-	var previousIndexBytes int64
 	c.drops = func(_ *testNode, message wire.Message) bool {
 		if raft, isRaft := message.(*wire.Raft); isRaft && raftpb.MessageType(raft.Type) == raftpb.MsgTimeoutNow {
-			indexBytes := returning.stats.DeltaBytes.Load() - follower.stats.DeltaBytes.Load()
-			if indexBytes <= previousIndexBytes {
-				t.Errorf("shard %d was handed over with %d bytes of indexes, expected more than %d", raft.Shard, indexBytes, previousIndexBytes)
+			transferTimes = append(transferTimes, c.now)
+			if count := int(returning.stats.IndexedCount.Load()); count < len(transferTimes) {
+				t.Errorf("shard %d was handed over with %d indexed replicas, expected at least %d", raft.Shard, count, len(transferTimes))
 			}
-			transferTimes, previousIndexBytes = append(transferTimes, c.now), indexBytes
 		}
 		return false
 	}
@@ -44,4 +42,28 @@ func TestReturningNodeIndexesAndTakesOneLeadershipAtATime(t *testing.T) {
 			t.Fatalf("the handovers were at %v, expected them at least %v apart", transferTimes, minInterval)
 		}
 	}
+}
+
+func TestSuccessorKeepsIndexAndCountersOfLeader(t *testing.T) {
+	const counterCount = 200
+	c := newCluster(t, 1)
+	for range 30 {
+		for index := range counterCount {
+			c.commit(newAdd(fmt.Sprint("counter/", index), kv.UnboundedOperand(1)), newPut("row", strings.Repeat("x", rowBytes)))
+		}
+		c.advance(time.Second)
+	}
+	successor, other := c.getNode(2).stats, c.getNode(3).stats
+	if successor.IndexedCount.Load() != 1 || successor.RowCacheBytes.Load() < counterCount*40 {
+		t.Errorf("the successor has %d indexes and %d cached bytes, expected an index and all counters", successor.IndexedCount.Load(), successor.RowCacheBytes.Load())
+	}
+	if other.IndexedCount.Load() != 0 || other.RowCacheBytes.Load() != 0 {
+		t.Errorf("the other follower has %d indexes and %d cached bytes, expected none", other.IndexedCount.Load(), other.RowCacheBytes.Load())
+	}
+	c.crash(c.getNode(1))
+	if leader := c.waitForLeader(c.primary); leader.id != 2 || leader.stats.RowCacheBytes.Load() < counterCount*40 {
+		t.Errorf("node %d leads with %d cached bytes, expected the successor with its counters", leader.id, leader.stats.RowCacheBytes.Load())
+	}
+	c.requireValue("counter/7", "30")
+	c.requireEqualReplicas(counterCount+1, 2, 3, 4)
 }

@@ -40,8 +40,10 @@ type Config struct {
 	WorkerCount int
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
 	MemoryBytes int64
+	// RowCacheBytes, unless it is zero, bounds the row caches of all workers together.
+	RowCacheBytes int64
 	// GetMemoryLimit, which may be nil, returns what the rest of the process leaves
-	// to all its workers. Below their budgets, it shrinks them.
+	// to all its workers. Below their budgets, it shrinks their row caches and backlogs.
 	GetMemoryLimit func() int64
 	Stats          *Stats
 }
@@ -60,6 +62,11 @@ type Worker struct {
 	// closing has those of their replicas that still wait for background jobs.
 	changing map[kv.ShardID]bool
 	closing  []*replica
+	// retired has the replicas that have moved away, and remain for their pinned snapshots.
+	retired []*replica
+	pins    pinTable
+	// obsoletePinKeys are the metadata keys of workers that this node no longer has.
+	obsoletePinKeys []string
 	// unusableLogs is empty once the site's state is known.
 	unusableLogs []unusableLog
 	// dirty lists the replicas that have work for Flush.
@@ -80,6 +87,7 @@ type Worker struct {
 	published publishedStats
 	budgets   budgets
 	takeover  takeoverState
+	fullness  fullnessTimer
 	diffPacer rowdiff.Pacer
 	digests   []pendingDigest
 	slowReads slowReads
@@ -116,7 +124,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		slowReads: slowReads{}, sizeHints: sizeHints{},
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
-	w.budgets = newBudgets(config.MemoryBytes)
+	w.budgets = newBudgets(config)
 	w.updateInitialHold()
 	w.host.SetCacheBytes(w.budgets.totalBytes / logCacheDivisor)
 	for _, group := range groups {
@@ -126,7 +134,9 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		w.host.Flush()
 		// The memory of the replay would otherwise count as the rest of the process.
 		w.measureUsage()
-		w.publishStats()
+	}
+	if err := w.restorePins(); err != nil {
+		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
 }
@@ -138,8 +148,8 @@ func (w *Worker) isResponsibleFor(shard kv.ShardID) bool {
 // Close closes the stores. The loop and all jobs must have stopped.
 func (w *Worker) Close() error {
 	var errs []error
-	for _, r := range slices.Concat(w.replicas, w.closing) {
-		r.closeSnapshots()
+	for _, r := range slices.Concat(w.replicas, w.closing, w.listStoppedRetired()) {
+		r.closeExports()
 		errs = append(errs, r.store.Close())
 	}
 	return errors.Join(errs...)
@@ -162,6 +172,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.host.SetIdle(message.Idle)
 	case *wire.Load:
 		w.receiveLoad(message)
+	case *wire.PinRenewal:
+		w.pins.renew(message.PinId, message.Timestamp, message.TtlMs, w.env.Now())
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
 	case *wire.Raft:
@@ -172,7 +184,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		if w.host.Receive(from, message) {
 			return
 		}
-		if r := w.byShard[wire.GetShard(message)]; r == nil || !r.receive(from, message) {
+		if r := w.byShard[wire.GetShard(message)]; r == nil && !w.receiveWithoutReplica(from, message) || r != nil && !r.receive(from, message) {
 			w.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
 		}
 	}
@@ -261,11 +273,12 @@ func (w *Worker) Tick() {
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
 	w.reportCapacity()
+	w.prepareSuccessors()
 	w.divideRowCache()
+	w.maintainPins()
 	w.paceTakeovers()
 	w.slowReads.removeExpired(w.env.Now())
 	for _, r := range w.replicas {
-		r.expirePins()
 		r.tickCatchUp()
 		if r.leader != nil {
 			r.leader.sweepInDoubt()
@@ -275,7 +288,6 @@ func (w *Worker) runMaintenance() {
 	w.scheduleCheckpoints()
 	w.deleteRemovedReplicas()
 	w.reformLostGroups()
-	w.publishStats()
 }
 
 // Flush implements actor.Actor.

@@ -42,6 +42,7 @@ type mark struct {
 
 // persistedMeta describes the metadata in the base.
 type persistedMeta struct {
+	timeline      uint64
 	outcomeChunks []outcomeChunk
 	lost          []*wire.LostBatch
 }
@@ -73,7 +74,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 			return nil, nil, fmt.Errorf("checkpoint metadata %q: %w", meta.Key, err)
 		}
 	}
-	s.persisted.lost = s.lost
+	s.persisted.timeline, s.persisted.lost = s.mode.Timeline, s.lost
 	return s, position, nil
 }
 
@@ -199,8 +200,22 @@ func (s *State) AdvanceCheckpointLimit(limit kv.Timestamp, now time.Duration) (n
 	return newest, found
 }
 
-// BeginCheckpoint starts a checkpoint at a timestamp that AdvanceCheckpointLimit
-// has just returned. Once it is durable, the log up to replayIndex is not needed.
+// CanCheckpointAt reports whether a checkpoint may end at timestamp, which is at most the one
+// that AdvanceCheckpointLimit has just returned. It gets the newest mark at or below timestamp.
+// No fork may follow that mark, or the replay would take the base's rows for the old timeline's.
+func (s *State) CanCheckpointAt(timestamp kv.Timestamp) bool {
+	timeline := s.persisted.timeline
+	for _, m := range s.marks {
+		if m.timestamp >= timestamp {
+			return m.timestamp == timestamp || m.state.Mode.Timeline == timeline
+		}
+		timeline = m.state.Mode.Timeline
+	}
+	return false
+}
+
+// BeginCheckpoint starts a checkpoint at a timestamp that AdvanceCheckpointLimit has just returned
+// or CanCheckpointAt has accepted. Once it is durable, the log up to replayIndex is not needed.
 func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Checkpoint, replayIndex uint64) {
 	var newest *mark
 	var journals [][]byte
@@ -208,6 +223,10 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 		newest, journals = s.marks[0], append(journals, s.marks[0].outcomes)
 		s.marks = slices.Delete(s.marks, 0, 1)
 	}
+	if newest == nil {
+		return s.store.BeginCheckpoint(timestamp, nil), 0
+	}
+	s.persisted.timeline = newest.state.Mode.Timeline
 	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
 	metadata = s.persisted.updateOutcomes(metadata, newest, slices.Concat(journals...))
 	metadata = s.persisted.updateLost(metadata, newest.lost)

@@ -32,6 +32,13 @@ type Base interface {
 	// NewBatch starts a write. With recordKeys, the keys of the batch become a
 	// changed-key list; without, committing it discards all earlier lists.
 	NewBatch(recordKeys bool) (Batch, error)
+	// Pin keeps the rows and the timestamp of view across restarts, until Unpin. It does
+	// nothing while the base has a format that cannot record pins.
+	Pin(name string, view View) error
+	// Unpin forgets name, if it is known. Open views stay readable.
+	Unpin(name string) error
+	// OpenPins returns a new View for each pinned name.
+	OpenPins() (map[string]View, error)
 	// Close releases the base. Its open views and batches then return ErrClosed.
 	Close() error
 }

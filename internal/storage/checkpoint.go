@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -9,6 +10,9 @@ import (
 // changeBatchCount is the number of changes whose cache misses overlap. It also
 // bounds how long a checkpoint holds the row cache's mutex.
 const changeBatchCount = 32
+
+// maxColdCounterCount bounds the keys that a checkpoint collects for TakeColdCounters.
+const maxColdCounterCount = 2048
 
 // A delta is small if it has fewer bytes than both bounds. maxSmallDeltaBytes is well below a
 // busy shard's delta, so that waiting for it does not raise the worst case of memory or replay time.
@@ -30,8 +34,12 @@ type Checkpoint struct {
 	filter keyFilter
 	delta  frozenDelta
 	meta   []Meta
+	// pins are the snapshots at the checkpoint's timestamp that must survive restarts.
+	pins []*PinnedSnapshot
+
 	// view is the base after the write.
-	view View
+	view         View
+	coldCounters [][]byte
 }
 
 // BeginCheckpoint raises the checkpoint timestamp to at, which may equal the
@@ -43,12 +51,27 @@ func (s *Store) BeginCheckpoint(at kv.Timestamp, meta []Meta) *Checkpoint {
 		panic(fmt.Sprintf("storage: checkpoint at %v is below the checkpoint timestamp %v", at, s.checkpointTimestamp))
 	}
 	s.checkpointTimestamp = at
-	return &Checkpoint{base: s.base, cache: s.cache, filter: s.filter.beginCheckpoint(s.options.getFilterBytes()), delta: s.freezeDelta(at), meta: meta}
+	c := &Checkpoint{base: s.base, cache: s.cache, filter: s.filter.beginCheckpoint(s.options.getFilterBytes()), delta: s.freezeDelta(at), meta: meta}
+	for _, pinned := range s.pins {
+		if pinned.needsBasePin(at) {
+			c.pins = append(c.pins, pinned)
+		}
+	}
+	if s.options.RowCacheBytes > 0 {
+		c.coldCounters = make([][]byte, 0, min(s.delta.countCommitsUpTo(at), maxColdCounterCount))
+	}
+	return c
 }
 
 // Run writes the coalesced changes and the metadata, atomically and durably. It blocks.
 func (c *Checkpoint) Run() error {
-	if err := c.write(); err != nil {
+	err := c.write()
+	for _, pinned := range c.pins {
+		if err == nil {
+			err = c.base.Pin(pinned.name, c.view)
+		}
+	}
+	if err != nil {
 		return fmt.Errorf("checkpoint at %v: %w", c.delta.upTo, err)
 	}
 	return nil
@@ -70,13 +93,16 @@ func (c *Checkpoint) write() error {
 	updatesCache := !c.cache.isEmpty()
 	cursor := c.delta.newCursor(kv.Range{})
 	for changes := cursor.nextBatch(make([]Change, changeBatchCount)); len(changes) > 0; changes = cursor.nextBatch(changes) {
+		if updatesCache {
+			c.cache.update(changes)
+		}
 		for _, change := range changes {
 			if err := batch.Append(change); err != nil {
 				return err
 			}
-		}
-		if updatesCache {
-			c.cache.update(changes)
+			if change.Kind == kv.Add && len(c.coldCounters) < cap(c.coldCounters) {
+				c.coldCounters = append(c.coldCounters, bytes.Clone(change.Key))
+			}
 		}
 		c.filter.update(changes)
 	}
@@ -98,6 +124,11 @@ func (s *Store) FinishCheckpoint(c *Checkpoint) {
 	s.view.release()
 	s.view = newSharedView(c.view)
 	s.delta.trim(s.view.timestamp)
+	for _, pinned := range c.pins {
+		pinned.isDurable = true
+	}
+	s.rebasePins()
+	s.coldCounters = c.coldCounters
 	s.filter = c.filter
 	if !s.versionsUsed {
 		s.versions, s.filter.bloom = nil, nil

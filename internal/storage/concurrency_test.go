@@ -60,7 +60,7 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 		for round := range checkpointCount {
 			at := now
 			if round == 2 {
-				pinned, _ = store.Pin(at)
+				pinned, _ = store.NewSnapshot(at)
 			}
 			scan, _ := store.NewScan(kv.Range{}, at, 0, 0)
 			checkpoint := store.BeginCheckpoint(at-min(at, kv.Timestamp(round%2*100)), nil)

@@ -44,6 +44,8 @@ type segment struct {
 	keyOrder     *keyOrder
 }
 
+func (s segment) measureBytes() int { return cap(s.data) + int(s.keyOrder.byteCount.Load()) }
+
 // commitReference places a commit in the commit order.
 type commitReference struct {
 	timestamp kv.Timestamp

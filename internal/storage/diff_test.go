@@ -89,7 +89,7 @@ func TestDiffMatchesSource(t *testing.T) {
 			commits := drawHistory(t, drawHistory(t, nil, "oldCount"), "newCount")
 			at := kv.Timestamp(len(commits))
 			source := drawReplica(t, newEngine, commits, drawTimestamp(t, 0, at))
-			snapshot, _ := source.Pin(at)
+			snapshot, _ := source.NewSnapshot(at)
 			var expectedMeta []storage.Meta
 			if rapid.Bool().Draw(t, "freezes") {
 				snapshot, expectedMeta = source.Freeze(), readMeta(t, source)

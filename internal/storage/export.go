@@ -20,15 +20,17 @@ const (
 )
 
 // Export is the source of a row diff. It answers the requests of one Import.
-// It is not safe for concurrent use, and lasts as long as its Snapshot.
+// It is not safe for concurrent use, and lasts as long as the snapshot that made it.
 type Export struct {
+	openSnapshot func() *Snapshot
+	// snapshot is open during a request.
 	snapshot *Snapshot
 	// changed continues where the last request ended.
 	changed *changedKeys
 }
 
 // NewExport returns a source for the state of snapshot.
-func (snapshot *Snapshot) NewExport() *Export { return &Export{snapshot: snapshot} }
+func (snapshot *Snapshot) NewExport() *Export { return &Export{openSnapshot: snapshot.clone} }
 
 // Serve answers a request from Import.NextRequest. It blocks. A repeated request
 // gets the same response.
@@ -39,6 +41,13 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 	}
 	if err := checkDiffFormat(request.FormatVersion); err != nil {
 		return nil, err
+	}
+	previous := export.snapshot
+	export.snapshot = export.openSnapshot()
+	defer export.snapshot.Close()
+	if previous != nil && previous.view != export.snapshot.view {
+		// The cursor would retain the commits that a checkpoint has moved to the base.
+		export.changed = nil
 	}
 	response := &responseBuilder{remainingBytes: int(min(max(request.ByteLimit, 1), maxResponseBytes))}
 	response.FormatVersion, response.Timestamp = diffFormatVersion, uint64(export.snapshot.Timestamp())

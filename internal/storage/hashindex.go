@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 	"math/bits"
 	"runtime"
+	"unsafe"
 )
 
 // hashSeed is random so that clients cannot choose colliding keys. No result
@@ -45,6 +46,8 @@ func (index *hashIndex) allocate(entryCount int) {
 	exponent := bits.Len(uint(max(2*entryCount, minSlotCount) - 1))
 	index.slots, index.shift, index.usedCount = make([]hashSlot, 1<<exponent), 64-exponent, 0
 }
+
+func (index *hashIndex) measureBytes() int { return len(index.slots) * int(unsafe.Sizeof(hashSlot{})) }
 
 // probe returns the slot of key and true, or a free slot for it and false.
 func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {

@@ -264,7 +264,8 @@ func (i *Import) Abort() {
 // Jobs and snapshots that were created earlier still see the earlier state.
 func (s *Store) FinishImport(installed *Import) {
 	s.view.release()
-	*s = *newStore(s.base, installed.installed, s.options)
+	s.detachPins(0)
+	*s = *newStore(s.base, installed.installed, s.options, s.pins)
 }
 
 // newChange converts a received row.

@@ -14,6 +14,9 @@ type IndexBuild struct {
 // IsIndexed reports whether a point read would find the version index built.
 func (s *Store) IsIndexed() bool { return s.versions != nil }
 
+// KeepIndex keeps the version index through the next checkpoint, as a point read does.
+func (s *Store) KeepIndex() { s.versionsUsed = true }
+
 // BeginIndexBuild returns a job. The caller must call Run once, and then FinishIndexBuild.
 func (s *Store) BeginIndexBuild() *IndexBuild {
 	s.indexBuild = &IndexBuild{delta: s.delta, view: s.view}

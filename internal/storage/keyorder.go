@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
+	"unsafe"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -81,6 +83,8 @@ type keyOrder struct {
 	mutex sync.Mutex
 	// runs are adjacent, and each is more than twice as large as the next.
 	runs []*sortedRun
+	// byteCount is the memory of runs.
+	byteCount atomic.Int64
 }
 
 // getRuns returns runs that cover at least data, a prefix of the segment. Under
@@ -99,6 +103,11 @@ func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 		start, runs = runs[len(runs)-1].start, runs[:len(runs)-1]
 	}
 	order.runs = append(slices.Clip(runs), sortCommits(data, start))
+	byteCount := 0
+	for _, run := range order.runs {
+		byteCount += cap(run.keys) + cap(run.entries)*int(unsafe.Sizeof(runEntry{})) + cap(run.bounds)*int(unsafe.Sizeof(keyBound{}))
+	}
+	order.byteCount.Store(int64(byteCount))
 	// A job sorts many segments in a row, and must not keep an event loop waiting for a processor.
 	runtime.Gosched()
 	return order.runs

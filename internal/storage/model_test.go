@@ -3,9 +3,9 @@ package storage_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"strings"
 	"testing"
 
@@ -19,7 +19,7 @@ import (
 var modelKeys = []string{"", "a", "a\x00", "b", "c", "long-shared-key-prefix/1", "long-shared-key-prefix/2", "\xff\xff"}
 
 var (
-	cacheBytesGenerator = rapid.SampledFrom([]int{0, 1 << 10, 1 << 20})
+	cacheBytesGenerator = rapid.SampledFrom([]int{0, 1 << 10, 2 << 10, 1 << 20})
 	keyGenerator        = rapid.SampledFrom(modelKeys)
 	rangeGenerator      = rapid.Custom(func(t *rapid.T) kv.Range {
 		return kv.Range{Start: []byte(keyGenerator.Draw(t, "start")), End: []byte(keyGenerator.Draw(t, "end"))}
@@ -88,7 +88,7 @@ func drawMutation(t *rapid.T, key string) kv.Mutation {
 	case "add":
 		return newAdd(key, number)
 	case "integer":
-		return newPut(key, strconv.FormatInt(number, 10))
+		return newPut(key, fmt.Sprintf(rapid.SampledFrom([]string{"%d", "%d", "%+d", "%04d"}).Draw(t, "format"), number))
 	case "text":
 		return newPut(key, strings.Repeat("x", rapid.SampledFrom([]int{0, 3, 3000}).Draw(t, "length")))
 	default:
@@ -163,7 +163,7 @@ func (model *storeModel) checkRead(t *rapid.T) {
 	if checkpoint := model.store.CheckpointTimestamp(); checkpoint > 0 {
 		_, _, result := model.store.Get(nil, checkpoint-1, nil)
 		requireEqual(t, "Get below the checkpoint", result, storage.Expired)
-		_, isPinned := model.store.Pin(checkpoint - 1)
+		_, isPinned := model.store.NewSnapshot(checkpoint - 1)
 		requireEqual(t, "Pin below the checkpoint", isPinned, false)
 	}
 }
@@ -270,11 +270,15 @@ func (model *storeModel) beginScan(t *rapid.T) {
 
 func (model *storeModel) beginPin(t *rapid.T) {
 	at := drawTimestamp(t, model.store.CheckpointTimestamp(), model.closed)
-	snapshot, _ := model.store.Pin(at)
+	pinned := model.store.Pin(at, "")
+	snapshot := pinned.OpenSnapshot()
+	defer snapshot.Close()
 	expectedRows := model.history.getRows(at)
 	pageBytes := rapid.IntRange(1, 100).Draw(t, "pageBytes")
 	expectedDigest, _ := digestPages(t, snapshot, pageBytes)
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
+		defer pinned.Close()
+		snapshot := pinned.OpenSnapshot()
 		defer snapshot.Close()
 		for _, key := range modelKeys {
 			row, exists, err := snapshot.Get([]byte(key))
@@ -284,7 +288,7 @@ func (model *storeModel) beginPin(t *rapid.T) {
 			requireEqual(t, "Snapshot.Get row", row, expected)
 		}
 		// A newer pin divides the same rows differently between base and delta.
-		if newer, ok := model.store.Pin(at); ok {
+		if newer, ok := model.store.NewSnapshot(at); ok {
 			defer newer.Close()
 			snapshot = newer
 		}

@@ -61,7 +61,7 @@ func (i *Import) adoptPartialCopy() error {
 		return err
 	}
 	i.own.Close()
-	i.own = &Snapshot{view: newSharedView(view)}
+	i.own = newViewSnapshot(view)
 	return nil
 }
 

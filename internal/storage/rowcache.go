@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
+	"strconv"
 	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -10,111 +12,140 @@ import (
 
 const (
 	// minCacheSegmentCount bounds the share of the cache that one eviction drops.
-	minCacheSegmentCount = 16
+	minCacheSegmentCount = 32
 	maxCacheSegmentBytes = 256 << 10
-	// cacheIndexBytesPerRow is the charge for a row's share of the hash index.
-	cacheIndexBytesPerRow = 40
-	// cacheRowOverheadBytes bounds the version and the two length prefixes.
-	cacheRowOverheadBytes = 8 + 2*binary.MaxVarintLen32
+	// maxCachedRowDivisor relates the largest cached row to the capacity.
+	maxCachedRowDivisor = 16
 )
 
-type cacheSegment struct {
-	data        []byte
-	chargeBytes int
-}
+// cacheClass selects one of the logs of a rowCache.
+type cacheClass int
 
-// rowCache holds base rows, and the absence of rows, in an append-only log whose
-// oldest segment is evicted first. A hit in the older half is appended again,
-// which approximates LRU without any per-row pointers.
+const (
+	// counterClass has the rows that hold an integer. They are small, and every Add reads one.
+	counterClass cacheClass = iota
+	// probationClass has the other rows after a load.
+	probationClass
+	// protectedClass has the rows that were read again late in their probation.
+	protectedClass
+	cacheClassCount
+)
+
+// cacheSharePercent is the part of the capacity that no other class can take from a class.
+var cacheSharePercent = [cacheClassCount]int{counterClass: 50, probationClass: 20, protectedClass: 30}
+
+// rowCache holds base rows, and the absence of rows. Rows that are read once only
+// displace each other. See journal/row-cache.md.
 //
 // Every entry is the row as of the base timestamp or as of the running
 // checkpoint. Checkpoint.Run updates entries off the event loop, hence the mutex.
 type rowCache struct {
-	mutex              sync.Mutex
-	capacityBytes      int
-	chargeBytes        int
-	segments           []cacheSegment
-	firstSegmentNumber int
-	index              *hashIndex
+	mutex         sync.Mutex
+	capacityBytes int
+	// A key is in at most one of the logs. A counter's payload is its 8 bytes.
+	logs [cacheClassCount]*rowLog
 }
 
 func newRowCache(capacityBytes int) *rowCache {
-	cache := &rowCache{
-		capacityBytes: capacityBytes,
-		// Locations in segment zero would collide with the reserved references.
-		firstSegmentNumber: 1,
-	}
-	cache.index = newHashIndex(0, func(reference uint64, key []byte) bool {
-		storedKey, _, _ := kv.CutField(cache.bytesAt(location(reference)))
-		return bytes.Equal(storedKey, key)
-	})
-	return cache
-}
-
-func (cache *rowCache) getSegmentBytes() int {
-	return min(cache.capacityBytes/minCacheSegmentCount, maxCacheSegmentBytes)
+	return &rowCache{capacityBytes: capacityBytes, logs: [cacheClassCount]*rowLog{newRowLog(), newRowLog(), newRowLog()}}
 }
 
 func (cache *rowCache) setCapacity(capacityBytes int) {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	cache.capacityBytes = capacityBytes
-	if cache.evict(); len(cache.segments) == 0 {
-		cache.index.allocate(0)
-	}
+	cache.evict()
 }
 
 // getSpareBytes returns how much may be added before the cache is half full.
 func (cache *rowCache) getSpareBytes() int {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	return cache.capacityBytes/2 - cache.chargeBytes
+	return cache.capacityBytes/2 - cache.sumCharges()
 }
 
 func (cache *rowCache) getChargeBytes() int {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	return cache.chargeBytes
+	return cache.sumCharges()
 }
 
-func (cache *rowCache) isEmpty() bool {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	return len(cache.segments) == 0
+func (cache *rowCache) isEmpty() bool { return cache.getChargeBytes() == 0 }
+
+func (cache *rowCache) sumCharges() (byteCount int) {
+	for _, log := range cache.logs {
+		byteCount += log.chargeBytes
+	}
+	return byteCount
 }
 
+// cacheHit is an entry that rowCache.find has found.
+type cacheHit struct {
+	class    cacheClass
+	entry    rowEntry
+	ageBytes int
+}
+
+// decode returns the row. Version zero marks an absent one.
+func (hit cacheHit) decode() rowState {
+	version, payload := hit.entry.getVersion(), hit.entry.getPayload()
+	if hit.class == counterClass {
+		return rowState{exists: true, isSum: true, sum: int64(binary.LittleEndian.Uint64(payload)), version: version}
+	}
+	return rowState{exists: version != 0, value: payload, version: version}
+}
+
+func (cache *rowCache) find(hash uint64, key []byte) (cacheHit, bool) {
+	for class, log := range cache.logs {
+		if entry, ageBytes, found := log.find(hash, key); found {
+			return cacheHit{cacheClass(class), entry, ageBytes}, true
+		}
+	}
+	return cacheHit{}, false
+}
+
+// get appends an entry again once it is halfway to its eviction, which approximates LRU.
 func (cache *rowCache) get(key []byte) (rowState, bool) {
+	hash := hashKey(key)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	reference, ok := cache.index.get(key)
-	if !ok {
+	hit, found := cache.find(hash, key)
+	if !found {
 		return rowState{}, false
 	}
-	state := cache.decode(location(reference))
-	age := cache.firstSegmentNumber + len(cache.segments) - location(reference).segmentNumber()
-	if age*cache.getSegmentBytes() > cache.capacityBytes/2 {
-		cache.append(key, state)
+	state, log := hit.decode(), cache.logs[hit.class]
+	limitBytes := max(cache.capacityBytes/100*cacheSharePercent[hit.class], cache.capacityBytes-cache.sumCharges()+log.chargeBytes)
+	if hit.ageBytes > limitBytes/2 {
+		log.remove(key)
+		cache.insert(key, state, protectedClass)
 	}
 	return state, true
 }
 
 // add caches the rows of keys. It keeps the entries that exist, which are current.
 func (cache *rowCache) add(keys [][]byte, states []rowState) {
-	hashes := make([]uint64, 0, 2*readAheadRowCount)
+	hashes := make([]uint64, 0, changeBatchCount)
 	for _, key := range keys {
 		hashes = append(hashes, hashKey(key))
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.index.prefetch(hashes)
+	cache.prefetch(hashes)
 	for index, key := range keys {
-		if _, exists := cache.index.get(key); !exists {
-			cache.append(key, states[index])
+		if _, found := cache.find(hashes[index], key); !found {
+			cache.insert(key, states[index], probationClass)
 		}
 	}
 }
 
-// update applies some changes of a checkpoint.
+func (cache *rowCache) prefetch(hashes []uint64) {
+	for _, log := range cache.logs {
+		log.index.prefetch(hashes)
+	}
+}
+
+// update applies some changes of a checkpoint. It turns each Add to a cached counter into
+// a Put of the total, so that a later read of the base need not search for the older operands.
 func (cache *rowCache) update(changes []Change) {
 	hashes := make([]uint64, 0, changeBatchCount)
 	for _, change := range changes {
@@ -122,85 +153,74 @@ func (cache *rowCache) update(changes []Change) {
 	}
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	cache.index.prefetch(hashes)
-	for _, change := range changes {
-		cache.updateRow(change)
+	cache.prefetch(hashes)
+	for index := range changes {
+		if hit, found := cache.find(hashes[index], changes[index].Key); found {
+			cache.updateRow(hit, &changes[index])
+		}
 	}
 }
 
-// updateRow applies change to the entry of its key, if there is one and it does
-// not include the change yet.
-func (cache *rowCache) updateRow(change Change) {
-	reference, ok := cache.index.get(change.Key)
-	if !ok {
-		return
-	}
-	state := cache.decode(location(reference))
+// updateRow applies change to the entry of its key, unless that includes the change already.
+func (cache *rowCache) updateRow(hit cacheHit, change *Change) {
+	state := hit.decode()
 	switch {
-	case !state.exists:
+	case state.version >= change.Version:
+	case hit.class == counterClass && change.Kind == kv.Add:
+		// No reply refers to a counter's payload.
+		total := state.sum + change.Amount
+		hit.entry.setVersion(change.Version)
+		binary.LittleEndian.PutUint64(hit.entry.getPayload(), uint64(total))
+		*change = Change{Kind: kv.Put, Key: change.Key, Value: kv.FormatInteger(total), Version: change.Version}
+	default:
+		cache.logs[hit.class].remove(change.Key)
 		// An insert-if-absent does not predict a read of the new row.
-		cache.index.swap(change.Key, removedReference)
-	case state.version < change.Version:
-		row, exists := change.ApplyTo(state.value)
-		cache.append(change.Key, rowState{exists: exists, value: row.Value, version: row.Version})
+		if state.exists {
+			row, exists := change.ApplyTo(state.value)
+			cache.insert(change.Key, rowState{exists: exists, value: row.Value, version: row.Version}, max(hit.class, probationClass))
+		}
 	}
 }
 
-func (cache *rowCache) bytesAt(l location) []byte {
-	return cache.segments[l.segmentNumber()-cache.firstSegmentNumber].data[l.offset():]
-}
-
-// decode reverses append. Version zero marks an absent row.
-func (cache *rowCache) decode(l location) rowState {
-	_, rest, _ := kv.CutField(cache.bytesAt(l))
-	version := kv.Timestamp(binary.LittleEndian.Uint64(rest))
-	value, _, _ := kv.CutField(rest[8:])
-	return rowState{exists: version != 0, value: value, version: version}
-}
-
-func (cache *rowCache) append(key []byte, state rowState) {
+// insert adds a key that is in no log. It goes to class unless it is a counter.
+func (cache *rowCache) insert(key []byte, state rowState, class cacheClass) {
 	if !state.exists {
 		state = rowState{}
 	}
-	value := state.getValue()
-	byteCount := cacheRowOverheadBytes + len(key) + len(value)
-	if byteCount > cache.capacityBytes/minCacheSegmentCount {
-		cache.index.swap(key, removedReference)
-		return
+	payload := state.value
+	if total, isCounter := state.getCounter(); isCounter {
+		class, payload = counterClass, binary.LittleEndian.AppendUint64(make([]byte, 0, 8), uint64(total))
 	}
-	tail := cache.reserve(byteCount)
-	start := newLocation(cache.firstSegmentNumber+len(cache.segments)-1, len(tail.data))
-	data := binary.LittleEndian.AppendUint64(kv.AppendField(tail.data, key), uint64(state.version))
-	tail.data = kv.AppendField(data, value)
-	tail.chargeBytes += cacheIndexBytesPerRow
-	cache.chargeBytes += cacheIndexBytesPerRow
-	cache.index.swap(key, uint64(start))
-	cache.evict()
+	if cacheRowOverheadBytes+len(key)+len(payload) <= cache.capacityBytes/maxCachedRowDivisor {
+		cache.logs[class].append(key, state.version, payload, min(cache.capacityBytes/minCacheSegmentCount, maxCacheSegmentBytes))
+		cache.evict()
+	}
 }
 
-// reserve returns the last segment, with room for byteCount more bytes.
-func (cache *rowCache) reserve(byteCount int) *cacheSegment {
-	previousCapacity := 0
-	if len(cache.segments) > 0 {
-		tail := &cache.segments[len(cache.segments)-1]
-		if previousCapacity = cap(tail.data); previousCapacity-len(tail.data) >= byteCount {
-			return tail
-		}
-	}
-	capacity := max(byteCount, min(max(2*previousCapacity, minSegmentBytes), cache.getSegmentBytes()))
-	cache.segments = append(cache.segments, cacheSegment{data: make([]byte, 0, capacity), chargeBytes: capacity})
-	cache.chargeBytes += capacity
-	return &cache.segments[len(cache.segments)-1]
-}
-
-// evict leaves segments to the garbage collector, because replies may still
-// refer to their values.
+// evict takes from the class that is furthest above its share.
 func (cache *rowCache) evict() {
-	for cache.chargeBytes > cache.capacityBytes {
-		cache.chargeBytes -= cache.segments[0].chargeBytes
-		cache.segments[0] = cacheSegment{}
-		cache.segments = cache.segments[1:]
-		cache.firstSegmentNumber++
-		cache.index.floor = uint64(newLocation(cache.firstSegmentNumber, 0))
+	for cache.sumCharges() > cache.capacityBytes {
+		victim := counterClass
+		for class, log := range cache.logs {
+			if log.chargeBytes*cacheSharePercent[victim] > cache.logs[victim].chargeBytes*cacheSharePercent[class] {
+				victim = cacheClass(class)
+			}
+		}
+		cache.logs[victim].evictSegment()
 	}
+}
+
+// getCounter returns the integer of a row whose value is exactly as an Add would format it.
+func (state *rowState) getCounter() (int64, bool) {
+	const maxIntegerBytes = len("-9223372036854775808")
+	if state.isSum {
+		return state.sum, true
+	}
+	// A failed parse allocates its error.
+	isOtherCharacter := func(character byte) bool { return (character < '0' || character > '9') && character != '-' }
+	if len(state.value) == 0 || len(state.value) > maxIntegerBytes || slices.ContainsFunc(state.value, isOtherCharacter) {
+		return 0, false
+	}
+	integer, ok := kv.ParseInteger(state.value)
+	return integer, ok && bytes.Equal(strconv.AppendInt(make([]byte, 0, maxIntegerBytes), integer, 10), state.value)
 }

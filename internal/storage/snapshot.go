@@ -16,7 +16,8 @@ const (
 
 // Snapshot is the immutable state of a replica at one timestamp. It is safe for
 // concurrent use, its reads block, and checkpoints do not affect it. It retains
-// the delta as of its creation and the base rows that are overwritten later.
+// the delta as of its creation and the base rows that are overwritten later, so a
+// reader that lasts longer than one job uses a PinnedSnapshot.
 type Snapshot struct {
 	view      *sharedView
 	delta     frozenDelta
@@ -24,9 +25,9 @@ type Snapshot struct {
 	closeOnce sync.Once
 }
 
-// Pin returns a Snapshot at a timestamp, or false if that is below the checkpoint
+// NewSnapshot returns a Snapshot at a timestamp, or false if that is below the checkpoint
 // timestamp. No commit at or below at may arrive later.
-func (s *Store) Pin(at kv.Timestamp) (*Snapshot, bool) {
+func (s *Store) NewSnapshot(at kv.Timestamp) (*Snapshot, bool) {
 	if at < s.checkpointTimestamp {
 		return nil, false
 	}
@@ -38,29 +39,14 @@ func (s *Store) Freeze() *Snapshot {
 	return &Snapshot{view: s.view.acquire(), delta: s.freezeDelta(s.view.timestamp), hasMeta: true}
 }
 
-// Clone returns a Snapshot of the same state that is closed separately. snapshot must be open.
-func (snapshot *Snapshot) Clone() *Snapshot {
-	return &Snapshot{view: snapshot.view.acquire(), delta: snapshot.delta, hasMeta: snapshot.hasMeta}
+// newViewSnapshot returns a Snapshot of only view, which it owns.
+func newViewSnapshot(view View) *Snapshot {
+	return &Snapshot{view: newSharedView(view), delta: frozenDelta{after: view.Timestamp(), upTo: view.Timestamp()}}
 }
 
-// MeasureRetainedBytes returns the size of the commits that snapshots hold and the delta has dropped.
-func (s *Store) MeasureRetainedBytes(snapshots []*Snapshot) (byteCount int) {
-	if len(snapshots) == 0 {
-		return 0
-	}
-	// Every segment has its own keyOrder, which identifies its copies.
-	isCounted := map[*keyOrder]bool{}
-	for _, live := range s.delta.segments {
-		isCounted[live.keyOrder] = true
-	}
-	for _, snapshot := range snapshots {
-		for _, held := range snapshot.delta.segments {
-			if !isCounted[held.keyOrder] {
-				isCounted[held.keyOrder], byteCount = true, byteCount+cap(held.data)
-			}
-		}
-	}
-	return byteCount
+// clone returns a Snapshot of the same state that is closed separately. snapshot must be open.
+func (snapshot *Snapshot) clone() *Snapshot {
+	return &Snapshot{view: snapshot.view.acquire(), delta: snapshot.delta, hasMeta: snapshot.hasMeta}
 }
 
 // ReadMeta returns the metadata, ascending by Key. A snapshot from Pin has none.
@@ -189,7 +175,7 @@ type Scan struct {
 // is below the checkpoint timestamp. No commit at or below at that touches r may
 // arrive later. The caller must call Run once.
 func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit, byteLimit int) (*Scan, bool) {
-	snapshot, ok := s.Pin(at)
+	snapshot, ok := s.NewSnapshot(at)
 	if !ok {
 		return nil, false
 	}

@@ -19,6 +19,7 @@ import (
 	"iter"
 	"slices"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -48,7 +49,10 @@ type Store struct {
 	// indexBuild is the running build whose segments are still the delta's, or nil.
 	indexBuild *IndexBuild
 	cache      *rowCache
-	filter     keyFilter
+	pins       []*PinnedSnapshot
+	// coldCounters are keys that the last checkpoint added to and the row cache lacks.
+	coldCounters [][]byte
+	filter       keyFilter
 }
 
 // Open returns a Store over base and all metadata, ascending by Key. It blocks.
@@ -66,13 +70,19 @@ func Open(base Base, options Options) (*Store, []Meta, error) {
 	if slices.ContainsFunc(meta, isPartialCopyMarker) {
 		view, meta = emptyView{view}, slices.DeleteFunc(meta, isPartialCopyMarker)
 	}
-	return newStore(base, view, options), meta, nil
+	pins, err := openDurablePins(base)
+	if err != nil {
+		view.Close()
+		return nil, nil, fmt.Errorf("open pinned views: %w", err)
+	}
+	return newStore(base, view, options, pins), meta, nil
 }
 
-func newStore(base Base, view View, options Options) *Store {
+func newStore(base Base, view View, options Options, pins []*PinnedSnapshot) *Store {
 	return &Store{
 		base:                base,
 		options:             options,
+		pins:                pins,
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
 		cache:               newRowCache(options.getRowBytes()),
@@ -83,6 +93,9 @@ func newStore(base Base, view View, options Options) *Store {
 // return ErrClosed from then on.
 func (s *Store) Close() error {
 	s.view.release()
+	for _, pinned := range s.pins {
+		pinned.current.Close()
+	}
 	return s.base.Close()
 }
 
@@ -101,15 +114,30 @@ func (s *Store) RowCacheBytes() int { return s.cache.getChargeBytes() }
 // CheckpointTimestamp returns the timestamp below which reads are expired.
 func (s *Store) CheckpointTimestamp() kv.Timestamp { return s.checkpointTimestamp }
 
-// DeltaBytes returns the size of the commits held in memory and of their indexes,
-// except the sorted runs that jobs build.
-func (s *Store) DeltaBytes() int {
-	const bytesPerCommitReference, bytesPerIndexedVersion = 16, 80
-	byteCount := s.delta.byteCount + len(s.delta.commits)*bytesPerCommitReference
+// DeltaBytes returns the size of the commits that are not yet in the base.
+func (s *Store) DeltaBytes() int { return s.delta.byteCount }
+
+// MeasureDeltaMemory returns the memory of those commits, of their index and of their sorted runs.
+func (s *Store) MeasureDeltaMemory() int {
+	byteCount := cap(s.delta.commits) * int(unsafe.Sizeof(commitReference{}))
+	for _, held := range s.delta.segments {
+		byteCount += held.measureBytes()
+	}
 	if s.versions != nil {
-		byteCount += s.versions.versions.length * bytesPerIndexedVersion
+		byteCount += s.versions.versions.length*int(unsafe.Sizeof(version{})) + s.versions.newest.measureBytes()
 	}
 	return byteCount
+}
+
+// TakeColdCounters returns up to count counters that recent commits have changed and the row
+// cache has room for. A replica that loads them starts to lead with its counters cached.
+func (s *Store) TakeColdCounters(count int) [][]byte {
+	if s.RowCacheBytes() >= s.options.RowCacheBytes/4*3 {
+		s.coldCounters = nil
+	}
+	keys := s.coldCounters[:min(count, len(s.coldCounters))]
+	s.coldCounters = s.coldCounters[len(keys):]
+	return keys
 }
 
 // Apply copies commit into the delta, unless it is at or below the checkpoint
@@ -135,6 +163,7 @@ func (s *Store) Commits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
 // Rollback removes and returns the commits above to, in commit order. to must be
 // at or above the checkpoint timestamp.
 func (s *Store) Rollback(to kv.Timestamp) []kv.Commit {
+	s.detachPins(to + 1)
 	removed := slices.Collect(s.Commits(to, kv.MaxTimestamp))
 	if len(removed) == 0 {
 		return nil

@@ -692,7 +692,10 @@ type Pin struct {
 	// Zero releases the snapshot.
 	TtlMs uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// Identifies the holder. The snapshot lasts until its last holder is gone.
-	PinId         uint64 `protobuf:"fixed64,6,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
+	PinId uint64 `protobuf:"fixed64,6,opt,name=pin_id,json=pinId,proto3" json:"pin_id,omitempty"`
+	// The pin must exist. One that has expired or been released is not created again.
+	IsRenewal     bool       `protobuf:"varint,7,opt,name=is_renewal,json=isRenewal,proto3" json:"is_renewal,omitempty"`
+	Holder        *PinHolder `protobuf:"bytes,8,opt,name=holder,proto3" json:"holder,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -767,6 +770,20 @@ func (x *Pin) GetPinId() uint64 {
 		return x.PinId
 	}
 	return 0
+}
+
+func (x *Pin) GetIsRenewal() bool {
+	if x != nil {
+		return x.IsRenewal
+	}
+	return false
+}
+
+func (x *Pin) GetHolder() *PinHolder {
+	if x != nil {
+		return x.Holder
+	}
+	return nil
 }
 
 // Digest asks one replica for the digest of the next page of a pinned snapshot.
@@ -1688,7 +1705,7 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\"\xca\x03\n" +
+	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x17internal/wire/pin.proto\"\xca\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1744,7 +1761,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\fR\x03key\"\xa2\x01\n" +
+	"\x03key\x18\x03 \x01(\fR\x03key\"\xf3\x01\n" +
 	"\x03Pin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1752,7 +1769,10 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\ttimestamp\x18\x03 \x01(\x04R\ttimestamp\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12\x15\n" +
 	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x15\n" +
-	"\x06pin_id\x18\x06 \x01(\x06R\x05pinId\"\xa1\x01\n" +
+	"\x06pin_id\x18\x06 \x01(\x06R\x05pinId\x12\x1d\n" +
+	"\n" +
+	"is_renewal\x18\a \x01(\bR\tisRenewal\x120\n" +
+	"\x06holder\x18\b \x01(\v2\x18.plimsoll.wire.PinHolderR\x06holder\"\xa1\x01\n" +
 	"\x06Digest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1895,7 +1915,8 @@ var file_internal_wire_txn_proto_goTypes = []any{
 	(*plimsollv1.KeyRange)(nil),  // 18: plimsoll.v1.KeyRange
 	(*plimsollv1.Value)(nil),     // 19: plimsoll.v1.Value
 	(*plimsollv1.Row)(nil),       // 20: plimsoll.v1.Row
-	(*plimsollv1.Condition)(nil), // 21: plimsoll.v1.Condition
+	(*PinHolder)(nil),            // 21: plimsoll.wire.PinHolder
+	(*plimsollv1.Condition)(nil), // 22: plimsoll.v1.Condition
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
 	18, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
@@ -1903,18 +1924,19 @@ var file_internal_wire_txn_proto_depIdxs = []int32{
 	19, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
 	20, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
 	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
-	0,  // 5: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	18, // 6: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	21, // 7: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
-	1,  // 8: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
-	0,  // 9: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	0,  // 10: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
-	0,  // 11: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	21, // 5: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
+	0,  // 6: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
+	18, // 7: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	22, // 8: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	1,  // 9: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
+	0,  // 10: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
+	0,  // 11: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
+	0,  // 12: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_txn_proto_init() }
@@ -1922,6 +1944,7 @@ func file_internal_wire_txn_proto_init() {
 	if File_internal_wire_txn_proto != nil {
 		return
 	}
+	file_internal_wire_pin_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

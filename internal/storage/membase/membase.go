@@ -44,7 +44,7 @@ func (engine *Engine) OpenBase(shard kv.ShardID) (storage.Base, error) {
 	engine.mutex.Lock()
 	defer engine.mutex.Unlock()
 	if engine.states[shard] == nil {
-		engine.states[shard] = &state{meta: map[string][]byte{}}
+		engine.states[shard] = &state{meta: map[string][]byte{}, pins: map[string]storage.View{}}
 	}
 	return &base{engine: engine, shard: shard}, nil
 }
@@ -87,6 +87,41 @@ func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
 	return &batch{base: b, recordKeys: recordKeys}, nil
 }
 
+func (b *base) Pin(name string, view storage.View) error {
+	pinned := view.(*state)
+	return b.updatePins(func(pins map[string]storage.View) {
+		pins[name] = &state{timestamp: pinned.timestamp, rows: pinned.rows, historyStart: pinned.timestamp}
+	})
+}
+
+func (b *base) Unpin(name string) error {
+	return b.updatePins(func(pins map[string]storage.View) { delete(pins, name) })
+}
+
+func (b *base) updatePins(update func(pins map[string]storage.View)) error {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	previous, err := b.getState()
+	if err != nil {
+		return err
+	}
+	next := *previous
+	next.pins = maps.Clone(previous.pins)
+	update(next.pins)
+	b.engine.states[b.shard] = &next
+	return nil
+}
+
+func (b *base) OpenPins() (map[string]storage.View, error) {
+	b.engine.mutex.Lock()
+	defer b.engine.mutex.Unlock()
+	current, err := b.getState()
+	if err != nil {
+		return nil, err
+	}
+	return maps.Clone(current.pins), nil
+}
+
 func (b *base) Close() error {
 	b.engine.mutex.Lock()
 	defer b.engine.mutex.Unlock()
@@ -117,6 +152,7 @@ type state struct {
 	// keyLists covers every change above historyStart.
 	keyLists     []keyList
 	historyStart kv.Timestamp
+	pins         map[string]storage.View
 }
 
 func (s *state) Timestamp() kv.Timestamp { return s.timestamp }
