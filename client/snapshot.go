@@ -26,13 +26,16 @@ type SnapshotOptions struct {
 	// TTL is how long the nodes keep the snapshot after this process has stopped
 	// renewing it. Zero means one minute.
 	TTL time.Duration
+	// Label says in at most 64 bytes what the snapshot is for. `plimsoll snapshot list` shows it.
+	Label string
 }
 
-// Snapshot is a read point that stays readable until Close. While it is open, the
-// nodes keep the overwritten values on disk. It is safe for concurrent use.
+// Snapshot is a read point that stays readable until Close, also while nodes restart and replicas
+// move. While it is open, the nodes keep its tables on disk. It is safe for concurrent use.
 type Snapshot struct {
 	// reader is never modified, because its read point is fixed.
 	reader       reader
+	label        string
 	stopRenewing context.CancelFunc
 	renewer      sync.WaitGroup
 	closed       atomic.Bool
@@ -45,7 +48,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 	if ttl < minSnapshotTTL {
 		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, minSnapshotTTL)
 	}
-	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}}
+	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label}
 	if failure := snapshot.pin(ctx, ttl); failure != nil {
 		return nil, failure
 	}
@@ -57,7 +60,7 @@ func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Sn
 
 // pin creates or extends the pin, or releases it if ttl is zero.
 func (s *Snapshot) pin(ctx context.Context, ttl time.Duration) *Error {
-	request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{}, TtlMs: uint64(ttl.Milliseconds())}
+	request := &pb.PinSnapshotRequest{ReadPoint: &pb.ReadPoint{}, TtlMs: uint64(ttl.Milliseconds()), Label: s.label}
 	response, failure := s.reader.send(ctx, anyShard, &pb.Request{PinSnapshot: request}, request.ReadPoint)
 	if failure == nil {
 		s.reader.adoptReadPoint(response.PinSnapshot.ReadPoint)

@@ -959,7 +959,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\"\x12\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xf4\a\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -1042,12 +1042,14 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\x8c\x06\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\xc5\a\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
 	"\fReformGroups\x12 .plimsoll.v1.ReformGroupsRequest\x1a!.plimsoll.v1.ReformGroupsResponse\x12Y\n" +
-	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12k\n" +
+	"\x0eCollectDigests\x12\".plimsoll.v1.CollectDigestsRequest\x1a#.plimsoll.v1.CollectDigestsResponse\x12V\n" +
+	"\rListSnapshots\x12!.plimsoll.v1.ListSnapshotsRequest\x1a\".plimsoll.v1.ListSnapshotsResponse\x12_\n" +
+	"\x10ReleaseSnapshots\x12$.plimsoll.v1.ReleaseSnapshotsRequest\x1a%.plimsoll.v1.ReleaseSnapshotsResponse\x12k\n" +
 	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12o\n" +
 	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
 	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponse\x12t\n" +
@@ -1081,14 +1083,18 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(SiteRole)(0),                            // 11: plimsoll.v1.SiteRole
 	(*Procedure)(nil),                        // 12: plimsoll.v1.Procedure
 	(*ProcedureRequest)(nil),                 // 13: plimsoll.v1.ProcedureRequest
-	(*ListLostTransactionsRequest)(nil),      // 14: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 15: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 16: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 17: plimsoll.v1.RestoreLostTransactionsRequest
-	(*ListLostTransactionsResponse)(nil),     // 18: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 19: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 20: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 21: plimsoll.v1.RestoreLostTransactionsResponse
+	(*ListSnapshotsRequest)(nil),             // 14: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 15: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 16: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 17: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 18: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 19: plimsoll.v1.RestoreLostTransactionsRequest
+	(*ListSnapshotsResponse)(nil),            // 20: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 21: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 22: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 23: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 24: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 25: plimsoll.v1.RestoreLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	11, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -1103,20 +1109,24 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	13, // 9: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
 	6,  // 10: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
 	8,  // 11: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	14, // 12: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	15, // 13: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	16, // 14: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	17, // 15: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	1,  // 16: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	12, // 17: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	7,  // 18: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	9,  // 19: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	18, // 20: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	19, // 21: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	20, // 22: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	21, // 23: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	16, // [16:24] is the sub-list for method output_type
-	8,  // [8:16] is the sub-list for method input_type
+	14, // 12: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	15, // 13: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	16, // 14: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	17, // 15: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	18, // 16: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	19, // 17: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	1,  // 18: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	12, // 19: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	7,  // 20: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	9,  // 21: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	20, // 22: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	21, // 23: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	22, // 24: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	23, // 25: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	24, // 26: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	25, // 27: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	18, // [18:28] is the sub-list for method output_type
+	8,  // [8:18] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -1130,6 +1140,7 @@ func file_api_plimsollv1_admin_proto_init() {
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()
+	file_api_plimsollv1_snapshot_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -23,6 +23,8 @@ const (
 	Admin_RunProcedure_FullMethodName              = "/plimsoll.v1.Admin/RunProcedure"
 	Admin_ReformGroups_FullMethodName              = "/plimsoll.v1.Admin/ReformGroups"
 	Admin_CollectDigests_FullMethodName            = "/plimsoll.v1.Admin/CollectDigests"
+	Admin_ListSnapshots_FullMethodName             = "/plimsoll.v1.Admin/ListSnapshots"
+	Admin_ReleaseSnapshots_FullMethodName          = "/plimsoll.v1.Admin/ReleaseSnapshots"
 	Admin_ListLostTransactions_FullMethodName      = "/plimsoll.v1.Admin/ListLostTransactions"
 	Admin_SummarizeLostTransactions_FullMethodName = "/plimsoll.v1.Admin/SummarizeLostTransactions"
 	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
@@ -47,6 +49,10 @@ type AdminClient interface {
 	ReformGroups(ctx context.Context, in *ReformGroupsRequest, opts ...grpc.CallOption) (*ReformGroupsResponse, error)
 	// CollectDigests returns a digest from every replica of this site.
 	CollectDigests(ctx context.Context, in *CollectDigestsRequest, opts ...grpc.CallOption) (*CollectDigestsResponse, error)
+	// ListSnapshots returns the snapshots that are pinned on this node.
+	ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error)
+	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
+	ReleaseSnapshots(ctx context.Context, in *ReleaseSnapshotsRequest, opts ...grpc.CallOption) (*ReleaseSnapshotsResponse, error)
 	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
 	ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error)
 	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
@@ -114,6 +120,26 @@ func (c *adminClient) CollectDigests(ctx context.Context, in *CollectDigestsRequ
 	return out, nil
 }
 
+func (c *adminClient) ListSnapshots(ctx context.Context, in *ListSnapshotsRequest, opts ...grpc.CallOption) (*ListSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListSnapshotsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ReleaseSnapshots(ctx context.Context, in *ReleaseSnapshotsRequest, opts ...grpc.CallOption) (*ReleaseSnapshotsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseSnapshotsResponse)
+	err := c.cc.Invoke(ctx, Admin_ReleaseSnapshots_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) ListLostTransactions(ctx context.Context, in *ListLostTransactionsRequest, opts ...grpc.CallOption) (*ListLostTransactionsResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListLostTransactionsResponse)
@@ -172,6 +198,10 @@ type AdminServer interface {
 	ReformGroups(context.Context, *ReformGroupsRequest) (*ReformGroupsResponse, error)
 	// CollectDigests returns a digest from every replica of this site.
 	CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error)
+	// ListSnapshots returns the snapshots that are pinned on this node.
+	ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error)
+	// ReleaseSnapshots releases snapshots on this node. Call it on every node of their site.
+	ReleaseSnapshots(context.Context, *ReleaseSnapshotsRequest) (*ReleaseSnapshotsResponse, error)
 	// ListLostTransactions reads one page of the primary's reconciliation log, in commit order.
 	ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error)
 	// SummarizeLostTransactions counts the entries of the primary's reconciliation log.
@@ -201,6 +231,12 @@ func (UnimplementedAdminServer) ReformGroups(context.Context, *ReformGroupsReque
 }
 func (UnimplementedAdminServer) CollectDigests(context.Context, *CollectDigestsRequest) (*CollectDigestsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CollectDigests not implemented")
+}
+func (UnimplementedAdminServer) ListSnapshots(context.Context, *ListSnapshotsRequest) (*ListSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSnapshots not implemented")
+}
+func (UnimplementedAdminServer) ReleaseSnapshots(context.Context, *ReleaseSnapshotsRequest) (*ReleaseSnapshotsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReleaseSnapshots not implemented")
 }
 func (UnimplementedAdminServer) ListLostTransactions(context.Context, *ListLostTransactionsRequest) (*ListLostTransactionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListLostTransactions not implemented")
@@ -300,6 +336,42 @@ func _Admin_CollectDigests_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_ListSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListSnapshots(ctx, req.(*ListSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ReleaseSnapshots_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReleaseSnapshotsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ReleaseSnapshots(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ReleaseSnapshots_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ReleaseSnapshots(ctx, req.(*ReleaseSnapshotsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_ListLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ListLostTransactionsRequest)
 	if err := dec(in); err != nil {
@@ -390,6 +462,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CollectDigests",
 			Handler:    _Admin_CollectDigests_Handler,
+		},
+		{
+			MethodName: "ListSnapshots",
+			Handler:    _Admin_ListSnapshots_Handler,
+		},
+		{
+			MethodName: "ReleaseSnapshots",
+			Handler:    _Admin_ReleaseSnapshots_Handler,
 		},
 		{
 			MethodName: "ListLostTransactions",

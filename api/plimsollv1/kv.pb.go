@@ -1450,7 +1450,12 @@ type PinSnapshotRequest struct {
 	// With a timestamp: the pinned snapshot to extend or release.
 	ReadPoint *ReadPoint `protobuf:"bytes,1,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
 	// The time until the snapshot expires. Zero releases it.
-	TtlMs         uint64 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint64 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Says in at most 64 bytes what the snapshot is for. Administrators can see it.
+	Label string `protobuf:"bytes,3,opt,name=label,proto3" json:"label,omitempty"`
+	// The node sets these two from the caller's credentials, and ignores a client's values.
+	Holder        string `protobuf:"bytes,4,opt,name=holder,proto3" json:"holder,omitempty"`
+	HolderIsAdmin bool   `protobuf:"varint,5,opt,name=holder_is_admin,json=holderIsAdmin,proto3" json:"holder_is_admin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1497,6 +1502,27 @@ func (x *PinSnapshotRequest) GetTtlMs() uint64 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *PinSnapshotRequest) GetLabel() string {
+	if x != nil {
+		return x.Label
+	}
+	return ""
+}
+
+func (x *PinSnapshotRequest) GetHolder() string {
+	if x != nil {
+		return x.Holder
+	}
+	return ""
+}
+
+func (x *PinSnapshotRequest) GetHolderIsAdmin() bool {
+	if x != nil {
+		return x.HolderIsAdmin
+	}
+	return false
 }
 
 type PinSnapshotResponse struct {
@@ -2253,11 +2279,14 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
 	"\tcommitted\x18\x01 \x01(\bR\tcommitted\x12)\n" +
-	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"b\n" +
+	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\"\xb8\x01\n" +
 	"\x12PinSnapshotRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\"L\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05label\x18\x03 \x01(\tR\x05label\x12\x16\n" +
+	"\x06holder\x18\x04 \x01(\tR\x06holder\x12&\n" +
+	"\x0fholder_is_admin\x18\x05 \x01(\bR\rholderIsAdmin\"L\n" +
 	"\x13PinSnapshotResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"\x14\n" +

@@ -19,6 +19,7 @@ func Create(ctx context.Context, db *client.Client, directory string, options cl
 		return Summary{}, err
 	}
 	startTime := time.Now()
+	options.Label = "backup"
 	snapshot, err := db.OpenSnapshot(ctx, options)
 	if err != nil {
 		return Summary{}, fmt.Errorf("pin a snapshot: %w", err)

@@ -63,7 +63,7 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		newBackupCommand(a), newDeleteCommand(a), newExportCommand(a), newGetCommand(a), newImportCommand(a),
 		newPutCommand(a), newRestoreCommand(a), newScanCommand(a), newTxnCommand(a))
 	addCommandGroup(root, "Operations",
-		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a),
+		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
 		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a))
 	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a))
 	return root

@@ -75,6 +75,7 @@ type Debug struct {
 // Budgets bounds a node's use of its machine. Zero means derived from the machine.
 type Budgets struct {
 	Memory       ByteSize `toml:"memory"`
+	Cache        ByteSize `toml:"cache"`
 	LogRetention ByteSize `toml:"log_retention"`
 	MinFreeDisk  ByteSize `toml:"min_free_disk"`
 	WorkerCount  int      `toml:"worker_count"`
@@ -174,6 +175,7 @@ func (c *Config) InitialMembersOf(site string) []Node {
 func (c *Config) BudgetsOf(node Node) Budgets {
 	return Budgets{
 		Memory:       cmp.Or(node.Budgets.Memory, c.Budgets.Memory),
+		Cache:        cmp.Or(node.Budgets.Cache, c.Budgets.Cache),
 		LogRetention: cmp.Or(node.Budgets.LogRetention, c.Budgets.LogRetention),
 		MinFreeDisk:  cmp.Or(node.Budgets.MinFreeDisk, c.Budgets.MinFreeDisk),
 		WorkerCount:  cmp.Or(node.Budgets.WorkerCount, c.Budgets.WorkerCount),

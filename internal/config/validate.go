@@ -18,6 +18,7 @@ import (
 // Limits on settings.
 const (
 	MaxReplicaCount = 7
+	MinCache        = 8 * MiB
 	MaxWorkerCount  = 256
 	MinLagLimit     = time.Second
 	MinMemory       = 64 * MiB
@@ -88,6 +89,9 @@ func (v *validator) checkName(field, name string) {
 func (v *validator) checkBudgets(prefix string, budgets Budgets) {
 	if budgets.Memory != 0 && budgets.Memory < MinMemory {
 		v.reject(prefix+"memory", "%v is below the minimum of %v", budgets.Memory, MinMemory)
+	}
+	if budgets.Cache != 0 && budgets.Cache < MinCache {
+		v.reject(prefix+"cache", "%v is below the minimum of %v", budgets.Cache, MinCache)
 	}
 	if budgets.LogRetention != 0 && budgets.LogRetention < MinLogRetention {
 		v.reject(prefix+"log_retention", "%v is below the minimum of %v", budgets.LogRetention, MinLogRetention)

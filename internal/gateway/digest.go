@@ -35,6 +35,7 @@ type digestOperation struct {
 // ended, no further page is requested.
 func (g *Gateway) CollectDigests(ctx context.Context, timestamp kv.Timestamp, done func([]ReplicaDigest)) {
 	digest := &digestOperation{ctx: ctx, pin: pinOperation{pinID: g.env.Random(), ttlMilliseconds: uint64(digestTimeout.Milliseconds())}}
+	digest.pin.holder = &wire.PinHolder{Label: "verify", IsAdministrator: true}
 	var shards []kv.ShardID
 	for shard := range kv.ShardID(g.config.ShardCount) {
 		for _, node := range g.router.listReplicas(shard) {

@@ -13,6 +13,8 @@ type shardRequest struct {
 	// index is the position in call.requests.
 	index int
 	id    uint64
+	// pinHolders are the nodes that redirectToPinHolder has not tried yet.
+	pinHolders []kv.NodeID
 }
 
 // resultHandler is an operation that sends shardRequests.
@@ -74,6 +76,9 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	if request == nil || request.includesFollowers && from != g.router.routes[request.shard].leader {
 		return
 	}
+	if request.call.readPoint.GetPinned() && g.redirectToPinHolder(request, from, result) {
+		return
+	}
 	if result.Failure == wire.Failure_FAILURE_NOT_LEADER {
 		g.router.invalidateRoute(request.shard, from)
 		return
@@ -87,7 +92,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		get.handleLockRefusal(g, request, result.Failure, result.FailedKey)
 		return
 	}
-	if result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 {
+	if _, isPin := request.call.operation.(*pinOperation); result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 && !isPin {
 		g.finishCall(request.call, convertFailure(result.Failure, nil))
 		return
 	}

@@ -2,29 +2,42 @@ package gateway
 
 import (
 	"time"
+	"unicode/utf8"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// maxPinTTL bounds how long an abandoned snapshot keeps disk space.
-const maxPinTTL = 24 * time.Hour
+const (
+	// maxPinTTL bounds how long an abandoned snapshot keeps disk space.
+	maxPinTTL        = 24 * time.Hour
+	maxPinLabelBytes = 64
+)
 
 // pinOperation serves PinSnapshot. Every replica gets the pin, so that the
 // snapshot survives a leader change, but only the leaders' answers are awaited.
-type pinOperation struct{ pinID, ttlMilliseconds uint64 }
+type pinOperation struct {
+	pinID, ttlMilliseconds uint64
+	holder                 *wire.PinHolder
+}
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
 		return newError(pb.Error_LIMIT_EXCEEDED, "ttl_ms is %d, and the limit is %d", request.TtlMs, maxPinTTL.Milliseconds())
+	}
+	if len(request.Label) > maxPinLabelBytes || !utf8.ValidString(request.Label) {
+		return newError(pb.Error_INVALID_ARGUMENT, "label has %d bytes, and must be UTF-8 of at most %d", len(request.Label), maxPinLabelBytes)
 	}
 	if request.TtlMs == 0 && request.ReadPoint.GetTimestamp() == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "ttl_ms is 0, which releases a snapshot, but read_point.timestamp is not set")
 	}
 	call.allocateRequests(shardSet{}.addRange(0, kv.ShardID(p.shardCount)))
 	call.readPoint, call.priority = request.ReadPoint, getReadPriority(request.ReadPoint)
-	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs}
+	call.operation = &pinOperation{pinID: request.ReadPoint.GetPinId(), ttlMilliseconds: request.TtlMs, holder: &wire.PinHolder{
+		Name: request.Holder, Label: request.Label, IsAdministrator: request.HolderIsAdmin,
+	}}
 	return nil
 }
 
@@ -48,6 +61,11 @@ func (pin *pinOperation) resume(g *Gateway, call *Call) {
 		request.includesFollowers = true
 		pin.send(g, request)
 	}
+	if call.readPoint.GetPinned() && g.site.Allows(version.V2) {
+		for _, node := range g.site.ListLocalNodes() {
+			g.env.Send(node, &wire.PinRenewal{PinId: pin.pinID, Timestamp: uint64(call.timestamp), TtlMs: pin.ttlMilliseconds})
+		}
+	}
 	if pin.ttlMilliseconds == 0 {
 		// A lost release costs only the remaining TTL, so it is not awaited.
 		pin.finish(g, call)
@@ -58,11 +76,19 @@ func (pin *pinOperation) send(g *Gateway, request *shardRequest) {
 	g.router.startExchange(&request.exchange, &wire.Pin{
 		Shard: uint32(request.shard), RequestId: g.registerRequest(request),
 		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
+		IsRenewal: request.call.readPoint.GetPinned(), Holder: pin.holder,
 	})
 }
 
-func (pin *pinOperation) handleResult(g *Gateway, request *shardRequest, _ *wire.ReadResult) {
-	if request.call.pendingCount == 0 {
+func (pin *pinOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+	switch {
+	case result.Failure == wire.Failure_FAILURE_OVERLOADED:
+		failure := convertFailure(result.Failure, nil)
+		failure.Message = "the site is overloaded with pinned snapshots; close one, or see `plimsoll snapshot list`"
+		g.finishCall(request.call, failure)
+	case result.Failure != wire.Failure_FAILURE_NONE:
+		g.finishCall(request.call, convertFailure(result.Failure, nil))
+	case request.call.pendingCount == 0:
 		pin.finish(g, request.call)
 	}
 }

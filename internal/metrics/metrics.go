@@ -62,6 +62,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s := scrape(output)
 	s.collectGateway(c.sources.Gateway)
 	s.collectShards(c.sources.Shards)
+	s.collectResidentMemory(c.sources.Shards)
 	s.collectLog(c.sources.Log.GetStats())
 	s.collectEngine(c.sources.Engine.GetStats())
 	s.collectTransport(c.sources.Transport)

@@ -41,11 +41,12 @@ func (s scrape) collectGateway(stats *gateway.Stats) {
 func (s scrape) collectShards(stats *shard.Stats) {
 	s.addGauge("replicas", "Shard replicas on this node.", float64(stats.ReplicaCount.Load()))
 	s.addGauge("leaders", "Shards that this node leads.", float64(stats.LeaderCount.Load()))
+	s.addGauge("indexed_replicas", "Replicas that can serve reads at once: leaders and their successors.", float64(stats.IndexedCount.Load()))
 	s.addGauge("in_doubt_transactions", "Prepared transactions without a decision, in the shards that this node leads.", float64(stats.InDoubtCount.Load()))
 	s.addGauge("delta_bytes", "Memory for commits above the checkpoint.", float64(stats.DeltaBytes.Load()))
 	s.addGauge("outcome_bytes", "Memory for the outcomes of transactions above the horizon.", float64(stats.OutcomeBytes.Load()))
 	s.addGauge("row_cache_bytes", "Memory for rows read from disk.", float64(stats.RowCacheBytes.Load()))
-	s.addGauge("retained_bytes", "Memory for lost commits that are not yet merged, and for pinned snapshots.", float64(stats.RetainedBytes.Load()))
+	s.addGauge("retained_bytes", "Memory for lost commits that are not yet merged, and for moved replicas that serve pinned snapshots.", float64(stats.RetainedBytes.Load()))
 	s.addGauge("backlog_bytes", "Memory for change batches that are not yet confirmed or applied.", float64(stats.BacklogBytes.Load()))
 	s.addCounter("elections_total", "Shard elections that this node won.", float64(stats.ElectionCount.Load()))
 	s.addCounter("shed_leaderships_total", "Leaderships that this node handed to a less busy follower.", float64(stats.ShedCount.Load()))

@@ -35,6 +35,8 @@ type Config struct {
 	WorkerCount   int
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
+	// RowCacheBytes, unless it is zero, bounds the part of it that caches rows.
+	RowCacheBytes int64
 	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
 	GetWorkerMemoryLimit func() int64
 	// RequestBytes is gateway.Config.MaxInFlightBytes.
@@ -114,6 +116,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
+		RowCacheBytes: config.RowCacheBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)

@@ -95,7 +95,9 @@ func (c *caller) authorize(role security.Role) *pb.Error {
 
 // authorizeRequest requires the write role for a request that can affect
 // writers: Resolve can abort a transaction, and an advisory lock can delay one.
+// It also records the caller in a PinSnapshot request.
 func (c *caller) authorizeRequest(request *pb.Request) *pb.Error {
+	c.setPinHolder(request.PinSnapshot)
 	if c == nil || request.Commit == nil && request.Resolve == nil && request.Get.GetLockOwner() == 0 {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"runtime"
@@ -16,8 +17,6 @@ const (
 	// A request is copied several times on its way through the site. minRequestBytes admits two of the largest.
 	minRequestBytes = 32 << 20
 	maxRequestBytes = 256 << 20
-	// Below minWorkerLimitBytes, shrinking the workers costs much throughput and saves little memory.
-	minWorkerLimitBytes = 64 << 20
 	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
 	diffBudgetPercent = 5
 	// maxOpenTableCount covers about 4 TB of tables that serve reads.
@@ -30,8 +29,8 @@ type budgets struct {
 	// blockCacheBytes is for the storage engine, workerBytes for all workers
 	// together, requestBytes for requests in flight, and responseBytes for responses
 	// that clients have not read yet. The rest of Memory is for connections, queues
-	// and garbage. If they need more, package heap takes it from workerBytes.
-	blockCacheBytes, workerBytes, requestBytes, responseBytes int64
+	// and garbage. If they need more, package heap takes it from rowCacheBytes, a part of workerBytes.
+	blockCacheBytes, rowCacheBytes, workerBytes, requestBytes, responseBytes int64
 }
 
 // resolveBudgets derives the values that the configuration leaves zero from the
@@ -49,14 +48,11 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 		resolved.WorkerCount = min(max(coreCount/2, 1), maxDefaultWorkerCount)
 	}
 	memory := int64(resolved.Memory)
+	cacheBytes := min(cmp.Or(int64(resolved.Cache), memory), memory/10*3)
 	return budgets{
-		Budgets: resolved, blockCacheBytes: memory / 10, workerBytes: memory / 2,
+		Budgets: resolved, blockCacheBytes: cacheBytes / 3, rowCacheBytes: cacheBytes / 3 * 2, workerBytes: memory / 2,
 		requestBytes: min(max(memory/32, minRequestBytes), maxRequestBytes), responseBytes: max(memory/16, maxUnsentBytes),
 	}
-}
-
-func (s *server) getWorkerMemoryLimit() int64 {
-	return max(s.workerMemory.GetLimitBytes(), minWorkerLimitBytes)
 }
 
 func countNodesOnHost(nodes []config.Node, self config.Node) int {

@@ -255,7 +255,7 @@ func (s *server) startActors() (err error) {
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
 		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
 		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
-		GetWorkerMemoryLimit: s.getWorkerMemoryLimit, RequestBytes: int(s.budgets.requestBytes),
+		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		AreClientsBehind: func() bool { return s.frontend.areClientsBehind() },
 	}, node.Host{
 		GetEnv: s.getEnv,

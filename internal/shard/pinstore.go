@@ -22,6 +22,14 @@ func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worke
 // ListPins returns the worker's pins. The records are immutable.
 func (w *Worker) ListPins() []*wire.PinRecord { return w.pins.listRecords() }
 
+// ReleasePins removes the pins that have one of ids, and returns them.
+func (w *Worker) ReleasePins(ids []uint64) []*wire.PinRecord {
+	released := slices.DeleteFunc(w.pins.listRecords(), func(record *wire.PinRecord) bool { return !slices.Contains(ids, record.Id) })
+	w.pins.removeFunc(func(p *pin) bool { return slices.Contains(released, p.PinRecord) })
+	w.savePins()
+	return released
+}
+
 // savePins writes the pins to the log's metadata if they have changed. A renewal
 // writes nothing, because a restart gives every pin its whole TTL again.
 func (w *Worker) savePins() {

@@ -177,7 +177,7 @@ func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.R
 		return nil
 	}
 	if request.IsLong {
-		snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby})
+		snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby, Label: "audit"})
 		if err != nil {
 			return nil, err
 		}

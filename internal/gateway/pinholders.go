@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// redirectToPinHolder handles the result of a request for a pinned snapshot. A leader whose
+// replica is newer than the snapshot lacks it, so the request then goes to the other replicas,
+// and then to the nodes that the shard may have moved from. It returns false if the caller must handle result.
+func (g *Gateway) redirectToPinHolder(request *shardRequest, from kv.NodeID, result *wire.ReadResult) bool {
+	isRedirected := request.replica != 0
+	if isRedirected && from != request.replica {
+		return true
+	}
+	cannotServe := result.Failure == wire.Failure_FAILURE_NOT_LEADER || result.Failure == wire.Failure_FAILURE_WRONG_MODE
+	if result.Failure == wire.Failure_FAILURE_EXPIRED || isRedirected && cannotServe {
+		if !isRedirected {
+			request.pinHolders = g.listPinHolders(request.shard, from)
+		}
+		if len(request.pinHolders) == 0 {
+			g.finishCall(request.call, convertFailure(wire.Failure_FAILURE_EXPIRED, nil))
+			return true
+		}
+		request.replica, request.pinHolders, request.includesFollowers = request.pinHolders[0], request.pinHolders[1:], false
+		g.router.startExchange(&request.exchange, request.message)
+		return true
+	}
+	request.replica = 0
+	return false
+}
+
+// listPinHolders returns the live nodes of the site except excluded, those with a replica of shard first.
+func (g *Gateway) listPinHolders(shard kv.ShardID, excluded kv.NodeID) []kv.NodeID {
+	var replicas, others []kv.NodeID
+	for _, node := range g.site.ListLocalNodes() {
+		switch {
+		case node == excluded || g.isDead(node):
+		case slices.Contains(g.router.listReplicas(shard), uint32(node)):
+			replicas = append(replicas, node)
+		default:
+			others = append(others, node)
+		}
+	}
+	return append(replicas, others...)
+}
