@@ -2,11 +2,18 @@ package shard_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -204,4 +211,23 @@ func TestSomePinsAreReservedForAdministrators(t *testing.T) {
 			c.requirePinResult(c.getNode(1), pin, expected)
 		}
 	}
+}
+
+func TestNewerPinFormatIsRefused(t *testing.T) {
+	log := memlog.New()
+	log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: "pins/0", Value: wire.Marshal(&wire.StoredPins{FormatVersion: 2})}}}, nil)
+	log.Sync()
+	config := shard.Config{Node: 1, Actor: actor.FirstWorker, WorkerCount: 1, Stats: &shard.Stats{}}
+	if _, err := shard.NewWorker(actortest.NewEnv(1), log, membase.NewEngine(), config); err == nil || !strings.Contains(err.Error(), "format version 2") {
+		t.Fatalf("NewWorker returned %v, expected it to name the format version", err)
+	}
+}
+
+func TestLowDiskSpaceReleasesTheSnapshotsOfThatNodeOnly(t *testing.T) {
+	c := newClusterWithDurablePins(t)
+	pin := c.pinValue("pinned", c.primary.nodes...)
+	c.getNode(1).log.Stats.LowSpace = true
+	c.advance(time.Second)
+	c.requirePinnedValue(c.getNode(1), pin, expired.String())
+	c.requirePinnedValue(c.getNode(2), pin, "pinned")
 }
