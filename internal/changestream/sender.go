@@ -133,7 +133,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 			upTo = previous
 			break
 		}
-		s.buffer, previous = wire.AppendCommit(s.buffer, commit), commit.Timestamp
+		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp
 	}
 	batch := &wire.ChangeBatch{
 		Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo),

@@ -37,7 +37,7 @@ func TestCollectorStartsOverWithNewLeaderAndNamesMergedBatches(t *testing.T) {
 	assignLeader(2)
 	request := requireFetch(0)
 	// The commit is below the fork, so merging it needs no gateway call.
-	commits := new(wire.Scratch).Compress(nil, wire.AppendCommit(nil, kv.Commit{Timestamp: 1}))
+	commits := new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, kv.Commit{Timestamp: 1}))
 	lost := &wire.LostBatch{Sequence: 3, ForkTimestamp: 2, Batch: &wire.ChangeBatch{Commits: commits}}
 	collector.Receive(2, &wire.FetchLostResult{RequestId: request.RequestId, Lost: []*wire.LostBatch{lost}})
 	requireFetch(3)

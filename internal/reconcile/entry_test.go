@@ -19,7 +19,7 @@ func (store testStore) merge(t *testing.T, shard uint32, timeline, forkTimestamp
 	t.Helper()
 	var encoded []byte
 	for _, commit := range commits {
-		encoded = wire.AppendCommit(encoded, commit)
+		encoded = kv.AppendCommit(encoded, commit)
 	}
 	lost := &wire.LostBatch{ForkTimestamp: forkTimestamp, Batch: &wire.ChangeBatch{Timeline: timeline, Commits: new(wire.Scratch).Compress(nil, encoded)}}
 	rows, err := convertBatches(shard, []*wire.LostBatch{lost}, []*wire.Timeline{{Id: 1}, {Id: 2, ForkTimestamp: 100}})

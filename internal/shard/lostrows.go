@@ -110,7 +110,7 @@ func encodeLostChanges(changes []storage.Change) (commits []byte) {
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
 		if !kv.IsSystemKey(change.Key) {
-			commits = wire.AppendCommit(commits, kv.Commit{
+			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),
 			})

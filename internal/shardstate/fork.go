@@ -144,7 +144,7 @@ func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
 			if isFull && commits[0].Timestamp > after {
 				break
 			}
-			encoded, after = wire.AppendCommit(encoded, commits[0]), commits[0].Timestamp
+			encoded, after = kv.AppendCommit(encoded, commits[0]), commits[0].Timestamp
 		}
 		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
 		s.saveLost(batch, forkTimestamp)

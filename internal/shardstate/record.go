@@ -45,7 +45,7 @@ func (b *EntryBuilder) Len() int { return len(b.records) }
 
 // AddCommit adds the record of a one-shard transaction: its vote and decision together.
 func (b *EntryBuilder) AddCommit(commit kv.Commit) {
-	b.records = wire.AppendCommit(append(b.records, recordCommit), commit)
+	b.records = kv.AppendCommit(append(b.records, recordCommit), commit)
 	b.isCompressible = true
 }
 
@@ -53,7 +53,7 @@ func (b *EntryBuilder) AddCommit(commit kv.Commit) {
 func (b *EntryBuilder) AddPrepare(commit kv.Commit, claim *locks.Claim) {
 	b.records = append(b.records, recordPrepare, 0, 0, 0, 0)
 	start := len(b.records)
-	b.records = wire.AppendCommit(b.records, commit)
+	b.records = kv.AppendCommit(b.records, commit)
 	b.records = binary.AppendUvarint(b.records, uint64(len(claim.ReadKeys)))
 	for _, key := range claim.ReadKeys {
 		b.records = kv.AppendField(b.records, key)
@@ -170,7 +170,7 @@ func (r *recordReader) readField() []byte {
 }
 
 func (r *recordReader) readCommit() kv.Commit {
-	commit, rest, ok := wire.CutCommit(r.rest)
+	commit, rest, ok := kv.CutCommit(r.rest)
 	if r.rest = rest; !ok {
 		r.fail()
 	}

@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"runtime"
 	"slices"
@@ -17,12 +16,6 @@ const (
 	minSegmentBytes     = 4 << 10
 	maxSegmentBytes     = 1 << 20
 	segmentShareDivisor = 4
-)
-
-// A commit in a segment starts with its timestamp, ID and fingerprint.
-const (
-	commitFingerprintOffset = 8 + kv.TxnIDBytes
-	commitHeaderBytes       = commitFingerprintOffset + 8
 )
 
 // location addresses a byte in a sequence of segments. It only increases as data
@@ -65,11 +58,9 @@ type delta struct {
 // append copies commit and returns the location of its end, which is also the
 // end of its mutations.
 func (d *delta) append(commit kv.Commit) location {
-	tail := d.reserve(commitHeaderBytes + 2*binary.MaxVarintLen32 + len(commit.Participants) + len(commit.Mutations))
+	tail := d.reserve(commit.MaxEncodedBytes())
 	tailNumber, start := d.firstSegmentNumber+len(d.segments)-1, len(tail.data)
-	data := commit.ID.Append(binary.LittleEndian.AppendUint64(tail.data, uint64(commit.Timestamp)))
-	data = binary.LittleEndian.AppendUint64(data, uint64(commit.Fingerprint))
-	tail.data = kv.AppendField(kv.AppendField(data, commit.Participants), commit.Mutations)
+	tail.data = kv.AppendCommit(tail.data, commit)
 	tail.minTimestamp = min(tail.minTimestamp, commit.Timestamp)
 	tail.maxTimestamp = max(tail.maxTimestamp, commit.Timestamp)
 	d.byteCount += len(tail.data) - start
@@ -98,8 +89,8 @@ func (d *delta) findInsertionIndex(commit kv.Commit) int {
 		if reference.timestamp != commit.Timestamp {
 			return reference.timestamp > commit.Timestamp
 		}
-		id, _ := kv.DecodeTxnID(d.bytesAt(reference.location)[8:commitFingerprintOffset])
-		return id.Compare(commit.ID) > 0
+		other, _, _ := kv.CutCommit(d.bytesAt(reference.location))
+		return other.ID.Compare(commit.ID) > 0
 	}
 	low, high := 0, len(d.commits)
 	for step := 1; step <= high; step *= 2 {
@@ -127,7 +118,7 @@ func (d *delta) commitsBetween(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
 			if reference.timestamp > upTo {
 				return
 			}
-			if commit, _ := cutCommit(d.bytesAt(reference.location)); !yield(commit) {
+			if commit, _, _ := kv.CutCommit(d.bytesAt(reference.location)); !yield(commit) {
 				return
 			}
 		}
@@ -157,7 +148,7 @@ func (d *delta) truncate(timestamp kv.Timestamp) {
 	d.commits = slices.DeleteFunc(d.commits[:d.countCommitsUpTo(timestamp)], func(reference commitReference) bool {
 		isReplaced := reference.location.segmentNumber() >= d.firstSegmentNumber+keptCount
 		if isReplaced {
-			commit, _ := cutCommit(d.bytesAt(reference.location))
+			commit, _, _ := kv.CutCommit(d.bytesAt(reference.location))
 			copied = append(copied, commit)
 		}
 		return isReplaced
@@ -193,25 +184,9 @@ func readCommits(data []byte, start int) iter.Seq2[kv.Commit, int] {
 		runtime.KeepAlive(bytes.Count(data[start:], []byte{0}))
 		for rest := data[start:]; len(rest) > 0; {
 			var commit kv.Commit
-			if commit, rest = cutCommit(rest); !yield(commit, len(data)-len(rest)) {
+			if commit, rest, _ = kv.CutCommit(rest); !yield(commit, len(data)-len(rest)) {
 				return
 			}
 		}
 	}
-}
-
-// cutCommit decodes the commit at the start of data, which delta.append wrote.
-func cutCommit(data []byte) (commit kv.Commit, rest []byte) {
-	commit.Timestamp = kv.Timestamp(binary.LittleEndian.Uint64(data))
-	commit.ID, _ = kv.DecodeTxnID(data[8:commitFingerprintOffset])
-	commit.Fingerprint = kv.Fingerprint(binary.LittleEndian.Uint64(data[commitFingerprintOffset:]))
-	participants, rest, _ := kv.CutField(data[commitHeaderBytes:])
-	mutations, rest, _ := kv.CutField(rest)
-	if len(participants) > 0 {
-		commit.Participants = participants
-	}
-	if len(mutations) > 0 {
-		commit.Mutations = mutations
-	}
-	return commit, rest
 }

@@ -1,40 +1,12 @@
 package wire
 
 import (
-	"encoding/binary"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-// An encoded commit starts with its timestamp, ID and fingerprint.
-const (
-	commitFingerprintOffset = 8 + kv.TxnIDBytes
-	commitHeaderBytes       = commitFingerprintOffset + 8
-)
-
-// AppendCommit appends the encoding of commit to buffer.
-func AppendCommit(buffer []byte, commit kv.Commit) []byte {
-	buffer = commit.ID.Append(binary.BigEndian.AppendUint64(buffer, uint64(commit.Timestamp)))
-	buffer = binary.BigEndian.AppendUint64(buffer, uint64(commit.Fingerprint))
-	return kv.AppendField(kv.AppendField(buffer, commit.Participants), commit.Mutations)
-}
-
-// CutCommit reverses AppendCommit. The result aliases data.
-func CutCommit(data []byte) (commit kv.Commit, rest []byte, ok bool) {
-	if len(data) < commitHeaderBytes {
-		return kv.Commit{}, nil, false
-	}
-	commit.Timestamp = kv.Timestamp(binary.BigEndian.Uint64(data))
-	commit.ID, _ = kv.DecodeTxnID(data[8:commitFingerprintOffset])
-	commit.Fingerprint = kv.Fingerprint(binary.BigEndian.Uint64(data[commitFingerprintOffset:]))
-	if commit.Participants, rest, ok = kv.CutField(data[commitHeaderBytes:]); ok {
-		commit.Mutations, rest, ok = kv.CutField(rest)
-	}
-	return commit, rest, ok
-}
 
 // DecodeCommits returns the commits of batch. They alias no shared buffer.
 func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
@@ -47,7 +19,7 @@ func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
 	}
 	var commits []kv.Commit
 	for len(data) > 0 {
-		commit, rest, ok := CutCommit(data)
+		commit, rest, ok := kv.CutCommit(data)
 		if !ok {
 			return nil, fmt.Errorf("change batch up to %v: commit %d is truncated", kv.Timestamp(batch.UpTo), len(commits))
 		}
