@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
@@ -34,6 +35,8 @@ type Checkpoint struct {
 	filter keyFilter
 	delta  frozenDelta
 	meta   []Meta
+	// encoders return further metadata.
+	encoders []func() Meta
 	// pins are the snapshots at the checkpoint's timestamp that must survive restarts.
 	pins []*PinnedSnapshot
 
@@ -63,8 +66,15 @@ func (s *Store) BeginCheckpoint(at kv.Timestamp, meta []Meta) *Checkpoint {
 	return c
 }
 
+// AddMeta adds a metadata entry that takes too long to encode on the event loop. Run calls encode.
+func (c *Checkpoint) AddMeta(encode func() Meta) { c.encoders = append(c.encoders, encode) }
+
 // Run writes the coalesced changes and the metadata, atomically and durably. It blocks.
 func (c *Checkpoint) Run() error {
+	for _, encode := range c.encoders {
+		c.meta = append(slices.Clip(c.meta), encode())
+	}
+	c.delta.sortInBackground()
 	err := c.write()
 	for _, pinned := range c.pins {
 		if err == nil {

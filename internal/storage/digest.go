@@ -42,6 +42,7 @@ type PageDigest struct {
 // continuing previousDigest. Replicas with equal rows have equal pages and digests,
 // wherever their checkpoints are.
 func (snapshot *Snapshot) DigestPage(start, previousDigest []byte, byteLimit int) (page PageDigest, err error) {
+	snapshot.delta.sortInBackground()
 	hasher := newRowHasher()
 	_, _ = hasher.digest.Write(previousDigest) // Writes to a hash do not fail.
 	err = snapshot.visitRows(kv.Range{Start: start}, func(row kv.Row) bool {

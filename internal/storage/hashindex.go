@@ -19,18 +19,32 @@ const (
 	// firstReference is the lowest valid reference.
 	firstReference = 2
 
-	minSlotCount = 64
+	// The low bits of a hash select one of the index's tables. Each is rebuilt
+	// by itself, so an index of a million keys never stalls its caller for a millisecond.
+	hashTableCount = 64
+	minSlotCount   = 4
 )
 
 type hashSlot struct{ hash, reference uint64 }
 
+// hashTable uses linear probing from the position that the top bits of a hash select.
+type hashTable struct {
+	// slots is empty before the first insertion.
+	slots            []hashSlot
+	shift, usedCount int32
+}
+
+func newHashTable(entryCount int) hashTable {
+	exponent := bits.Len(uint(max(2*entryCount, minSlotCount) - 1))
+	return hashTable{slots: make([]hashSlot, 1<<exponent), shift: int32(64 - exponent)}
+}
+
 // hashIndex maps keys to increasing references into storage that holds the keys.
 // Raising floor removes all older entries in constant time; their slots are
-// reused by insertions and dropped when the table is rebuilt.
+// reused by insertions and dropped when their table is rebuilt.
 type hashIndex struct {
-	slots     []hashSlot
-	shift     int
-	usedCount int
+	tables    [hashTableCount]hashTable
+	slotCount int
 	floor     uint64
 	// hasKey reports whether a reference at or above floor holds key.
 	hasKey func(reference uint64, key []byte) bool
@@ -38,22 +52,24 @@ type hashIndex struct {
 
 func newHashIndex(expectedCount int, hasKey func(reference uint64, key []byte) bool) *hashIndex {
 	index := &hashIndex{floor: firstReference, hasKey: hasKey}
-	index.allocate(expectedCount)
+	for position := 0; position < hashTableCount && expectedCount > hashTableCount; position++ {
+		index.tables[position] = newHashTable(expectedCount / hashTableCount)
+		index.slotCount += len(index.tables[position].slots)
+	}
 	return index
 }
 
-func (index *hashIndex) allocate(entryCount int) {
-	exponent := bits.Len(uint(max(2*entryCount, minSlotCount) - 1))
-	index.slots, index.shift, index.usedCount = make([]hashSlot, 1<<exponent), 64-exponent, 0
-}
+func (index *hashIndex) measureBytes() int { return index.slotCount * int(unsafe.Sizeof(hashSlot{})) }
 
-func (index *hashIndex) measureBytes() int { return len(index.slots) * int(unsafe.Sizeof(hashSlot{})) }
-
-// probe returns the slot of key and true, or a free slot for it and false.
+// probe returns the slot of key and true, or a free slot for it, if there is one, and false.
 func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {
+	table := &index.tables[hash%hashTableCount]
+	if len(table.slots) == 0 {
+		return nil, false
+	}
 	var free *hashSlot
-	for position := hash >> index.shift; ; position = (position + 1) & uint64(len(index.slots)-1) {
-		slot := &index.slots[position]
+	for position := hash >> table.shift; ; position = (position + 1) & uint64(len(table.slots)-1) {
+		slot := &table.slots[position]
 		if slot.reference >= index.floor {
 			if slot.hash == hash && index.hasKey(slot.reference, key) {
 				return slot, true
@@ -74,52 +90,68 @@ func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {
 func (index *hashIndex) prefetch(hashes []uint64) {
 	var sum uint64
 	for _, hash := range hashes {
-		sum += index.slots[hash>>index.shift].hash
+		if table := &index.tables[hash%hashTableCount]; len(table.slots) > 0 {
+			sum += table.slots[hash>>table.shift].hash
+		}
 	}
 	runtime.KeepAlive(sum)
 }
 
 // get returns the reference of key.
 func (index *hashIndex) get(key []byte) (reference uint64, ok bool) {
-	slot, ok := index.probe(hashKey(key), key)
-	return slot.reference, ok
+	if slot, ok := index.probe(hashKey(key), key); ok {
+		return slot.reference, true
+	}
+	return emptyReference, false
 }
 
 // swap sets the reference of key and returns the previous one, or emptyReference.
 func (index *hashIndex) swap(key []byte, reference uint64) (previous uint64) {
-	if index.usedCount*4 >= len(index.slots)*3 {
-		index.rebuild()
-	}
 	hash := hashKey(key)
+	table := &index.tables[hash%hashTableCount]
+	if int(table.usedCount)*4 >= len(table.slots)*3 {
+		index.rebuild(table)
+	}
 	slot, ok := index.probe(hash, key)
 	if ok {
 		previous = slot.reference
 	} else if slot.reference == emptyReference {
-		index.usedCount++
+		table.usedCount++
 	}
 	*slot = hashSlot{hash, reference}
 	return previous
 }
 
-// rebuild copies the live entries to a new table. Positions come from the top
-// bits of the hash, so it reads and writes both tables sequentially.
-func (index *hashIndex) rebuild() {
-	oldSlots, liveCount := index.slots, 0
+// shrink rebuilds all tables, and frees those without a live entry.
+func (index *hashIndex) shrink() {
+	for position := range index.tables {
+		table := &index.tables[position]
+		if index.rebuild(table); table.usedCount == 0 {
+			index.slotCount -= len(table.slots)
+			*table = hashTable{}
+		}
+	}
+}
+
+// rebuild copies the live entries to a new table. It reads and writes both sequentially.
+func (index *hashIndex) rebuild(table *hashTable) {
+	oldSlots, liveCount := table.slots, 0
 	for _, slot := range oldSlots {
 		if slot.reference >= index.floor {
 			liveCount++
 		}
 	}
-	index.allocate(liveCount)
+	*table = newHashTable(liveCount)
 	for _, slot := range oldSlots {
 		if slot.reference < index.floor {
 			continue
 		}
-		position := slot.hash >> index.shift
-		for index.slots[position].reference != emptyReference {
-			position = (position + 1) & uint64(len(index.slots)-1)
+		position := slot.hash >> table.shift
+		for table.slots[position].reference != emptyReference {
+			position = (position + 1) & uint64(len(table.slots)-1)
 		}
-		index.slots[position] = slot
+		table.slots[position] = slot
 	}
-	index.usedCount = liveCount
+	table.usedCount = int32(liveCount)
+	index.slotCount += len(table.slots) - len(oldSlots)
 }

@@ -2,13 +2,13 @@ package storage
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 	"sort"
 	"sync"
 	"sync/atomic"
 	"unsafe"
 
+	"github.com/jinhai-freight/plimsoll/internal/background"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -83,8 +83,8 @@ type keyOrder struct {
 	mutex sync.Mutex
 	// runs are adjacent, and each is more than twice as large as the next.
 	runs []*sortedRun
-	// byteCount is the memory of runs.
-	byteCount atomic.Int64
+	// byteCount is the memory of runs, and coveredBytes the part of the segment that they cover.
+	byteCount, coveredBytes atomic.Int64
 }
 
 // getRuns returns runs that cover at least data, a prefix of the segment. Under
@@ -107,8 +107,17 @@ func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 	for _, run := range order.runs {
 		byteCount += cap(run.keys) + cap(run.entries)*int(unsafe.Sizeof(runEntry{})) + cap(run.bounds)*int(unsafe.Sizeof(keyBound{}))
 	}
+	order.coveredBytes.Store(int64(len(data)))
 	order.byteCount.Store(int64(byteCount))
-	// A job sorts many segments in a row, and must not keep an event loop waiting for a processor.
-	runtime.Gosched()
 	return order.runs
+}
+
+// sortInBackground builds the large runs at the priority of a long job. A cursor would build them all at once.
+func (frozen frozenDelta) sortInBackground() {
+	const minStepBytes = 64 << 10
+	for _, segment := range frozen.segments {
+		if len(segment.data)-int(segment.keyOrder.coveredBytes.Load()) > minStepBytes {
+			background.RunStep(func() { segment.keyOrder.getRuns(segment.data) })
+		}
+	}
 }

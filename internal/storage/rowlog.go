@@ -106,7 +106,7 @@ func (log *rowLog) evictSegment() {
 	log.firstSegmentNumber++
 	log.index.floor = uint64(newLocation(log.firstSegmentNumber, 0))
 	// An index that was sized for many more rows would exceed their charge.
-	if len(log.index.slots) > minSlotCount && log.index.measureBytes() > 2*log.chargeBytes {
-		log.index.rebuild()
+	if log.index.measureBytes() > 2*log.chargeBytes {
+		log.index.shrink()
 	}
 }

@@ -14,6 +14,9 @@ const (
 	maxPreallocatedBytes    = 8 << 10
 )
 
+// maxForegroundRowCount is the largest limit of a scan that never waits for background jobs.
+const maxForegroundRowCount = 100
+
 // Snapshot is the immutable state of a replica at one timestamp. It is safe for
 // concurrent use, its reads block, and checkpoints do not affect it. It retains
 // the delta as of its creation and the base rows that are overwritten later, so a
@@ -107,6 +110,9 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 // Scan returns the first rows of r, and the key of the next row or nil. It stops at
 // rowLimit rows or once keys and values reach byteLimit; a limit of zero is no limit.
 func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, nextKey []byte, err error) {
+	if rowLimit == 0 || rowLimit > maxForegroundRowCount {
+		snapshot.delta.sortInBackground()
+	}
 	var copier rowCopier
 	byteCount := 0
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
