@@ -113,7 +113,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "S2 a checkpoint omits outcomes", test: "TestSeeds",
-		original:    `if len(journal) == 0 {`,
+		original:    `if len(journals) == 0 {`,
 		replacement: `if true {`,
 	},
 	{

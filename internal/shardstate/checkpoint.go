@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -16,9 +17,8 @@ const checkpointFormatVersion = 1
 // The metadata that a checkpoint stores with the base. Outcomes and lost batches
 // are written once each, not with every checkpoint.
 const (
-	stateKey          = "state"
-	outcomesKeyPrefix = "outcomes/"
-	lostKeyPrefix     = "lost/"
+	stateKey      = "state"
+	lostKeyPrefix = "lost/"
 )
 
 // SnapshotLifetime is how long a timestamp stays readable after a checkpoint could have passed it (S1).
@@ -35,7 +35,9 @@ type mark struct {
 	// outcomes is the journal since the previous mark. A standby learns outcomes
 	// as it applies, so there the mark is sealed once timestamp is applied.
 	outcomes []byte
-	isSealed bool
+	// highestExpiry bounds the expiry timestamps of the outcomes up to this mark.
+	highestExpiry kv.Timestamp
+	isSealed      bool
 	// eligibleAt is when a checkpoint may use the mark, or zero while the limit is below it.
 	eligibleAt time.Duration
 }
@@ -43,13 +45,8 @@ type mark struct {
 // persistedMeta describes the metadata in the base.
 type persistedMeta struct {
 	timeline      uint64
-	outcomeChunks []outcomeChunk
+	outcomeChunks outcomeChunks
 	lost          []*wire.LostBatch
-}
-
-type outcomeChunk struct {
-	key     string
-	highest kv.Timestamp
 }
 
 // Open restores the state from a store's metadata. It returns the log position
@@ -63,8 +60,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 		case meta.Key == stateKey:
 			position, err = s.restoreState(metadata)
 		case strings.HasPrefix(meta.Key, outcomesKeyPrefix):
-			visitJournal(meta.Value, func(_ []byte, id kv.TxnID, result outcome) { s.outcomes.insert(id, result) })
-			s.persisted.outcomeChunks = append(s.persisted.outcomeChunks, newOutcomeChunk(meta))
+			err = s.persisted.outcomeChunks.restore(meta, &s.outcomes)
 		case strings.HasPrefix(meta.Key, lostKeyPrefix):
 			lost := &wire.LostBatch{}
 			err = lost.UnmarshalVT(meta.Value)
@@ -121,14 +117,6 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	return state.Position, nil
 }
 
-func newOutcomeChunk(meta storage.Meta) outcomeChunk {
-	chunk := outcomeChunk{key: meta.Key}
-	visitJournal(meta.Value, func(_ []byte, id kv.TxnID, result outcome) {
-		chunk.highest = max(chunk.highest, getExpiry(id, result))
-	})
-	return chunk
-}
-
 // AddMark records the current state, which is that of position, as a candidate
 // for a later checkpoint.
 func (s *State) AddMark(position *wire.LogPosition) {
@@ -157,7 +145,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 func (s *State) sealMarks() {
 	for _, m := range s.marks {
 		if !m.isSealed && (s.mode.Role.IsPrimary() || m.timestamp <= s.applied) {
-			m.isSealed, m.outcomes = true, s.outcomes.takeJournal()
+			m.isSealed, m.outcomes, m.highestExpiry = true, s.outcomes.takeJournal(), s.outcomes.highestExpiry
 			m.state.LastCommitTimestamp = uint64(s.lastCommit)
 		}
 	}
@@ -218,9 +206,9 @@ func (s *State) CanCheckpointAt(timestamp kv.Timestamp) bool {
 // or CanCheckpointAt has accepted. Once it is durable, the log up to replayIndex is not needed.
 func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Checkpoint, replayIndex uint64) {
 	var newest *mark
-	var journals [][]byte
+	var marks []*mark
 	for len(s.marks) > 0 && s.marks[0].isSealed && s.marks[0].timestamp <= timestamp {
-		newest, journals = s.marks[0], append(journals, s.marks[0].outcomes)
+		newest, marks = s.marks[0], append(marks, s.marks[0])
 		s.marks = slices.Delete(s.marks, 0, 1)
 	}
 	if newest == nil {
@@ -228,28 +216,13 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 	}
 	s.persisted.timeline = newest.state.Mode.Timeline
 	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
-	metadata = s.persisted.updateOutcomes(metadata, newest, slices.Concat(journals...))
+	metadata = s.persisted.outcomeChunks.removeExpired(metadata, kv.Timestamp(newest.state.Horizon))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
 	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
 	// A mark from the replay after a restart can be below the checkpoint that it started from.
-	return s.store.BeginCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata), newest.state.Position.Index
-}
-
-// updateOutcomes appends the changes that store journal and delete the chunks below m's horizon.
-func (p *persistedMeta) updateOutcomes(metadata []storage.Meta, m *mark, journal []byte) []storage.Meta {
-	p.outcomeChunks = slices.DeleteFunc(p.outcomeChunks, func(chunk outcomeChunk) bool {
-		isExpired := chunk.highest < kv.Timestamp(m.state.Horizon)
-		if isExpired {
-			metadata = append(metadata, storage.Meta{Key: chunk.key})
-		}
-		return isExpired
-	})
-	if len(journal) == 0 {
-		return metadata
-	}
-	meta := storage.Meta{Key: fmt.Sprintf("%s%016x", outcomesKeyPrefix, m.state.Position.Index), Value: journal}
-	p.outcomeChunks = append(p.outcomeChunks, newOutcomeChunk(meta))
-	return append(metadata, meta)
+	checkpoint = s.store.BeginCheckpoint(max(timestamp, s.store.CheckpointTimestamp()), metadata)
+	s.persisted.outcomeChunks.add(checkpoint, marks, s.scratch.Version >= version.V2)
+	return checkpoint, newest.state.Position.Index
 }
 
 // updateLost appends the changes that turn the stored lost batches into lost.

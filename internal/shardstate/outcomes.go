@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// outcomeBucketSize fills a map of 4,096 slots to just under its growth threshold.
-	outcomeBucketSize = 3000
+	// outcomeBucketSize leaves a map of 4,096 slots, which grows at 3,072, room for the transactions that are decided late.
+	outcomeBucketSize = 2500
 	// outcomeBytes is the size of a journal element: an ID, a commit timestamp and a fingerprint.
 	outcomeBytes = kv.TxnIDBytes + 8 + 8
 	// tableBytesPerOutcome is an outcome's share of a full bucket.
@@ -38,8 +38,9 @@ func (o outcome) getStatus() Status {
 // a vote for an ID at or below the horizon is rejected with or without a record.
 type outcomeTable struct {
 	// buckets ascend by firstEpoch. The first also takes all lower epochs.
-	buckets      []outcomeBucket
-	highestEpoch kv.Epoch
+	buckets       []outcomeBucket
+	highestEpoch  kv.Epoch
+	highestExpiry kv.Timestamp
 	// journal encodes the outcomes that were added since the last mark.
 	journal []byte
 }
@@ -99,6 +100,7 @@ func (t *outcomeTable) insert(id kv.TxnID, result outcome) {
 	bucket := t.findBucket(id)
 	bucket.outcomes.Put(id, result)
 	bucket.highest = max(bucket.highest, getExpiry(id, result))
+	t.highestExpiry = max(t.highestExpiry, bucket.highest)
 }
 
 // forget drops the buckets that lie wholly below horizon.
