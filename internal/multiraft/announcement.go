@@ -3,6 +3,7 @@ package multiraft
 import (
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -27,33 +28,33 @@ type Members struct {
 }
 
 // ListMembers returns the newest membership under which the followers of a leading replica would hold an election.
-func (r *Replica) ListMembers() (members Members) {
-	membership := r.getAnnouncedMembership()
+func (r *Replica) ListMembers() Members { return r.members.listAnnounced() }
+
+func (m *memberSet) listAnnounced() (members Members) {
+	membership := m.getAnnouncedMembership()
 	for _, voter := range membership.Voters {
-		node := uint32(NodeOfReplica(voter))
+		node := uint32(kv.NodeOfReplica(voter))
 		members.Voters = append(members.Voters, node)
-		if r.IsSynchronized(voter) && slices.Contains(r.applied.Voters, voter) {
+		if m.isSynchronized(voter) && m.isVoter(voter) {
 			members.CurrentVoters = append(members.CurrentVoters, node)
 		}
 	}
 	for _, learner := range membership.Learners {
-		members.Learners = append(members.Learners, uint32(NodeOfReplica(learner)))
+		members.Learners = append(members.Learners, uint32(kv.NodeOfReplica(learner)))
 	}
 	return members
 }
 
-func (r *Replica) getAnnouncedMembership() *wire.LogPosition {
-	if previous := r.leader.announcement.previous; previous != nil {
+func (m *memberSet) getAnnouncedMembership() *wire.LogPosition {
+	if previous := m.announcement.previous; previous != nil {
 		return previous
 	}
-	return r.applied
+	return m.applied
 }
 
-// startAnnouncement must be called before a membership change takes effect.
-func (r *Replica) startAnnouncement() {
-	if r.isRaftLeader() {
-		r.leader.announcement = announcement{previous: r.getAnnouncedMembership().CloneVT(), index: r.applied.Index}
-	}
+// startAnnouncement must be called on a leader before a membership change takes effect.
+func (m *memberSet) startAnnouncement() {
+	m.announcement = announcement{previous: m.getAnnouncedMembership().CloneVT(), index: m.applied.Index}
 }
 
 func (a *announcement) recordAppliedIndex(follower, appliedIndex uint64) {
@@ -63,19 +64,13 @@ func (a *announcement) recordAppliedIndex(follower, appliedIndex uint64) {
 }
 
 // maybeFinishAnnouncement waits for a majority of the voters, and for all that are synchronized.
-func (r *Replica) maybeFinishAnnouncement() {
-	if r.leader.announcement.previous == nil {
+func (m *memberSet) maybeFinishAnnouncement() {
+	if m.announcement.previous == nil {
 		return
 	}
-	informedCount := 0
-	for _, voter := range r.applied.Voters {
-		if voter == r.id || slices.Contains(r.leader.announcement.informed, voter) {
-			informedCount++
-		} else if r.IsSynchronized(voter) {
-			return
-		}
-	}
-	if informedCount > len(r.applied.Voters)/2 {
-		r.leader.announcement = announcement{}
+	isInformed := func(voter uint64) bool { return voter == m.self || slices.Contains(m.announcement.informed, voter) }
+	isAwaited := func(voter uint64) bool { return !isInformed(voter) && m.isSynchronized(voter) }
+	if isMajority(m.applied.Voters, isInformed) && !slices.ContainsFunc(m.applied.Voters, isAwaited) {
+		m.announcement = announcement{}
 	}
 }

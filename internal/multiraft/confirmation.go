@@ -1,16 +1,19 @@
 package multiraft
 
-import "github.com/jinhai-freight/plimsoll/internal/wire"
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
 
 // maxRoundCount bounds the rounds in flight. With only one, a read would wait for
 // the rest of the previous round before its own could start.
 const maxRoundCount = 4
 
-// confirmationState tracks the rounds in which a leader asks the voters whether
+// confirmationRounds tracks the rounds in which a leader asks the voters whether
 // a higher term exists. A round serves every request made before it started, so
 // an answer to it also answers all earlier rounds. This replaces the library's
 // ReadIndex, whose index a leader that tracks its own undecided writes does not need.
-type confirmationState struct {
+type confirmationRounds struct {
 	// confirmed <= settled <= started and requested <= started+1. The rounds in
 	// (settled, started] are in flight.
 	requested, started, settled, confirmed uint64
@@ -18,73 +21,79 @@ type confirmationState struct {
 	answered map[uint64]uint64
 }
 
-func (c *confirmationState) abandon() {
+func (c *confirmationRounds) abandon() {
 	c.requested, c.settled, c.answered = c.started, c.started, map[uint64]uint64{}
+}
+
+// requestRound returns the number of the next round that starts.
+func (c *confirmationRounds) requestRound() uint64 {
+	c.requested = c.started + 1
+	return c.requested
+}
+
+// maybeStartRound starts the requested round, which self confirms, unless too many are in flight.
+func (c *confirmationRounds) maybeStartRound(self uint64, voters []uint64) bool {
+	if c.requested <= c.started || c.started-c.settled >= maxRoundCount {
+		return false
+	}
+	c.started = c.requested
+	return c.recordAnswer(self, c.started, voters)
+}
+
+// isAwaiting reports whether voter has yet to answer the newest round in flight.
+func (c *confirmationRounds) isAwaiting(voter uint64) bool {
+	return c.settled < c.started && c.answered[voter] < c.started
+}
+
+// recordAnswer returns false unless round is in flight. voters may have changed during the round.
+func (c *confirmationRounds) recordAnswer(replicaID, round uint64, voters []uint64) bool {
+	if round <= c.settled || round > c.started {
+		return false
+	}
+	c.answered[replicaID] = max(c.answered[replicaID], round)
+	for ; round > c.settled; round-- {
+		if isMajority(voters, func(voter uint64) bool { return c.answered[voter] >= round }) {
+			c.settled, c.confirmed = round, round
+		}
+	}
+	return true
 }
 
 // ConfirmLeadership returns a round that starts after this call. Once
 // ConfirmedRound reaches it without a call to SetLeading in between, no other
 // leader had been elected at the time of this call.
 func (r *Replica) ConfirmLeadership() uint64 {
-	r.confirmation.requested = r.confirmation.started + 1
 	r.markDirty()
-	return r.confirmation.requested
+	return r.confirmation.requestRound()
 }
 
 // ConfirmedRound returns the newest round that a majority has confirmed.
 func (r *Replica) ConfirmedRound() uint64 { return r.confirmation.confirmed }
 
 func (r *Replica) maybeStartConfirmation() {
-	c := &r.confirmation
-	if c.requested <= c.started || c.started-c.settled >= maxRoundCount || !r.IsLeading() {
-		return
+	if r.IsLeading() && r.confirmation.maybeStartRound(r.id, r.applied.Voters) {
+		r.retryConfirmation()
 	}
-	c.started = c.requested
-	r.countConfirmation(r.id, c.started)
-	r.retryConfirmation()
 }
 
 // retryConfirmation sends the newest round in flight to the voters that have not answered it.
 func (r *Replica) retryConfirmation() {
 	c := &r.confirmation
-	if c.settled == c.started {
-		return
-	}
 	for _, voter := range r.applied.Voters {
-		if c.answered[voter] < c.started {
-			r.host.env.Send(NodeOfReplica(voter), &wire.TermQuery{Shard: uint32(r.group), From: r.id, To: voter, Term: r.leadingTerm, Round: c.started})
+		if c.isAwaiting(voter) {
+			r.host.env.Send(kv.NodeOfReplica(voter), &wire.TermQuery{Shard: uint32(r.group), From: r.id, To: voter, Term: r.leadingTerm, Round: c.started})
 		}
 	}
 }
 
 func (r *Replica) answerTermQuery(query *wire.TermQuery) {
 	if r.MayAnswer() && r.Term() <= query.Term {
-		r.host.env.Send(NodeOfReplica(query.From), &wire.TermConfirmation{Shard: query.Shard, From: r.id, Term: query.Term, Round: query.Round})
+		r.host.env.Send(kv.NodeOfReplica(query.From), &wire.TermConfirmation{Shard: query.Shard, From: r.id, Term: query.Term, Round: query.Round})
 	}
 }
 
 func (r *Replica) receiveTermConfirmation(confirmation *wire.TermConfirmation) {
-	c := &r.confirmation
-	if c.settled < confirmation.Round && confirmation.Round <= c.started && confirmation.Term == r.leadingTerm && r.IsLeading() {
-		r.countConfirmation(confirmation.From, confirmation.Round)
+	if confirmation.Term == r.leadingTerm && r.IsLeading() && r.confirmation.recordAnswer(confirmation.From, confirmation.Round, r.applied.Voters) {
 		r.markDirty()
-	}
-}
-
-func (r *Replica) countConfirmation(replicaID, round uint64) {
-	c := &r.confirmation
-	c.answered[replicaID] = max(c.answered[replicaID], round)
-	for ; round > c.settled; round-- {
-		// The membership may have changed during the round.
-		count := 0
-		for _, voter := range r.applied.Voters {
-			if c.answered[voter] >= round {
-				count++
-			}
-		}
-		if count > len(r.applied.Voters)/2 {
-			c.settled, c.confirmed = round, round
-			return
-		}
 	}
 }

@@ -15,7 +15,7 @@ func (g *testGroup) newMessage(kind raftpb.MessageType, from, to kv.NodeID, term
 	recipient := g.nodes[to].replica
 	return &wire.Raft{
 		Type: uint32(kind), From: g.nodes[from].replica.ID(), To: recipient.ID(),
-		Term: term, LogTerm: recipient.lastTerm, Index: recipient.lastIndex,
+		Term: term, LogTerm: recipient.last.Term, Index: recipient.last.Index,
 	}
 }
 

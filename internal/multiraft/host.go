@@ -9,7 +9,7 @@
 //   - Only locally durable entries are applied.
 //   - The loop never waits for the disk once OpenReplica has returned.
 //   - A starting replica neither votes nor answers until it has compared its log
-//     with the other voters', because its disk may have been rolled back.
+//     with the other voters', because its disk may have been rolled back (package recovery).
 //   - A replica whose log is gone comes back under a new ID, as a learner.
 //   - Nothing relies on a lease. ConfirmLeadership asks a majority every time.
 package multiraft
@@ -20,26 +20,20 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // Host owns the replicas of one actor. It batches their log writes.
 type Host struct {
-	env       actor.Env
-	log       wal.Log
-	self      kv.NodeID
-	startedAt time.Duration
+	env  actor.Env
+	log  wal.Log
+	site siteView
 
-	replicas     []*Replica // in the order in which they were opened
-	byGroup      map[kv.ShardID]*Replica
-	dirty        []*Replica // replicas that may have work for Flush
-	liveness     *wire.Liveness
-	nodes        []kv.NodeID
-	leavingNodes []uint32
-	// remoteNodes are the other site's. stateVersion is the version of the site's state.
-	remoteNodes  []kv.NodeID
-	stateVersion uint64
+	replicas []*Replica // in the order in which they were opened
+	byGroup  map[kv.ShardID]*Replica
+	dirty    []*Replica // replicas that may have work for Flush
 
 	// updates and writers form the log batch that Flush is building.
 	// writers has one element per pendingWrite that the batch completes.
@@ -48,26 +42,25 @@ type Host struct {
 
 	cacheBytes    int
 	loads         loadQueue
-	reform        reformOrder
 	lastRebalance time.Duration
 	electionCount uint64
 	isIdle        bool
 
 	holdsInitialReplicas bool
-	loadPercent          uint32
 	shedCount            uint64
 }
 
 // NewHost returns a host without replicas.
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
-	return &Host{env: env, log: log, self: self, startedAt: env.Now(), byGroup: map[kv.ShardID]*Replica{}, liveness: &wire.Liveness{}, cacheBytes: maxCachedBytes}
+	site := siteView{Site: recovery.Site{Self: self, StartedAt: env.Now(), Liveness: &wire.Liveness{}}}
+	return &Host{env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}, cacheBytes: maxCachedBytes}
 }
 
 // Receive handles message and returns true if it belongs to the Raft layer.
 func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	switch message := message.(type) {
 	case *wire.Raft:
-		if r := h.findAddressee(message.Shard, message.To); r != nil && NodeOfReplica(message.From) == from {
+		if r := h.findAddressee(message.Shard, message.To); r != nil && kv.NodeOfReplica(message.From) == from {
 			r.receiveRaft(message)
 		}
 	case *wire.TermQuery:
@@ -85,16 +78,14 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.ReformGroups:
-		h.reform = reformOrder{lostNodes: message.LostNodes, expiry: h.env.Now() + ReformOrderLifetime}
+		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+ReformOrderLifetime
 	case *wire.ReformTerm:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
-			r.survey.grant.Record(message)
+			r.recovery.ReceiveTermGrant(message)
 		}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
-			r.receiveLogReport(from, message)
-			r.removeRivalLeader(message)
-			r.survey.record(from, message)
+			r.applyEffects(r.recovery.ReceiveLogReport(new(r.getView()), from, message))
 		}
 	case *wire.JoinRequest:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
@@ -127,7 +118,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 func (h *Host) Tick() {
 	h.tickLoads()
 	for _, r := range h.replicas {
-		r.tickCheck()
+		r.applyEffects(r.recovery.Tick(new(r.getView())))
 		if r.isRaftLeader() {
 			r.tickLeader()
 		} else {
@@ -139,7 +130,7 @@ func (h *Host) Tick() {
 
 // SetLiveness applies a new verdict of the failure detector.
 func (h *Host) SetLiveness(liveness *wire.Liveness) {
-	h.liveness = liveness
+	h.site.Liveness = liveness
 	for _, r := range h.replicas {
 		if r.isRaftLeader() {
 			r.pauseDeadFollowers()
@@ -159,29 +150,21 @@ func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }
 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
-	h.nodes, h.remoteNodes, h.stateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
+	h.site.Nodes, h.site.RemoteNodes, h.site.StateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
 }
 
 // AddRemoteNode adds a node of the other site that the state may not list, until the next state.
 func (h *Host) AddRemoteNode(node kv.NodeID) {
-	if !slices.Contains(h.remoteNodes, node) {
-		h.remoteNodes = append(h.remoteNodes, node)
+	if !slices.Contains(h.site.RemoteNodes, node) {
+		h.site.RemoteNodes = append(h.site.RemoteNodes, node)
 	}
 }
 
 // SetLeavingNodes sets the nodes that an operator is removing from the site.
-func (h *Host) SetLeavingNodes(nodes []uint32) { h.leavingNodes = nodes }
+func (h *Host) SetLeavingNodes(nodes []uint32) { h.site.LeavingNodes = nodes }
 
 // IsDead reports whether the failure detector considers node dead.
-func (h *Host) IsDead(node kv.NodeID) bool { return slices.Contains(h.liveness.Dead, uint32(node)) }
-
-// canLead reports whether node is alive and not draining.
-func (h *Host) canLead(node kv.NodeID) bool {
-	if node == h.self {
-		return !h.liveness.Draining
-	}
-	return !h.IsDead(node) && !slices.Contains(h.liveness.DrainingPeers, uint32(node))
-}
+func (h *Host) IsDead(node kv.NodeID) bool { return h.site.IsDead(node) }
 
 // ElectionCount returns how many elections this host's replicas have won,
 // leadership transfers included.

@@ -109,8 +109,9 @@ func TestReportOfLostReplicaDoesNotPreventElection(t *testing.T) {
 	leader.isIsolated = true
 	g.propose(1, "lost")
 	g.startNode(2, g.nodes[2].log)
-	report := leader.replica.buildLogReport()
-	report.Nonce = g.nodes[2].replica.check.nonce
+	g.nodes[2].Tick()
+	report := leader.replica.recovery.BuildLogReport(new(leader.replica.getView()))
+	report.Nonce = actortest.Take[*wire.LogQuery](g.nodes[2].env)[0].Message.Nonce
 	g.nodes[2].Receive(1, report)
 
 	leader.CloseReplica(leader.replica)
@@ -157,7 +158,7 @@ func TestMajorityThatWasRolledBackUnnoticedRepeatsNoTerm(t *testing.T) {
 	g.startNode(3, oldDisks[3])
 	g.isolate(1)
 	g.advance(settleTime)
-	if lastTerm := g.nodes[2].replica.lastTerm; lastTerm <= forgottenTerm {
+	if lastTerm := g.nodes[2].replica.last.Term; lastTerm <= forgottenTerm {
 		t.Fatalf("the last entry has term %d, expected one above %d", lastTerm, forgottenTerm)
 	}
 }

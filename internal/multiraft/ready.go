@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -69,7 +70,7 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 	update := wal.Update{Group: r.group, HardState: &state, Entries: make([]wal.Entry, len(request.Entries))}
 	for i, entry := range request.Entries {
 		update.Entries[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data}
-		r.lastIndex, r.lastTerm = entry.GetIndex(), entry.GetTerm()
+		r.last = recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	r.host.updates = append(r.host.updates, update)
 	r.host.writers = append(r.host.writers, r)
@@ -90,7 +91,8 @@ func (r *Replica) completeWrite() {
 	r.writes[0] = pendingWrite{}
 	r.writes = r.writes[1:]
 	if write.changesVote {
-		r.finishVoteWrite(r.host.env.Now() - write.startedAt)
+		now := r.host.env.Now()
+		r.election.finishVoteWrite(now, r.members.getCampaignDelay(), now-write.startedAt, r.host.env.Random)
 	}
 	r.log.appendDurable(write.entries)
 	r.deliverResponses(write.responses)
@@ -129,7 +131,9 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
 		r.host.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
 	}
-	r.startAnnouncement()
+	if r.isRaftLeader() {
+		r.members.startAnnouncement()
+	}
 	membership := r.raft.ApplyConfChange(change)
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
 	r.refreshStatus()
@@ -142,7 +146,8 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 
 // receiveRaft passes a peer's message to the library.
 func (r *Replica) receiveRaft(message *wire.Raft) {
-	if !r.admitMessage(message) {
+	isAdmitted, effects := r.recovery.FilterIncoming(new(r.getView()), message)
+	if r.applyEffects(effects); !isAdmitted {
 		return
 	}
 	switch raftpb.MessageType(message.Type) {
@@ -151,7 +156,8 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.step(message)
 		if r.status.Lead == message.From {
-			r.recordLeaderContact()
+			r.lastLeaderContact = r.host.env.Now()
+			r.election.recordLeader(!r.host.IsDead(r.Leader()))
 		}
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
 			r.offer.isOffered = message.OffersLeadership
@@ -189,15 +195,21 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	if isCommitNotice && r.group != kv.ControlGroup {
 		return
 	}
-	if r.wouldDisruptElection(message) || r.isStaleAcknowledgment(message) {
+	if r.wouldDisruptElection(message) {
 		return
 	}
 	encoded := encodeRaftMessage(r.group, message)
-	if message.GetType() == raftpb.MsgHeartbeatResp {
-		// The library uses neither field of this message.
-		encoded.Reject, encoded.Index = r.lacksState || r.isSuspect(), r.applied.Index
+	if !recovery.FilterOutgoing(new(r.getView()), encoded) {
+		return
 	}
-	r.addAcknowledgedTerm(encoded)
-	r.addOfferFields(encoded)
-	r.host.env.Send(NodeOfReplica(encoded.To), encoded)
+	switch message.GetType() {
+	case raftpb.MsgHeartbeat:
+		encoded.OffersLeadership = r.members.offersLeadershipTo(encoded.To)
+	case raftpb.MsgHeartbeatResp:
+		// The library uses neither Reject nor Index of this message.
+		encoded.Reject, encoded.Index = r.members.lacksState || r.recovery.IsSuspect(), r.applied.Index
+		encoded.DeclinesLeadership, encoded.LoadPercent = r.offer.isDeclined, r.host.site.loadPercent
+	default:
+	}
+	r.host.env.Send(kv.NodeOfReplica(encoded.To), encoded)
 }

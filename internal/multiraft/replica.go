@@ -4,10 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -33,7 +35,8 @@ type StateMachine interface {
 	SetLeading(leading bool)
 }
 
-// Replica is this node's member of one Raft group.
+// Replica is this node's member of one Raft group. It drives the Raft library and does
+// the I/O. Its parts make the decisions, and have no reference to it.
 type Replica struct {
 	host    *Host
 	group   kv.ShardID
@@ -46,36 +49,36 @@ type Replica struct {
 	status raft.BasicStatus
 	// applied is the position of the last applied entry. Its slices are immutable.
 	applied *wire.LogPosition
-	// lastIndex and lastTerm include entries that are not durable yet.
-	lastIndex, lastTerm uint64
-	// acknowledged has the term and commit index of the latest heartbeat. That
-	// term's leader counts the entries up to the index as acknowledged.
-	acknowledged logEnd
+	// last is the last entry, which may not be durable yet.
+	last recovery.EntryID
 	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
 	recheckIndex uint64
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite
 
-	placement []uint32
 	// leadingIndex is the entry that must be applied before the state machine
 	// may lead in leadingTerm. leadingTerm is zero if it may not lead.
 	leadingIndex, leadingTerm uint64
 	isLeading                 bool
 
-	check        *startupCheck // nil once the log is known to be current
-	survey       survey
-	joining      joiningState
-	retention    retentionState
-	election     electionState
-	leader       leaderState
-	offer        offerState
-	confirmation confirmationState
+	// lastLeaderContact is the time of the latest append or heartbeat.
+	lastLeaderContact time.Duration
+
+	recovery        *recovery.Machine
+	members         memberSet
+	election        electionTimer
+	deferredPreVote deferredPreVote
+	leader          leaderState
+	offer           offerState
+	joining         joiningState
+	confirmation    confirmationRounds
+	holds           logHolds
+	truncation      truncationNotice
 
 	// mustSendProbes is set when the library may have produced an empty append
 	// for a reason other than announcing the commit index.
 	mustSendProbes bool
-	lacksState     bool
 	isDirty        bool
 	isClosed       bool
 }
@@ -104,8 +107,8 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	}
 	r := &Replica{
 		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,
-		applied:   applied.CloneVT(),
-		lastIndex: state.LastIndex, lastTerm: findTerm(state.Terms, state.LastIndex),
+		applied:     applied.CloneVT(),
+		last:        recovery.EntryID{Term: findTerm(state.Terms, state.LastIndex), Index: state.LastIndex},
 		loggedState: state.HardState, recheckIndex: applied.Index,
 	}
 	r.raft, err = raft.NewRawNode(&raft.Config{
@@ -128,7 +131,8 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		return nil, fmt.Errorf("start group %d: %w", group, err)
 	}
 	r.status = r.raft.BasicStatus()
-	r.startCheck()
+	r.members = memberSet{self: r.id, site: &h.site, applied: r.applied}
+	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
 	h.replicas = append(h.replicas, r)
 	h.byGroup[group] = r
 	r.markDirty()
@@ -164,7 +168,7 @@ func (r *Replica) ID() uint64 { return r.id }
 func (r *Replica) Term() uint64 { return r.status.GetTerm() }
 
 // Leader returns the node that the replica takes for the leader, or zero.
-func (r *Replica) Leader() kv.NodeID { return NodeOfReplica(r.status.Lead) }
+func (r *Replica) Leader() kv.NodeID { return kv.NodeOfReplica(r.status.Lead) }
 
 // IsLeading reports whether the state machine leads in the current term. It
 // turns false as soon as a higher term is seen, before SetLeading(false).
@@ -181,10 +185,10 @@ func (r *Replica) AppliedPosition() *wire.LogPosition {
 }
 
 // UnappliedCount returns the number of log entries that are not applied yet.
-func (r *Replica) UnappliedCount() int { return int(r.lastIndex - r.applied.Index) }
+func (r *Replica) UnappliedCount() int { return int(r.last.Index - r.applied.Index) }
 
 // SetPlacement sets the order in which nodes are preferred as the leader.
-func (r *Replica) SetPlacement(nodes []uint32) { r.placement = nodes }
+func (r *Replica) SetPlacement(nodes []uint32) { r.members.placement = nodes }
 
 // Propose appends data to the log. It returns false if nothing was appended,
 // because the replica is not leading or is handing over. True promises nothing.
@@ -193,7 +197,7 @@ func (r *Replica) Propose(data []byte) bool {
 	if !r.CanPropose() || r.raft.Propose(data) != nil {
 		return false
 	}
-	r.lastIndex++
+	r.last.Index++
 	r.markDirty()
 	return true
 }
@@ -221,25 +225,23 @@ func (r *Replica) refreshStatus() {
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
-		r.leader = leaderState{
-			nextHeartbeat:      r.host.env.Now() + heartbeatInterval,
-			answeredHeartbeats: map[uint64]int{}, declines: map[uint64]bool{}, followerLoads: map[uint64]uint32{},
-		}
+		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval}
+		r.members.startTerm()
 		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
 	r.markDirty()
 }
 
 // updateLeading tells the state machine whether it may lead. The library has no
-// entries that processReady has not seen, so lastIndex is exact.
+// entries that processReady has not seen, so last is exact.
 func (r *Replica) updateLeading() {
-	if !r.isRaftLeader() || !r.hasLiveQuorum() {
+	if !r.isRaftLeader() || !r.members.hasLiveQuorum() {
 		r.leadingTerm = 0
 		r.setLeading(false)
 		return
 	}
 	if r.leadingTerm != r.Term() {
-		r.leadingTerm, r.leadingIndex = r.Term(), r.lastIndex
+		r.leadingTerm, r.leadingIndex = r.Term(), r.last.Index
 		r.setLeading(false)
 	}
 	r.setLeading(r.applied.Index >= r.leadingIndex)
@@ -251,14 +253,4 @@ func (r *Replica) setLeading(leading bool) {
 		r.confirmation.abandon()
 		r.machine.SetLeading(leading)
 	}
-}
-
-func (r *Replica) hasLiveQuorum() bool {
-	liveCount := 0
-	for _, voter := range r.applied.Voters {
-		if !r.host.IsDead(NodeOfReplica(voter)) {
-			liveCount++
-		}
-	}
-	return liveCount > len(r.applied.Voters)/2
 }

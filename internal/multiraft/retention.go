@@ -19,15 +19,13 @@ const (
 	truncationNoticeExpiry = time.Second
 )
 
-// retentionState connects the log with snapshots, which travel outside this
-// package. The leader keeps the log for a follower that is catching up, so that
-// a slow snapshot still joins up with it. The follower learns when it needs one.
-type retentionState struct {
-	holds []logHold
+// Snapshots travel outside this package. The leader keeps the log for a follower that is
+// catching up, so that a slow snapshot still joins up with it. The follower learns when it needs one.
 
-	// The last notice that the leader's log starts after this replica's ends.
-	noticeFrom kv.NodeID
-	noticeAt   time.Duration
+// truncationNotice says that the log of the leader on node starts after this replica's ends.
+type truncationNotice struct {
+	node   kv.NodeID
+	expiry time.Duration
 }
 
 // logHold keeps the entries above index for the follower on node.
@@ -37,14 +35,40 @@ type logHold struct {
 	expiry time.Duration
 }
 
+// logHolds has at most one hold per node.
+type logHolds []logHold
+
+func (holds *logHolds) removeHold(node kv.NodeID) {
+	*holds = slices.DeleteFunc(*holds, func(hold logHold) bool { return hold.node == node })
+}
+
+func (holds *logHolds) setHold(node kv.NodeID, index uint64, now time.Duration) {
+	holds.removeHold(node)
+	*holds = append(*holds, logHold{node, index, now + holdTimeout})
+}
+
+// advanceHold is setHold, except that it lets the hold of a follower without progress expire.
+func (holds *logHolds) advanceHold(node kv.NodeID, index uint64, now time.Duration) {
+	if !slices.ContainsFunc(*holds, func(hold logHold) bool { return hold.node == node && hold.index == index }) {
+		holds.setHold(node, index, now)
+	}
+}
+
+// limitRelease returns the highest index up to index that no hold keeps.
+func (holds *logHolds) limitRelease(index uint64, now time.Duration) uint64 {
+	for _, hold := range *holds {
+		if hold.expiry > now {
+			index = min(index, hold.index)
+		}
+	}
+	return index
+}
+
 // ReleaseLog allows the log to delete the entries up to index, which a durable
 // snapshot covers, except those that a follower is catching up on.
 func (r *Replica) ReleaseLog(index uint64) {
-	now, isSpaceLow := r.host.env.Now(), r.host.log.GetStats().LowSpace
-	for _, hold := range r.retention.holds {
-		if hold.expiry > now && !isSpaceLow {
-			index = min(index, hold.index)
-		}
+	if !r.host.log.GetStats().LowSpace {
+		index = r.holds.limitRelease(index, r.host.env.Now())
 	}
 	r.host.log.Release(r.group, index)
 }
@@ -52,25 +76,22 @@ func (r *Replica) ReleaseLog(index uint64) {
 // HoldLog keeps the entries above index for the follower on node, for a limited
 // time. It replaces that node's earlier hold.
 func (r *Replica) HoldLog(node kv.NodeID, index uint64) {
-	r.retention.holds = slices.DeleteFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node })
-	r.retention.holds = append(r.retention.holds, logHold{node, index, r.host.env.Now() + holdTimeout})
+	r.holds.setHold(node, index, r.host.env.Now())
 }
 
 // superviseLaggingFollowers holds the log for followers that advance through it,
 // and notifies those that are behind its start.
 func (r *Replica) superviseLaggingFollowers() {
 	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		node := NodeOfReplica(id)
+		node := kv.NodeOfReplica(id)
 		switch {
-		case r.IsSynchronized(id):
-			r.retention.holds = slices.DeleteFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node })
+		case r.members.isSynchronized(id):
+			r.holds.removeHold(node)
 		case r.host.IsDead(node):
 		case progress.Next < r.log.first:
 			r.host.env.Send(node, &wire.LogTruncated{Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first})
 		case progress.State == tracker.StateReplicate:
-			if !slices.ContainsFunc(r.retention.holds, func(hold logHold) bool { return hold.node == node && hold.index == progress.Match }) {
-				r.HoldLog(node, progress.Match)
-			}
+			r.holds.advanceHold(node, progress.Match, r.host.env.Now())
 		}
 	})
 }
@@ -80,7 +101,7 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		return
 	}
 	if r.applied.Index+1 < notice.FirstIndex {
-		r.retention.noticeFrom, r.retention.noticeAt = NodeOfReplica(notice.From), r.host.env.Now()
+		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + truncationNoticeExpiry}
 		return
 	}
 	// A snapshot has been installed.
@@ -91,7 +112,7 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 // leader's log suffices. To install one, make it durable, close the replica,
 // call WaitForWrites, and open the replica at the snapshot's position.
 func (r *Replica) GetSnapshotSource() (kv.NodeID, bool) {
-	return r.retention.noticeFrom, r.retention.noticeFrom != 0 && r.host.env.Now()-r.retention.noticeAt < truncationNoticeExpiry
+	return r.truncation.node, r.host.env.Now() < r.truncation.expiry
 }
 
 // GetInitialPosition returns the position of the group's state before any snapshot.

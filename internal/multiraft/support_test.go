@@ -64,7 +64,7 @@ func (g *testGroup) startNode(id kv.NodeID, log *memlog.Log) {
 	}
 	n := &testNode{env: actortest.NewEnv(seed), log: log}
 	n.Host = NewHost(n.env, log, id)
-	n.nodes = nodeIDs
+	n.site.Nodes = nodeIDs
 	var err error
 	if n.replica, err = n.OpenReplica(testShard, nil, n); err != nil {
 		g.Fatal(err)

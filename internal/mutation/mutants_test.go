@@ -133,8 +133,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a restored disk is trusted", test: "TestSeeds",
-		original:    `func (r *Replica) startCheck() {`,
-		replacement: `func (r *Replica) startCheck() { if r.check == nil && r.lastTerm >= 0 { defer func() { r.check.hasReports, r.check.isSuspect = true, false }() }`,
+		original:    `check: newStartupCheck(v, random(), isSuspect)`,
+		replacement: `check: &startupCheck{nonce: random(), hasReports: true, membership: v.Applied.CloneVT()}`,
 	},
 	{
 		name: "P8 rejoin --lost drops undecided prepares", test: "TestRejoinWithDestroyedShards",
@@ -143,7 +143,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a leadership never returns", test: "TestOverloadedSites",
-		original:    `r.leader.followerLoads[replicaID] > max(maxReturnPercent, r.host.loadPercent)`,
+		original:    `m.getLoad(replicaID) > max(maxReturnPercent, m.site.loadPercent)`,
 		replacement: `true`,
 	},
 	{
@@ -158,8 +158,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a deposed leader gets an acknowledgment", test: "TestDeposedLeaderGetsNoAcknowledgmentOfAnOverwrittenEntry",
-		original:    `|| r.isStaleAcknowledgment(message)`,
-		replacement: ``,
+		original:    `isForDeposedLeader := message.Term < v.Term`,
+		replacement: `isForDeposedLeader := false`,
 	},
 	{
 		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",

@@ -1,0 +1,51 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+// A leader returns the leadership to a preferred follower only with its consent.
+// Heartbeats make the offer, and their responses decline it until the follower's
+// state machine is ready to serve. A draining leader does not wait for that.
+
+// rebalanceInterval separates a host's voluntary transfers.
+const rebalanceInterval = 50 * time.Millisecond
+
+// offerState is a follower's side of that exchange.
+type offerState struct{ isOffered, isDeclined bool }
+
+// IsOfferedLeadership reports whether the leader intends to hand over to this replica.
+func (r *Replica) IsOfferedLeadership() bool {
+	return r.offer.isOffered && !r.isRaftLeader() && r.hasLiveLeader()
+}
+
+// SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.
+func (r *Replica) SetDeclinesLeadership(isDeclined bool) { r.offer.isDeclined = isDeclined }
+
+// SetLoad sets the node's load in percent, which heartbeat responses carry to the leaders.
+func (h *Host) SetLoad(percent uint32) { h.site.loadPercent = percent }
+
+// ShedCount returns how many leaderships this host's replicas have given up through ShedLeadership.
+func (h *Host) ShedCount() uint64 { return h.shedCount }
+
+// ShedLeadership offers the leadership to the least loaded follower, for as long as that one's load
+// is well below this node's. It returns false if there is no such follower, or already an offer.
+func (r *Replica) ShedLeadership() bool { return r.IsLeading() && r.members.startShedding() }
+
+func (r *Replica) maybeTransferLeadership() {
+	now := r.host.env.Now()
+	if r.status.LeadTransferee != raft.None || !r.members.mustHandOver() && now-r.host.lastRebalance < rebalanceInterval {
+		return
+	}
+	successor := r.members.selectSuccessor(now)
+	if successor == raft.None {
+		return
+	}
+	r.host.lastRebalance, r.leader.isShedding = now, successor == r.members.sheddingTarget
+	// If the transfer fails, the successor has to qualify again.
+	r.members.followers.resetFollower(successor)
+	r.raft.TransferLeader(successor)
+	r.refreshStatus()
+}

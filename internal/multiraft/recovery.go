@@ -1,0 +1,121 @@
+package multiraft
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
+	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// This file connects a replica's recovery.Machine to the log, the network and the Raft library. It decides nothing.
+
+// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
+const ReformOrderLifetime = 10 * time.Second
+
+func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
+
+// MarkSuspect returns the metadata that makes the replica of group distrust its disk until it has caught up.
+func MarkSuspect(group kv.ShardID) wal.Metadata {
+	return wal.Metadata{Key: formatSuspectKey(group), Value: []byte{1}}
+}
+
+// MarkRestored is MarkSuspect for every replica in log. The batch must be durable before the replicas open.
+func MarkRestored(log wal.Log) wal.Batch {
+	var batch wal.Batch
+	for _, group := range log.GetGroups() {
+		batch.Metadata = append(batch.Metadata, MarkSuspect(group.Group))
+	}
+	return batch
+}
+
+func (r *Replica) getView() recovery.View {
+	return recovery.View{
+		Site: &r.host.site.Site, Now: r.host.env.Now(), Group: r.group, ID: r.id, Term: r.Term(),
+		Last: r.last, Log: r.log, LastDurableIndex: r.log.last, HasPendingWrites: len(r.writes) > 0,
+		Applied: r.applied, Placement: r.members.placement, IsRaftLeader: r.isRaftLeader(), IsLeading: r.IsLeading(),
+	}
+}
+
+func (r *Replica) applyEffects(effects recovery.Effects) {
+	if effects.ForgottenIndex != 0 {
+		r.host.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
+			"group", r.group, "last_index", r.last.Index, "acknowledged_index", effects.ForgottenIndex)
+		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{MarkSuspect(r.group)}}, nil)
+	}
+	if effects.Term != 0 {
+		// Any message with a higher term makes the library adopt that term.
+		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(effects.Term)})
+		r.refreshStatus()
+	}
+	if effects.ClearsSuspicion {
+		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
+	}
+	for _, envelope := range effects.Messages {
+		r.host.env.Send(envelope.To, envelope.Message)
+	}
+}
+
+// MayAnswer reports whether the replica may vouch for its term.
+func (r *Replica) MayAnswer() bool { return r.recovery.MayAnswer() }
+
+func (r *Replica) answerLogQuery(query *wire.LogQuery) {
+	report := r.recovery.BuildLogReport(new(r.getView()))
+	if report.Nonce = query.Nonce; report.IsLeader {
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if id == query.From {
+				report.AcknowledgedIndex = progress.Match
+			}
+		})
+	}
+	r.host.env.Send(kv.NodeOfReplica(query.From), report)
+}
+
+// ShouldReform polls whether this replica should recover its group's quorum. See recovery.Machine.PollQuorum.
+func (r *Replica) ShouldReform(hasRemoteCopy bool) bool {
+	// A leader counts a node as live even if that node has lost its replica.
+	if r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && r.members.hasSynchronizedMajority() {
+		r.recovery.ResetSurvey()
+		return false
+	}
+	shouldRecover, effects := r.recovery.PollQuorum(new(r.getView()), hasRemoteCopy)
+	r.applyEffects(effects)
+	return shouldRecover
+}
+
+// GetReformTerm returns the term in which Reform restarts the group.
+func (r *Replica) GetReformTerm() uint64 {
+	term, _ := r.recovery.PlanQuorumRecovery(new(r.getView()))
+	return term
+}
+
+// Reform makes closed, a replica for which ShouldReform was true, the only voter
+// of its group, and commits its whole log followed by firstEntry, which may be
+// nil. WaitForWrites must have finished. done is called when it can be opened.
+func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
+	state, _ := h.log.GetGroup(closed.group)
+	term, changes := closed.recovery.PlanQuorumRecovery(new(closed.getView()))
+	var entries []wal.Entry
+	appendEntry := func(kind raftpb.EntryType, data []byte) {
+		entries = append(entries, wal.Entry{Index: state.LastIndex + 1 + uint64(len(entries)), Term: term, Type: uint8(kind), Data: data})
+	}
+	for _, change := range changes {
+		data, err := proto.Marshal(change)
+		if err != nil {
+			h.env.Fail(err)
+		}
+		appendEntry(raftpb.EntryConfChange, data)
+	}
+	appendEntry(raftpb.EntryNormal, firstEntry)
+	h.appendInOrder(wal.Batch{
+		Updates:  []wal.Update{{Group: closed.group, Entries: entries, HardState: &wal.HardState{Term: term, Commit: entries[len(entries)-1].Index}}},
+		Metadata: []wal.Metadata{{Key: formatSuspectKey(closed.group)}},
+	}, done)
+}

@@ -1,0 +1,102 @@
+package recovery
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A replica has diverged if it has committed an entry that its leader lacks. That is
+// possible only after quorum recovery, or after a majority was rolled back. Raft would
+// never overwrite the entry, so the leader checks every position that a replica claims,
+// in a join request or an acknowledgment, and orders a diverged replica to be rebuilt.
+// The order names its evidence, and the replica obeys only if that still holds.
+
+// HasDiverged reports whether the replica's log and state must be deleted.
+func (m *Machine) HasDiverged() bool { return m.hasDiverged }
+
+// ReceiveRebuildOrder handles a wire.Removal with Diverged set, and reports whether it has changed HasDiverged.
+func (m *Machine) ReceiveRebuildOrder(v *View, order *wire.Removal) bool {
+	if m.hasDiverged {
+		return false
+	}
+	switch {
+	case order.ContradictedTerm != 0:
+		term, err := v.Log.Term(order.ContradictedIndex)
+		m.hasDiverged = err == nil && term == order.ContradictedTerm && order.ContradictedIndex <= v.Applied.Index
+	case order.RivalTerm != 0:
+		// Raft cannot tell the entries of two leaders of one term apart, so that evidence never expires.
+		m.hasDiverged = order.RivalTerm == v.Term || order.RivalTerm == order.Term
+	default:
+		// The first release sends no evidence.
+		m.hasDiverged = order.Term >= v.Term
+	}
+	return m.hasDiverged
+}
+
+// orderRebuild completes and sends order, which has its recipient and its evidence.
+func orderRebuild(v *View, order *wire.Removal, effects *Effects) {
+	order.Shard, order.Term, order.Diverged = uint32(v.Group), v.Term, true
+	effects.addMessage(order, kv.NodeOfReplica(order.To))
+}
+
+// verifyEntry orders a rebuild of replicaID and returns false if this leader lacks
+// entry. A snapshot replaces what precedes its log.
+func verifyEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) bool {
+	if entry.Index <= v.LastDurableIndex && !v.hasOtherEntry(entry) {
+		return true
+	}
+	orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
+	return false
+}
+
+// VerifyJoinRequest reports whether a leading replica may act on the request of a replica that is no member.
+func VerifyJoinRequest(v *View, request *wire.JoinRequest) (isValid bool, effects Effects) {
+	isValid = request.AppliedTerm >= v.Term || verifyEntry(v, request.From, EntryID{request.AppliedTerm, request.AppliedIndex}, &effects)
+	return isValid, effects
+}
+
+// FilterOutgoing reports whether message may be sent. It names the term of an acknowledged entry,
+// unless that is the leader's own: the Raft library acknowledges its commit index for any
+// append that starts below it, without a comparison.
+func FilterOutgoing(v *View, message *wire.Raft) bool {
+	if raftpb.MessageType(message.Type) != raftpb.MsgAppResp || message.Reject {
+		return true
+	}
+	if isForDeposedLeader := message.Term < v.Term; isForDeposedLeader {
+		// Its successor may have overwritten the entry, whose term would then pass for a divergence.
+		return false
+	}
+	if term, err := v.Log.Term(message.Index); err == nil && term != message.Term {
+		message.LogTerm = term
+	}
+	return true
+}
+
+// verifyAcknowledgment reports whether the Raft library may see a response to an append.
+func verifyAcknowledgment(v *View, response *wire.Raft, effects *Effects) bool {
+	if response.Reject || response.LogTerm == 0 || response.Term != v.Term || !v.IsRaftLeader {
+		return true
+	}
+	if response.LogTerm > response.Term {
+		// A follower of the first release names the entry of this leader's successor.
+		return false
+	}
+	// Only durable entries can be compared. A heartbeat makes the follower repeat its response.
+	if v.hasOtherEntry(EntryID{v.Term, v.LastDurableIndex}) {
+		return false
+	}
+	return verifyEntry(v, response.From, EntryID{response.LogTerm, response.Index}, effects)
+}
+
+// outranksRival detects a node that has returned with the disk it had before quorum
+// recovery. Its replica leads a group of its own, so it never asks to join. Raft deposes
+// a rival whose group shares a member with this one, unless both lead in the same term.
+func outranksRival(v *View, report *wire.LogReport) bool {
+	isSeparate := !v.Applied.HasMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), v.Applied.HasMember)
+	outranks := v.IsLeading && report.Term < v.Term && isSeparate || v.IsRaftLeader && report.Term == v.Term && report.From < v.ID
+	return report.IsLeader && outranks
+}

@@ -1,0 +1,120 @@
+// Package recovery keeps a Raft replica safe where Raft's assumptions about disks fail.
+//
+//   - The startup check (startupcheck.go) keeps a replica whose disk was rolled back
+//     from breaking the promises that it has forgotten.
+//   - Quorum recovery (quorum.go) restarts a group that has lost its majority from its
+//     best survivor, in a term that the other site grants (termgrant.go).
+//   - Divergence detection (divergence.go) finds the replicas that have committed
+//     entries which their group has lost since.
+//
+// Machine is a pure state machine: it does no I/O, reads no clock and never calls the
+// Raft library. Each method takes a View of the replica and an event, and returns
+// Effects. The scripts in testdata show each rule.
+package recovery
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Machine is the recovery state of one open replica.
+type Machine struct {
+	random func() uint64
+	// check is nil once the log is known to be current.
+	check *startupCheck
+	// acknowledged has the term and commit index of the latest heartbeat. That
+	// term's leader counts the entries up to the index as acknowledged.
+	acknowledged EntryID
+	survey       survey
+	hasDiverged  bool
+}
+
+// Effects is what the replica must do after an event, in the order of the fields.
+type Effects struct {
+	// ForgottenIndex, unless it is zero, is an entry that the replica has acknowledged and lost.
+	// The disk must be marked as suspect.
+	ForgottenIndex uint64
+	// Term, unless it is zero, must become the replica's term, without a leader or a vote.
+	Term uint64
+	// ClearsSuspicion removes the disk's mark.
+	ClearsSuspicion bool
+	Messages        []Envelope
+}
+
+// Envelope is a message with its recipient.
+type Envelope struct {
+	To      kv.NodeID
+	Message wire.Message
+}
+
+func (e *Effects) addMessage(message wire.Message, recipients ...kv.NodeID) {
+	for _, node := range recipients {
+		e.Messages = append(e.Messages, Envelope{node, message})
+	}
+}
+
+// NewMachine starts the startup check. isSuspect is the disk's mark, and random supplies nonces and term skips.
+func NewMachine(v *View, isSuspect bool, random func() uint64) *Machine {
+	return &Machine{random: random, check: newStartupCheck(v, random(), isSuspect)}
+}
+
+// MayAnswer reports whether the replica may vouch for its term.
+func (m *Machine) MayAnswer() bool { return m.check == nil || m.check.hasReports }
+
+// IsSuspect reports whether the disk is marked as suspect and the replica has not caught up since.
+func (m *Machine) IsSuspect() bool { return m.check != nil && m.check.isSuspect }
+
+// MayCampaign reports whether the replica may be a candidate in term.
+func (m *Machine) MayCampaign(v *View, term uint64) bool { return m.mayVoteFor(v, term, v.Last) }
+
+func (m *Machine) mayVoteFor(v *View, term uint64, last EntryID) bool {
+	return m.check == nil || m.check.hasReports && term > m.check.term && m.check.isCurrent(v, last)
+}
+
+// FilterIncoming reports whether the Raft library may see message. It may clear the commit index of a heartbeat.
+func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, effects Effects) {
+	switch kind := raftpb.MessageType(message.Type); kind {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		// A pre-vote for a term that is not new binds nobody. Either answer
+		// brings the candidate to the current term.
+		isStalePreVote := kind == raftpb.MsgPreVote && message.Term <= v.Term
+		return m.mayVoteFor(v, message.Term, EntryID{message.LogTerm, message.Index}) || m.MayAnswer() && isStalePreVote, effects
+	case raftpb.MsgTimeoutNow:
+		return m.MayCampaign(v, message.Term+1), effects
+	case raftpb.MsgHeartbeat:
+		m.inspectHeartbeat(v, message, &effects)
+	case raftpb.MsgApp:
+		if m.MayAnswer() && m.contradictsAcknowledgment(v, message) {
+			m.suspectDisk(v, m.acknowledged, &effects)
+		}
+	case raftpb.MsgAppResp:
+		isAdmitted = m.MayAnswer() && verifyAcknowledgment(v, message, &effects)
+		return isAdmitted, effects
+	default:
+	}
+	return m.MayAnswer(), effects
+}
+
+// BuildLogReport returns the replica's answer to a wire.LogQuery, without the fields that depend on the sender.
+func (m *Machine) BuildLogReport(v *View) *wire.LogReport {
+	return &wire.LogReport{
+		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
+		Applied: v.Applied.CloneVT(), IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect(),
+	}
+}
+
+// ReceiveLogReport handles the answer of node from to any wire.LogQuery.
+func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogReport) (effects Effects) {
+	if m.check != nil && report.Nonce == m.check.nonce {
+		m.recordStartupReport(v, from, report, &effects)
+		m.maybeAcceptReports(v, &effects)
+	}
+	// A new term ends this replica's leadership.
+	if effects.Term == 0 && outranksRival(v, report) {
+		orderRebuild(v, &wire.Removal{To: report.From, RivalTerm: report.Term}, &effects)
+	}
+	m.survey.recordReport(from, report)
+	return effects
+}

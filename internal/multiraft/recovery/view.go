@@ -1,0 +1,99 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// EntryID identifies a log entry.
+type EntryID struct{ Term, Index uint64 }
+
+func getEntryID(position *wire.LogPosition) EntryID {
+	return EntryID{position.GetTerm(), position.GetIndex()}
+}
+
+// IsBefore reports whether a log that ends at e is less current than one that ends at other.
+func (e EntryID) IsBefore(other EntryID) bool {
+	return e.Term < other.Term || e.Term == other.Term && e.Index < other.Index
+}
+
+// Site is what a node knows about the deployment. Its replicas share it.
+type Site struct {
+	Self kv.NodeID
+	// StartedAt is when the node started.
+	StartedAt time.Duration
+	// Nodes are this site's, and RemoteNodes the other site's.
+	Nodes, RemoteNodes []kv.NodeID
+	// LeavingNodes are being removed by an operator.
+	LeavingNodes []uint32
+	Liveness     *wire.Liveness
+	// StateVersion is the version of the site's state.
+	StateVersion uint64
+	// Until OrderExpiry, an operator allows quorum recovery, and declares that LostNodes will not return.
+	LostNodes   []uint32
+	OrderExpiry time.Duration
+}
+
+// IsDead reports whether the failure detector considers node dead.
+func (s *Site) IsDead(node kv.NodeID) bool { return slices.Contains(s.Liveness.Dead, uint32(node)) }
+
+// IsOnDeadNode is IsDead for the node of replicaID.
+func (s *Site) IsOnDeadNode(replicaID uint64) bool { return s.IsDead(kv.NodeOfReplica(replicaID)) }
+
+// Log gives the terms of a replica's durable entries, as raft.Storage does.
+type Log interface {
+	Term(index uint64) (uint64, error)
+}
+
+// View is the state of a replica at one event. Machine neither modifies nor retains it.
+type View struct {
+	*Site
+	Now   time.Duration
+	Group kv.ShardID
+	// ID is the replica's Raft ID, and Term the highest term that it has seen.
+	ID, Term uint64
+	// Last is the last entry, which may not be durable yet.
+	Last             EntryID
+	Log              Log
+	LastDurableIndex uint64
+	HasPendingWrites bool
+	Applied          *wire.LogPosition
+	// Placement lists the nodes that should have a replica.
+	Placement []uint32
+	// IsLeading means that a Raft leader has also applied an entry of its own term.
+	IsRaftLeader, IsLeading bool
+}
+
+// ListPeerNodes returns the other nodes that host voters or are in the placement
+// or, with includesAll, all other nodes of the site.
+func (v *View) ListPeerNodes(voters []uint64, includesAll bool) []kv.NodeID {
+	var nodes []kv.NodeID
+	if includesAll {
+		nodes = slices.Clone(v.Nodes)
+	}
+	for _, voter := range voters {
+		nodes = append(nodes, kv.NodeOfReplica(voter))
+	}
+	for _, node := range v.Placement {
+		nodes = append(nodes, kv.NodeID(node))
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(node kv.NodeID) bool { return node == v.Self })
+}
+
+func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
+	return slices.Equal(membership.GetVoters(), []uint64{v.ID})
+}
+
+// hasOtherEntry reports whether the durable log has another term at the index of entry.
+func (v *View) hasOtherEntry(entry EntryID) bool {
+	term, err := v.Log.Term(entry.Index)
+	return err == nil && term != entry.Term
+}
+
+func (v *View) newLogQuery(nonce uint64) *wire.LogQuery {
+	return &wire.LogQuery{Shard: uint32(v.Group), From: v.ID, Nonce: nonce}
+}

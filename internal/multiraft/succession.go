@@ -1,0 +1,113 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	// campaignStagger separates the campaigns of consecutive voters.
+	campaignStagger = 60 * time.Millisecond
+	// rebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
+	rebalanceDelay = 2 * time.Second
+	// minLoadDifference is by how many percentage points a follower's load must be lower to be offered a shed leadership.
+	minLoadDifference = 20
+	// A preferred follower is not offered its leadership while its load is above both maxReturnPercent and the leader's.
+	maxReturnPercent = 60
+)
+
+func (m *memberSet) getPlacementRank(replicaID uint64) int {
+	if rank := slices.Index(m.placement, uint32(kv.NodeOfReplica(replicaID))); rank >= 0 {
+		return rank
+	}
+	return len(m.placement)
+}
+
+// isPreferred reports whether the placement prefers replica left to replica right.
+func (m *memberSet) isPreferred(left, right uint64) bool {
+	leftRank, rightRank := m.getPlacementRank(left), m.getPlacementRank(right)
+	return leftRank < rightRank || leftRank == rightRank && left < right
+}
+
+// getCampaignDelay returns one campaignStagger per voter that is preferred to this one.
+func (m *memberSet) getCampaignDelay() time.Duration {
+	if !m.site.canLead(m.site.Self) {
+		return time.Duration(len(m.applied.Voters)) * campaignStagger
+	}
+	var delay time.Duration
+	for _, voter := range m.applied.Voters {
+		if m.site.canLead(kv.NodeOfReplica(voter)) && m.isPreferred(voter, m.self) {
+			delay += campaignStagger
+		}
+	}
+	return delay
+}
+
+// mustHandOver reports whether this node is draining or this replica has lost its state.
+func (m *memberSet) mustHandOver() bool { return !m.site.canLead(m.site.Self) || m.lacksState }
+
+// selectSuccessor returns the follower that should get the leadership now, or zero. Unless
+// mustHandOver, that is one which is offered the leadership, has kept up and has not declined.
+func (m *memberSet) selectSuccessor(now time.Duration) (successor uint64) {
+	mustHandOver := m.mustHandOver()
+	for _, follower := range m.followers.synchronized {
+		isReady := now-follower.since >= rebalanceDelay && !m.followers.responses[follower.id].declinesLeadership
+		isCandidate := mustHandOver && m.isEligibleSuccessor(follower.id) || isReady && m.offersLeadershipTo(follower.id)
+		if isCandidate && (successor == 0 || m.isPreferred(follower.id, successor)) {
+			successor = follower.id
+		}
+	}
+	return successor
+}
+
+func (m *memberSet) offersLeadershipTo(replicaID uint64) bool {
+	isPreferred := m.getPlacementRank(replicaID) < m.getPlacementRank(m.self) && !m.isTooBusyToLead(replicaID)
+	return (isPreferred || replicaID == m.sheddingTarget) && m.isEligibleSuccessor(replicaID)
+}
+
+// isTooBusyToLead reports whether a preferred follower would only shed the leadership again.
+func (m *memberSet) isTooBusyToLead(replicaID uint64) bool {
+	return m.isPlaced(m.self) && m.getLoad(replicaID) > max(maxReturnPercent, m.site.loadPercent)
+}
+
+func (m *memberSet) getLoad(follower uint64) uint32 {
+	return m.followers.responses[follower].loadPercent
+}
+
+// isEligibleSuccessor keeps the leadership inside the placement even if every node there is
+// draining, because a move cannot finish otherwise, and gateways ask only those nodes for epochs.
+func (m *memberSet) isEligibleSuccessor(replicaID uint64) bool {
+	switch isPlaced := m.isPlaced(replicaID); {
+	case !m.isSynchronized(replicaID) || !m.isVoter(replicaID):
+		return false
+	case m.lacksState || isPlaced == m.isPlaced(m.self):
+		return m.site.canLead(kv.NodeOfReplica(replicaID))
+	default:
+		return isPlaced && !m.site.IsOnDeadNode(replicaID)
+	}
+}
+
+// startShedding makes the least loaded follower the sheddingTarget. It returns false if there is none, or already a target.
+func (m *memberSet) startShedding() bool {
+	if m.sheddingTarget != 0 {
+		return false
+	}
+	for _, follower := range m.followers.synchronized {
+		if m.mayShedTo(follower.id) && (m.sheddingTarget == 0 || m.getLoad(follower.id) < m.getLoad(m.sheddingTarget)) {
+			m.sheddingTarget = follower.id
+		}
+	}
+	return m.sheddingTarget != 0
+}
+
+func (m *memberSet) mayShedTo(replicaID uint64) bool {
+	return m.isEligibleSuccessor(replicaID) && m.isPlaced(replicaID) && m.getLoad(replicaID)+minLoadDifference <= m.site.loadPercent
+}
+
+func (m *memberSet) maybeCancelShedding() {
+	if m.sheddingTarget != 0 && !m.mayShedTo(m.sheddingTarget) {
+		m.sheddingTarget = 0
+	}
+}
