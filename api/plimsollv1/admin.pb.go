@@ -89,6 +89,10 @@ type SiteStatus struct {
 	OtherSite string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
 	// Nodes that should host a current voter of the control group, and do not.
 	LaggingControlNodes []uint32 `protobuf:"varint,19,rep,packed,name=lagging_control_nodes,json=laggingControlNodes,proto3" json:"lagging_control_nodes,omitempty"`
+	// On a primary: the entries of the reconciliation log that are neither applied nor dismissed, as of the latest count.
+	PendingLostTransactionCount uint64 `protobuf:"varint,40,opt,name=pending_lost_transaction_count,json=pendingLostTransactionCount,proto3" json:"pending_lost_transaction_count,omitempty"`
+	// The control leader has not heard from the other site for seconds, or the other site has not heard from it.
+	LinkSilent bool `protobuf:"varint,41,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
 	DeploymentVersion uint32 `protobuf:"varint,30,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// The nodes of both sites that refuse connections from the node that answered.
@@ -264,6 +268,20 @@ func (x *SiteStatus) GetLaggingControlNodes() []uint32 {
 	return nil
 }
 
+func (x *SiteStatus) GetPendingLostTransactionCount() uint64 {
+	if x != nil {
+		return x.PendingLostTransactionCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetLinkSilent() bool {
+	if x != nil {
+		return x.LinkSilent
+	}
+	return false
+}
+
 func (x *SiteStatus) GetDeploymentVersion() uint32 {
 	if x != nil {
 		return x.DeploymentVersion
@@ -360,7 +378,11 @@ type NodeStatus struct {
 	// What `plimsoll version` prints.
 	Build string `protobuf:"bytes,11,opt,name=build,proto3" json:"build,omitempty"`
 	// lag_limit in the node's configuration file.
-	LagLimitMs    uint64 `protobuf:"varint,12,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
+	LagLimitMs uint64 `protobuf:"varint,12,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
+	// Absent for a dead node, and for one that runs the first release.
+	Admission *AdmissionStatus `protobuf:"bytes,20,opt,name=admission,proto3" json:"admission,omitempty"`
+	// The age of the node's process when it read its counters. Zero from the first release.
+	UptimeMs      uint64 `protobuf:"varint,21,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -458,6 +480,101 @@ func (x *NodeStatus) GetLagLimitMs() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetAdmission() *AdmissionStatus {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *NodeStatus) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
+}
+
+// AdmissionStatus says which requests a node refuses.
+type AdmissionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Free space is below min_free_disk, so the shards that the node leads refuse writes.
+	LowDiskSpace bool `protobuf:"varint,1,opt,name=low_disk_space,json=lowDiskSpace,proto3" json:"low_disk_space,omitempty"`
+	// The node refuses every write because of standby lag.
+	AtLagLimit bool `protobuf:"varint,2,opt,name=at_lag_limit,json=atLagLimit,proto3" json:"at_lag_limit,omitempty"`
+	// In the last 5 seconds, the node refused a request for lack of capacity, or for a shard's standby backlog.
+	Overloaded       bool `protobuf:"varint,3,opt,name=overloaded,proto3" json:"overloaded,omitempty"`
+	SlowedForStandby bool `protobuf:"varint,4,opt,name=slowed_for_standby,json=slowedForStandby,proto3" json:"slowed_for_standby,omitempty"`
+	// THROTTLED responses since the node's process started.
+	ThrottledCount uint64 `protobuf:"varint,5,opt,name=throttled_count,json=throttledCount,proto3" json:"throttled_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *AdmissionStatus) Reset() {
+	*x = AdmissionStatus{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AdmissionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AdmissionStatus) ProtoMessage() {}
+
+func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AdmissionStatus.ProtoReflect.Descriptor instead.
+func (*AdmissionStatus) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *AdmissionStatus) GetLowDiskSpace() bool {
+	if x != nil {
+		return x.LowDiskSpace
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetAtLagLimit() bool {
+	if x != nil {
+		return x.AtLagLimit
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetOverloaded() bool {
+	if x != nil {
+		return x.Overloaded
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetSlowedForStandby() bool {
+	if x != nil {
+		return x.SlowedForStandby
+	}
+	return false
+}
+
+func (x *AdmissionStatus) GetThrottledCount() uint64 {
+	if x != nil {
+		return x.ThrottledCount
+	}
+	return 0
+}
+
 type ShardStatus struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Shard    uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -477,7 +594,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -489,7 +606,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -502,7 +619,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -582,7 +699,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -594,7 +711,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -607,7 +724,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -684,7 +801,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +813,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +826,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -739,7 +856,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +868,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +881,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -798,7 +915,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -810,7 +927,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -823,7 +940,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -843,7 +960,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +972,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +985,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -892,7 +1009,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -904,7 +1021,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -917,7 +1034,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -960,7 +1077,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xf4\a\n" +
+	"\x10GetStatusRequest\"\xda\b\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -983,14 +1100,17 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
 	"\n" +
 	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
-	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12-\n" +
+	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12C\n" +
+	"\x1epending_lost_transaction_count\x18( \x01(\x04R\x1bpendingLostTransactionCount\x12\x1f\n" +
+	"\vlink_silent\x18) \x01(\bR\n" +
+	"linkSilent\x12-\n" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
 	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
 	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +
 	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9e\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf7\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1003,7 +1123,18 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	" \x01(\rR\rbinaryVersion\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12 \n" +
 	"\flag_limit_ms\x18\f \x01(\x04R\n" +
-	"lagLimitMs\"\xfc\x01\n" +
+	"lagLimitMs\x12:\n" +
+	"\tadmission\x18\x14 \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
+	"\tuptime_ms\x18\x15 \x01(\x04R\buptimeMs\"\xd0\x01\n" +
+	"\x0fAdmissionStatus\x12$\n" +
+	"\x0elow_disk_space\x18\x01 \x01(\bR\flowDiskSpace\x12 \n" +
+	"\fat_lag_limit\x18\x02 \x01(\bR\n" +
+	"atLagLimit\x12\x1e\n" +
+	"\n" +
+	"overloaded\x18\x03 \x01(\bR\n" +
+	"overloaded\x12,\n" +
+	"\x12slowed_for_standby\x18\x04 \x01(\bR\x10slowedForStandby\x12'\n" +
+	"\x0fthrottled_count\x18\x05 \x01(\x04R\x0ethrottledCount\"\xfc\x01\n" +
 	"\vShardStatus\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\rR\x06leader\x12\x12\n" +
@@ -1067,69 +1198,71 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_admin_proto_rawDescData
 }
 
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                 // 0: plimsoll.v1.GetStatusRequest
 	(*SiteStatus)(nil),                       // 1: plimsoll.v1.SiteStatus
 	(*PeerRefusal)(nil),                      // 2: plimsoll.v1.PeerRefusal
 	(*NodeStatus)(nil),                       // 3: plimsoll.v1.NodeStatus
-	(*ShardStatus)(nil),                      // 4: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 5: plimsoll.v1.StandbyStatus
-	(*ReformGroupsRequest)(nil),              // 6: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 7: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 8: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 9: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 10: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 11: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 12: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 13: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 14: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 15: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 16: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 17: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 18: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 19: plimsoll.v1.RestoreLostTransactionsRequest
-	(*ListSnapshotsResponse)(nil),            // 20: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 21: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 22: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 23: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 24: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 25: plimsoll.v1.RestoreLostTransactionsResponse
+	(*AdmissionStatus)(nil),                  // 4: plimsoll.v1.AdmissionStatus
+	(*ShardStatus)(nil),                      // 5: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 6: plimsoll.v1.StandbyStatus
+	(*ReformGroupsRequest)(nil),              // 7: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 8: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 9: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 10: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 11: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 12: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 13: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 14: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 15: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 16: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 17: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 18: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 19: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 20: plimsoll.v1.RestoreLostTransactionsRequest
+	(*ListSnapshotsResponse)(nil),            // 21: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 22: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 23: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 24: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 25: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 26: plimsoll.v1.RestoreLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	11, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	12, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	3,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	4,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	5,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	12, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	12, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	5,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	6,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	13, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	13, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	2,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
-	10, // 7: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	0,  // 8: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	13, // 9: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	6,  // 10: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	8,  // 11: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	14, // 12: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	15, // 13: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	16, // 14: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	17, // 15: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	18, // 16: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	19, // 17: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	1,  // 18: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	12, // 19: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	7,  // 20: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	9,  // 21: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	20, // 22: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	21, // 23: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	22, // 24: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	23, // 25: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	24, // 26: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	25, // 27: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	4,  // 7: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	11, // 8: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	0,  // 9: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	14, // 10: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	7,  // 11: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	9,  // 12: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	15, // 13: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	16, // 14: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	17, // 15: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	18, // 16: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	19, // 17: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	20, // 18: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	1,  // 19: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	13, // 20: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	8,  // 21: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	10, // 22: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	21, // 23: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	22, // 24: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	23, // 25: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	24, // 26: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	25, // 27: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	26, // 28: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	19, // [19:29] is the sub-list for method output_type
+	9,  // [9:19] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1147,7 +1280,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -93,14 +93,17 @@ type LostTransaction struct {
 	Complete      bool        `protobuf:"varint,8,opt,name=complete,proto3" json:"complete,omitempty"`
 	MissingShards []uint32    `protobuf:"varint,9,rep,packed,name=missing_shards,json=missingShards,proto3" json:"missing_shards,omitempty"`
 	Mutations     []*Mutation `protobuf:"bytes,10,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// The keys of mutations that have been written or deleted since the fork. A pending entry
-	// also lists its absent keys if the record of deletions does not reach back to the fork.
+	// The keys of mutations that have been written or deleted since the fork, other than by applying entries.
+	// A pending entry also lists its absent keys if the record of deletions does not reach back to the fork.
 	ChangedKeys [][]byte `protobuf:"bytes,11,rep,name=changed_keys,json=changedKeys,proto3" json:"changed_keys,omitempty"`
 	// The shards that are not missing had voted yes, and the others were destroyed, so the
 	// transaction may have aborted. commit_timestamp is then fork_timestamp + 1.
 	OutcomeUnknown bool `protobuf:"varint,12,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Whether the transaction had conditions or reads. Absent if that is unknown: it
+	// was committed before deployment version 2, or a shard's part is missing.
+	Conditional   *bool `protobuf:"varint,20,opt,name=conditional,proto3,oneof" json:"conditional,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostTransaction) Reset() {
@@ -213,6 +216,13 @@ func (x *LostTransaction) GetChangedKeys() [][]byte {
 func (x *LostTransaction) GetOutcomeUnknown() bool {
 	if x != nil {
 		return x.OutcomeUnknown
+	}
+	return false
+}
+
+func (x *LostTransaction) GetConditional() bool {
+	if x != nil && x.Conditional != nil {
+		return *x.Conditional
 	}
 	return false
 }
@@ -474,12 +484,18 @@ func (x *LostTransactionSummary) GetLastCommitUnixMs() int64 {
 
 type SettleLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Up to 10,000 entry IDs. Entries that write the same key are applied in this order.
+	// Up to 10,000 entry IDs. They are applied in commit order. An entry is refused while an
+	// earlier one that writes one of its keys stays pending, unless both writes are Adds.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// APPLIED or DISMISSED.
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`
 	// Apply an entry although it puts or deletes a key that has changed since the fork.
-	Overwrite     bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	Overwrite bool `protobuf:"varint,3,opt,name=overwrite,proto3" json:"overwrite,omitempty"`
+	// Like overwrite, but only for entries that are known to have had no conditions and no reads.
+	OverwriteUnconditional bool `protobuf:"varint,4,opt,name=overwrite_unconditional,json=overwriteUnconditional,proto3" json:"overwrite_unconditional,omitempty"`
+	// The caller has itself checked ids against the pending entries up to the one with this ID.
+	// It spares a caller that pages through the log a scan from its start in each request.
+	CheckedUpTo   string `protobuf:"bytes,5,opt,name=checked_up_to,json=checkedUpTo,proto3" json:"checked_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +549,20 @@ func (x *SettleLostTransactionsRequest) GetOverwrite() bool {
 		return x.Overwrite
 	}
 	return false
+}
+
+func (x *SettleLostTransactionsRequest) GetOverwriteUnconditional() bool {
+	if x != nil {
+		return x.OverwriteUnconditional
+	}
+	return false
+}
+
+func (x *SettleLostTransactionsRequest) GetCheckedUpTo() string {
+	if x != nil {
+		return x.CheckedUpTo
+	}
+	return ""
 }
 
 type SettleLostTransactionsResponse struct {
@@ -665,7 +695,7 @@ var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xa3\x04\n" +
+	"\x1eapi/plimsollv1/reconcile.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xda\x04\n" +
 	"\x0fLostTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12%\n" +
 	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\x12\x1a\n" +
@@ -679,12 +709,14 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\tmutations\x18\n" +
 	" \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12!\n" +
 	"\fchanged_keys\x18\v \x03(\fR\vchangedKeys\x12'\n" +
-	"\x0foutcome_unknown\x18\f \x01(\bR\x0eoutcomeUnknown\"G\n" +
+	"\x0foutcome_unknown\x18\f \x01(\bR\x0eoutcomeUnknown\x12%\n" +
+	"\vconditional\x18\x14 \x01(\bH\x00R\vconditional\x88\x01\x01\"G\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPENDING\x10\x01\x12\v\n" +
 	"\aAPPLIED\x10\x02\x12\r\n" +
-	"\tDISMISSED\x10\x03\"\xb9\x01\n" +
+	"\tDISMISSED\x10\x03B\x0e\n" +
+	"\f_conditional\"\xb9\x01\n" +
 	"\x1bListLostTransactionsRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12!\n" +
@@ -702,11 +734,13 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x0fdismissed_count\x18\x03 \x01(\x04R\x0edismissedCount\x12)\n" +
 	"\x10incomplete_count\x18\x04 \x01(\x04R\x0fincompleteCount\x12/\n" +
 	"\x14first_commit_unix_ms\x18\x05 \x01(\x03R\x11firstCommitUnixMs\x12-\n" +
-	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\"\x89\x01\n" +
+	"\x13last_commit_unix_ms\x18\x06 \x01(\x03R\x10lastCommitUnixMs\"\xe6\x01\n" +
 	"\x1dSettleLostTransactionsRequest\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\tR\x03ids\x128\n" +
 	"\x05state\x18\x02 \x01(\x0e2\".plimsoll.v1.LostTransaction.StateR\x05state\x12\x1c\n" +
-	"\toverwrite\x18\x03 \x01(\bR\toverwrite\"8\n" +
+	"\toverwrite\x18\x03 \x01(\bR\toverwrite\x127\n" +
+	"\x17overwrite_unconditional\x18\x04 \x01(\bR\x16overwriteUnconditional\x12\"\n" +
+	"\rchecked_up_to\x18\x05 \x01(\tR\vcheckedUpTo\"8\n" +
 	"\x1eSettleLostTransactionsResponse\x12\x16\n" +
 	"\x06errors\x18\x01 \x03(\tR\x06errors\"F\n" +
 	"\x1eRestoreLostTransactionsRequest\x12$\n" +
@@ -760,6 +794,7 @@ func file_api_plimsollv1_reconcile_proto_init() {
 		return
 	}
 	file_api_plimsollv1_kv_proto_init()
+	file_api_plimsollv1_reconcile_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -25,6 +25,7 @@ type lostRecord struct {
 	State            string               `json:"state"`
 	IsComplete       bool                 `json:"complete"`
 	IsOutcomeUnknown bool                 `json:"outcome_unknown,omitempty"`
+	IsConditional    *bool                `json:"conditional,omitempty"`
 	MissingShards    []uint32             `json:"missing_shards,omitempty"`
 	ChangedKeyCount  int                  `json:"changed_key_count"`
 	Mutations        []lostMutationRecord `json:"mutations"`
@@ -65,7 +66,7 @@ func newLostRecord(entry *plimsollv1.LostTransaction, includesValues bool) lostR
 	record := lostRecord{
 		ID: entry.Id, TransactionID: hex.EncodeToString(entry.TransactionId), Timeline: fmt.Sprintf("%016x", entry.Timeline),
 		CommitTimestamp: entry.CommitTimestamp, CommitTime: formatCommitTime(entry.CommitUnixMs), State: strings.ToLower(entry.State.String()),
-		IsComplete: entry.Complete, IsOutcomeUnknown: entry.OutcomeUnknown, MissingShards: entry.MissingShards,
+		IsComplete: entry.Complete, IsOutcomeUnknown: entry.OutcomeUnknown, IsConditional: entry.Conditional, MissingShards: entry.MissingShards,
 		ChangedKeyCount: len(entry.ChangedKeys), Mutations: []lostMutationRecord{},
 	}
 	// ChangedKeys is in the order of Mutations.
@@ -104,6 +105,8 @@ func (listing lostListing) writeText(w io.Writer, summary *plimsollv1.LostTransa
 			state += ", outcome unknown"
 		} else if !record.IsComplete {
 			state += ", incomplete"
+		} else if record.IsConditional != nil && *record.IsConditional {
+			state += ", conditional"
 		}
 		rows = append(rows, []string{record.ID, record.CommitTime, state, fmt.Sprint(record.ChangedKeyCount), describeLostMutations(record.Mutations)})
 	}

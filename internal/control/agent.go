@@ -44,8 +44,11 @@ type Config struct {
 	GetCounters func() Counters
 }
 
-// Counters are a node's totals since its process started.
-type Counters struct{ CommitCount, ElectionCount, CatchUpBytes uint64 }
+// Counters are a node's totals since its process started, and what it refuses.
+type Counters struct {
+	CommitCount, ElectionCount, CatchUpBytes uint64
+	Admission                                *pb.AdmissionStatus
+}
 
 // Agent is a node's control actor. All methods must run on its loop.
 type Agent struct {

@@ -251,6 +251,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		HearsOtherSite: d.hearsOtherSite(), Idle: !a.activity.isActive,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
+		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 	})
 }
 

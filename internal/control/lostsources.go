@@ -65,3 +65,10 @@ func (l *leader) countLostBatches() (totalCount, unmergedCount uint64) {
 	}
 	return totalCount, unmergedCount
 }
+
+func (l *leader) getPendingEntryCount() uint64 {
+	if l.state.Mode.Role != wire.Role_ROLE_PRIMARY || l.mergeProgress.GetTimeline() != l.state.Mode.Timeline {
+		return 0
+	}
+	return l.mergeProgress.GetPendingCount()
+}

@@ -37,8 +37,12 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 		status.Timelines = append(status.Timelines, timeline.Id)
 	}
 	status.Available = status.Available && isCurrent && status.ControlLeader != 0 && slices.Contains(a.localNodes, a.config.Self)
+	// The control leader's table is outdated if it has died too.
+	isDead := func(node uint32) bool { return a.detector.isDead(kv.NodeID(node)) }
 	for _, shard := range status.Shards {
-		if a.detector.isDead(kv.NodeID(shard.Leader)) {
+		shard.Synchronized = slices.DeleteFunc(slices.Clone(shard.Synchronized), isDead)
+		liveVoterCount := len(slices.DeleteFunc(slices.Clone(shard.Voters), isDead))
+		if isDead(shard.Leader) || len(shard.Voters) > 0 && liveVoterCount <= len(shard.Voters)/2 {
 			shard.Leader, status.Available = 0, false
 		}
 	}
@@ -100,14 +104,17 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range a.localNodes {
 		counters, hasSlowDisk := a.getCounters(), a.detector.disk.isSlow(a.detector.clock)
-		settings, build := a.settings, a.config.Build
+		settings, build, uptime := a.settings, a.config.Build, uint64(a.env.Now().Milliseconds())
 		if p := a.detector.findPeer(node); p != nil {
-			settings, build = p.getSettings(), p.last.GetBuild()
-			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes()}
+			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
+			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), nil}
+			if !a.detector.isDead(node) {
+				counters.Admission = p.last.GetAdmission()
+			}
 			hasSlowDisk = p.last.GetSlowDisk() && !a.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
-			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk,
+			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk, Admission: counters.Admission, UptimeMs: uptime,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})
@@ -128,6 +135,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		status.Shards[shard] = newShardStatus(shard, entry.getLeader(l.detector, l.env.Now()), entry.ShardReport)
 	}
 	status.LostBatchCount, status.UnmergedLostBatchCount = l.countLostBatches()
+	status.PendingLostTransactionCount, status.LinkSilent = l.getPendingEntryCount(), l.isLinkSilent()
 	if isRunning(l.state.SiteProcedure) {
 		status.SiteProcedure = withMessage(l.state.SiteProcedure, failover.DescribeStep(l.state, l.observe()))
 	}
@@ -135,6 +143,11 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		status.MembershipProcedure = withMessage(l.state.MembershipProcedure, l.describeMembershipStep())
 	}
 	return status
+}
+
+func (l *leader) isLinkSilent() bool {
+	return l.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY &&
+		(l.link.beacon == nil || l.link.beacon.LinkSilent || l.link.getSilence(l.env.Now()) >= failover.LinkTimeout)
 }
 
 // findPin returns what holds the cut back, or nil. A cause in the primary

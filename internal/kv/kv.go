@@ -100,7 +100,7 @@ type Commit struct {
 	Timestamp   Timestamp
 	ID          TxnID
 	Fingerprint Fingerprint
-	// Participants is empty for a one-shard transaction.
+	// Participants has no shards for a one-shard transaction. It also carries the Dependency.
 	Participants ShardList
 	// Mutations is empty if the transaction only read from this shard.
 	Mutations Mutations

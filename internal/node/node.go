@@ -67,6 +67,7 @@ type Node struct {
 
 	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
+	admission admissionReporter
 }
 
 // Bootstrap returns the log batch that makes self an initial member of a new site.
@@ -86,6 +87,7 @@ func New(config Config, host Host) (*Node, error) {
 		AreClientsBehind: config.AreClientsBehind,
 	})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
+	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
 	for index := range n.Workers {
 		constructors = append(constructors, func() error { return n.createWorker(config, host, index) })
@@ -138,6 +140,7 @@ func (n *Node) getCounters() control.Counters {
 	return control.Counters{
 		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
 		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
+		Admission: n.admission.getStatus(),
 	}
 }
 

@@ -2,18 +2,20 @@ package reconcile
 
 import (
 	"context"
-	"fmt"
-	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// keysPerRead bounds one Get request.
-const keysPerRead = 1000
+const (
+	// rowsPerKey counts the rows that make up a keyState: the tombstone, the receipt and the key itself.
+	rowsPerKey = 3
+	// rowsPerRead bounds one Get request.
+	rowsPerRead = 333 * rowsPerKey
+)
 
-// keyChange is what has happened to a key since an entry's fork.
+// keyChange is what clients have done to a key since an entry's fork.
 type keyChange uint8
 
 const (
@@ -24,20 +26,33 @@ const (
 	keyPossiblyDeleted
 )
 
-// keyState is the current state of a key that an entry writes. The version of an absent row is zero.
+// rowSummary is zero for an absent row.
+type rowSummary struct {
+	version uint64
+	// integer is the value as Add sees it, or zero if it is not an integer.
+	integer int64
+}
+
+// keyState is the current state of a key that an entry writes.
 type keyState struct {
-	version, tombstoneVersion uint64
-	// hasTombstones means that every deletion since the entry's fork raises tombstoneVersion.
+	row, tombstone rowSummary
+	// receipt tells the writes of earlier entries from those of clients. Each apply to an
+	// unchanged key also gives the receipt the key's version and integer. The integer exposes
+	// a client's write that raced with an Add, which has no condition on its key.
+	receipt rowSummary
+	fork    uint64
+	// hasTombstones means that every deletion since the fork raises the tombstone's version.
 	hasTombstones bool
 }
 
-func (state keyState) getChange(fork uint64) keyChange {
-	switch {
-	case state.version > fork:
+func (state keyState) getChange() keyChange {
+	lastWrite := rowSummary{max(state.row.version, state.tombstone.version), state.row.integer}
+	switch isPresent, isChanged := state.row.version != 0, lastWrite.version > state.fork && lastWrite != state.receipt; {
+	case isChanged && isPresent:
 		return keyWritten
-	case state.tombstoneVersion > fork:
+	case isChanged:
 		return keyDeleted
-	case state.version == 0 && !state.hasTombstones:
+	case !isPresent && !state.hasTombstones:
 		return keyPossiblyDeleted
 	default:
 		return keyUnchanged
@@ -46,15 +61,15 @@ func (state keyState) getChange(fork uint64) keyChange {
 
 // readKeyStates returns one state per mutation of entries, in order.
 func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction) ([]keyState, error) {
-	var keys, tombstoneKeys [][]byte
+	var keys [][]byte
 	for _, entry := range entries {
 		for _, mutation := range entry.Mutations {
-			keys, tombstoneKeys = append(keys, mutation.Key), append(tombstoneKeys, kv.AppendTombstoneKey(nil, mutation.Key))
+			keys = append(keys, kv.AppendTombstoneKey(nil, mutation.Key), kv.AppendReceiptKey(nil, mutation.Key, kv.Timestamp(entry.ForkTimestamp)), mutation.Key)
 		}
 	}
 	// The order matters. A condition on a tombstone then covers every deletion after the
 	// read of its key, and a timeline that still records has had no tombstone swept.
-	versions, err := log.readVersions(ctx, slices.Concat(tombstoneKeys, keys))
+	rows, err := log.readRows(ctx, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -62,31 +77,38 @@ func (log Log) readKeyStates(ctx context.Context, entries ...*pb.LostTransaction
 	if err != nil {
 		return nil, err
 	}
-	states := make([]keyState, 0, len(keys))
+	states := make([]keyState, 0, len(keys)/rowsPerKey)
 	for _, entry := range entries {
 		hasTombstones := failover.HasTombstonesSince(timelines, kv.Timestamp(entry.ForkTimestamp))
 		for range entry.Mutations {
-			index := len(states)
-			states = append(states, keyState{version: versions[len(keys)+index], tombstoneVersion: versions[index], hasTombstones: hasTombstones})
+			states = append(states, keyState{tombstone: rows[0], receipt: rows[1], row: rows[2], fork: entry.ForkTimestamp, hasTombstones: hasTombstones})
+			rows = rows[rowsPerKey:]
 		}
 	}
 	return states, nil
 }
 
-// readVersions returns the latest version of each key, or zero if it is absent.
-func (log Log) readVersions(ctx context.Context, keys [][]byte) ([]uint64, error) {
-	versions := make([]uint64, 0, len(keys))
-	for len(versions) < len(keys) {
-		rest := keys[len(versions):]
-		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: rest[:min(len(rest), keysPerRead)]}})
+// readRows returns the latest state of each key.
+func (log Log) readRows(ctx context.Context, keys [][]byte) ([]rowSummary, error) {
+	rows := make([]rowSummary, 0, len(keys))
+	for len(rows) < len(keys) {
+		rest := keys[len(rows):]
+		response, err := log.Call(ctx, &pb.Request{Get: &pb.GetRequest{Keys: rest[:min(len(rest), rowsPerRead)]}})
 		if err != nil {
 			return nil, err
 		}
 		for _, value := range response.Get.Values {
-			versions = append(versions, value.Version)
+			rows = append(rows, rowSummary{value.Version, parseIntegerOrZero(value.Value)})
 		}
 	}
-	return versions, nil
+	return rows, nil
+}
+
+func parseIntegerOrZero(value []byte) int64 {
+	if integer, isInteger := kv.ParseInteger(value); isInteger {
+		return integer
+	}
+	return 0
 }
 
 func (log Log) findChangedKeys(ctx context.Context, entries []*pb.LostTransaction) error {
@@ -97,49 +119,11 @@ func (log Log) findChangedKeys(ctx context.Context, entries []*pb.LostTransactio
 	for _, entry := range entries {
 		for index, mutation := range entry.Mutations {
 			// A settled entry outlives the tombstones, and cannot recreate a key.
-			if change := states[index].getChange(entry.ForkTimestamp); change != keyUnchanged && (change != keyPossiblyDeleted || entry.State == pb.LostTransaction_PENDING) {
+			if change := states[index].getChange(); change != keyUnchanged && (change != keyPossiblyDeleted || entry.State == pb.LostTransaction_PENDING) {
 				entry.ChangedKeys = append(entry.ChangedKeys, mutation.Key)
 			}
 		}
 		states = states[len(entry.Mutations):]
 	}
 	return nil
-}
-
-// requireUnchangedKeys returns the conditions that keep entry from undoing a
-// write or a deletion made since the fork.
-func (log Log) requireUnchangedKeys(ctx context.Context, entry *pb.LostTransaction) ([]*pb.Condition, error) {
-	states, err := log.readKeyStates(ctx, entry)
-	if err != nil {
-		return nil, err
-	}
-	var conditions []*pb.Condition
-	for index, mutation := range entry.Mutations {
-		state, key := states[index], mutation.Key
-		isAdd, isPresent := mutation.Kind == pb.Mutation_ADD, state.version != 0
-		switch change := state.getChange(entry.ForkTimestamp); {
-		case isPresent && isAdd, !isPresent && mutation.Kind == pb.Mutation_DELETE:
-			// These undo nothing.
-		case change == keyWritten:
-			return nil, fmt.Errorf("key %q has changed since the fork; pass --overwrite to replace its value", key)
-		case change == keyDeleted:
-			return nil, fmt.Errorf("key %q has been deleted since the fork; pass --overwrite to create it again", key)
-		case change == keyPossiblyDeleted:
-			return nil, fmt.Errorf("key %q is absent, and the record of deletions does not reach back to the fork; pass --overwrite to create it", key)
-		}
-		if !isAdd {
-			conditions = append(conditions, newVersionCondition(key, state.version))
-		}
-		switch {
-		case isAdd && !state.hasTombstones:
-			conditions = append(conditions, &pb.Condition{Kind: pb.Condition_PRESENT, Key: key})
-		case isAdd || !isPresent && mutation.Kind == pb.Mutation_PUT:
-			conditions = append(conditions, newVersionCondition(kv.AppendTombstoneKey(nil, key), state.tombstoneVersion))
-		}
-	}
-	return conditions, nil
-}
-
-func newVersionCondition(key []byte, version uint64) *pb.Condition {
-	return &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: key, Version: version}
 }

@@ -53,6 +53,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	var current part
 	var participants kv.ShardList
 	var completeShards []kv.ShardID
+	var dependencies []kv.Dependency
 	for _, row := range rows {
 		if isMark(row) {
 			entry.State = pb.LostTransaction_State(row.Value[0])
@@ -73,6 +74,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 				return nil, fmt.Errorf("entry %v, shard %d: %w", id, current.shard, err)
 			}
 			entry.Mutations, completeShards = appendMutations(entry.Mutations, current.mutations), append(completeShards, current.shard)
+			dependencies = append(dependencies, participants.Dependency())
 		}
 	}
 	entry.Complete = len(completeShards) > 0
@@ -87,7 +89,19 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	}
 	// A yes vote on every shard is a commit.
 	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
+	entry.Conditional = combineDependencies(dependencies, entry.Complete)
 	return entry, nil
+}
+
+// combineDependencies returns LostTransaction.Conditional for the dependencies of an entry's parts.
+func combineDependencies(dependencies []kv.Dependency, isComplete bool) *bool {
+	if slices.Contains(dependencies, kv.Conditional) {
+		return new(true)
+	}
+	if !isComplete || slices.ContainsFunc(dependencies, func(dependency kv.Dependency) bool { return dependency != kv.Unconditional }) {
+		return nil
+	}
+	return new(false)
 }
 
 func isMark(row *pb.Row) bool {

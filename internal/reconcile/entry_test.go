@@ -3,6 +3,7 @@ package reconcile
 import (
 	"bytes"
 	"maps"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -123,5 +124,31 @@ func TestRequestsWithOneIDAndTimestampAreSeparateEntries(t *testing.T) {
 	}
 	if id, err := parseEntryID(entries[1].Id); err != nil || id != (entryID{second.Timestamp, second.ID, second.Fingerprint}) {
 		t.Fatalf("the ID %q of the second entry parses as %v with error %v", entries[1].Id, id, err)
+	}
+}
+
+func TestEntryIsConditionalUnlessEveryPartSaysOtherwise(t *testing.T) {
+	for _, test := range []struct {
+		parts    []kv.Dependency
+		expected *bool
+	}{
+		{[]kv.Dependency{kv.Unconditional, kv.Unconditional}, new(false)},
+		{[]kv.Dependency{kv.Conditional, kv.Unconditional}, new(true)},
+		{[]kv.Dependency{kv.DependencyUnknown, kv.Conditional}, new(true)},
+		{[]kv.Dependency{kv.DependencyUnknown, kv.Unconditional}, nil},
+		{[]kv.Dependency{kv.Unconditional, kv.Conditional + 1}, nil},
+		{[]kv.Dependency{kv.Unconditional}, nil},
+	} {
+		store := testStore{}
+		for shard, dependency := range test.parts {
+			commit := newCommit(101, nil, 0, 1)
+			if dependency != kv.DependencyUnknown {
+				commit.Participants = commit.Participants.WithDependency(nil, dependency)
+			}
+			store.merge(t, uint32(shard), 1, 100, commit)
+		}
+		if entry := store.requireOneEntry(t); !reflect.DeepEqual(entry.Conditional, test.expected) || entry.Complete != (len(test.parts) == 2) {
+			t.Errorf("parts with the dependencies %v give the entry {%v}", test.parts, entry)
+		}
 	}
 }

@@ -13,6 +13,7 @@
 //     a base with lost rows only by one that makes its site's next cut include them.
 //   - An entry's mutations and its mark are written in one transaction, on the
 //     condition that there is no mark.
+//   - The entries that write one key are applied in commit order, unless the writes are Adds.
 //   - From a fork until none of its entries can be pending, deletions leave tombstones.
 //     Without them, an absent key counts as deleted since the fork.
 //   - This package's own transactions never become entries. If a failover loses
@@ -20,6 +21,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
@@ -91,6 +93,13 @@ func parseEntryID(text string) (entryID, error) {
 		return entryID{}, fmt.Errorf("entry ID %q is not a commit timestamp, 32 hexadecimal digits and 16 more, separated by hyphens", text)
 	}
 	return entryID{kv.Timestamp(timestamp), transaction, kv.Fingerprint(fingerprint)}, nil
+}
+
+// CompareIDs orders entry IDs by the commit order, and malformed ones first.
+func CompareIDs(left, right string) int {
+	leftID, _ := parseEntryID(left)
+	rightID, _ := parseEntryID(right)
+	return cmp.Or(cmp.Compare(leftID.timestamp, rightID.timestamp), leftID.transaction.Compare(rightID.transaction))
 }
 
 // getPrefix returns the prefix of the entry's keys.

@@ -34,13 +34,9 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 	if request.Limit > MaxPageSize {
 		return nil, InvalidRequestError{fmt.Errorf("limit is %d, and must be at most %d", request.Limit, MaxPageSize)}
 	}
-	keys := KeyRange()
-	if request.After != "" {
-		after, err := parseEntryID(request.After)
-		if err != nil {
-			return nil, InvalidRequestError{err}
-		}
-		keys.Start = kv.PrefixRange(after.getPrefix()).End
+	keys, err := getRangeAfter(request.After)
+	if err != nil {
+		return nil, err
 	}
 	entries, hasMore, err := log.readEntries(ctx, keys, int(cmp.Or(request.Limit, defaultPageSize)))
 	if err != nil {
@@ -64,6 +60,19 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 		err = log.findChangedKeys(ctx, response.Transactions)
 	}
 	return response, err
+}
+
+// getRangeAfter returns the keys of the entries after the one with the given ID, or of all if id is empty.
+func getRangeAfter(id string) (kv.Range, error) {
+	keys := KeyRange()
+	if id != "" {
+		after, err := parseEntryID(id)
+		if err != nil {
+			return keys, InvalidRequestError{err}
+		}
+		keys.Start = kv.PrefixRange(after.getPrefix()).End
+	}
+	return keys, nil
 }
 
 // Summarize counts all entries.

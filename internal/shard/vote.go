@@ -143,7 +143,8 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.grant = l.locks.Acquire(t)
 	l.closing.unusedCount = 0
 	l.expediteTurn(t)
-	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: t.request.Participants, Mutations: t.claim.Mutations}
+	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.replica.worker.site)
+	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(commit, &t.claim)
 		return

@@ -320,7 +320,9 @@ type Heartbeat struct {
 	// The module version of the sender's binary.
 	Build string `protobuf:"bytes,23,opt,name=build,proto3" json:"build,omitempty"`
 	// The sender's record as its configuration file has it, if that differs from the one in its state.
-	ChangedMember *Member `protobuf:"bytes,24,opt,name=changed_member,json=changedMember,proto3" json:"changed_member,omitempty"`
+	ChangedMember *Member                     `protobuf:"bytes,24,opt,name=changed_member,json=changedMember,proto3" json:"changed_member,omitempty"`
+	Admission     *plimsollv1.AdmissionStatus `protobuf:"bytes,40,opt,name=admission,proto3" json:"admission,omitempty"`
+	UptimeMs      uint64                      `protobuf:"varint,41,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -465,6 +467,20 @@ func (x *Heartbeat) GetChangedMember() *Member {
 		return x.ChangedMember
 	}
 	return nil
+}
+
+func (x *Heartbeat) GetAdmission() *plimsollv1.AdmissionStatus {
+	if x != nil {
+		return x.Admission
+	}
+	return nil
+}
+
+func (x *Heartbeat) GetUptimeMs() uint64 {
+	if x != nil {
+		return x.UptimeMs
+	}
+	return 0
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -998,7 +1014,7 @@ func (x *LostSource) GetBaseStale() bool {
 }
 
 // LostSources goes from a primary's control leader to the collector on its
-// gateway's loop, periodically while it has work.
+// gateway's loop, periodically.
 type LostSources struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
@@ -1068,8 +1084,10 @@ type MergeProgress struct {
 	Sources  []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	// LostSources.tombstones, once that state may end.
 	FinishedTombstones Timeline_TombstoneState `protobuf:"varint,3,opt,name=finished_tombstones,json=finishedTombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"finished_tombstones,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The pending entries of the reconciliation log.
+	PendingCount  uint64 `protobuf:"varint,40,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MergeProgress) Reset() {
@@ -1121,6 +1139,13 @@ func (x *MergeProgress) GetFinishedTombstones() Timeline_TombstoneState {
 		return x.FinishedTombstones
 	}
 	return Timeline_NONE
+}
+
+func (x *MergeProgress) GetPendingCount() uint64 {
+	if x != nil {
+		return x.PendingCount
+	}
+	return 0
 }
 
 // LostChunk is a value in the reconciliation log: a piece of one shard's part of a lost transaction.
@@ -1347,7 +1372,7 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x86\x02\n" +
+	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x86\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
@@ -1362,7 +1387,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xfa\x04\n" +
+	"\x16ControlSnapshotRequest\"\xd3\x05\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1380,7 +1405,9 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\x127\n" +
 	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x14\n" +
 	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
-	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\"k\n" +
+	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\x12:\n" +
+	"\tadmission\x18( \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
+	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"k\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -1432,11 +1459,12 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12F\n" +
 	"\n" +
 	"tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
-	"tombstones\"\xb9\x01\n" +
+	"tombstones\"\xde\x01\n" +
 	"\rMergeProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
-	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\"\x94\x02\n" +
+	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x94\x02\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -1495,12 +1523,13 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*SiteState)(nil),                   // 17: plimsoll.wire.SiteState
 	(*LogPosition)(nil),                 // 18: plimsoll.wire.LogPosition
 	(*Member)(nil),                      // 19: plimsoll.wire.Member
-	(*ShardReport)(nil),                 // 20: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 21: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 22: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),        // 23: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil), // 24: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 25: plimsoll.v1.Procedure
+	(*plimsollv1.AdmissionStatus)(nil),  // 20: plimsoll.v1.AdmissionStatus
+	(*ShardReport)(nil),                 // 21: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 22: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 23: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),        // 24: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil), // 25: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 26: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
 	17, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
@@ -1509,27 +1538,28 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	5,  // 4: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
 	19, // 5: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	20, // 6: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	21, // 7: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	17, // 8: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	22, // 9: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	21, // 10: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	9,  // 11: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	19, // 12: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	10, // 13: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	11, // 14: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 15: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	11, // 16: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	23, // 17: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	11, // 18: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	23, // 19: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	24, // 20: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	25, // 21: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	20, // 6: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	21, // 7: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	22, // 8: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	17, // 9: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	23, // 10: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	22, // 11: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	9,  // 12: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	19, // 13: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	10, // 14: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	11, // 15: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 16: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	11, // 17: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	24, // 18: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	11, // 19: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	24, // 20: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	25, // 21: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	26, // 22: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }

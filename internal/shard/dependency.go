@@ -1,0 +1,19 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// encodeParticipants returns kv.Commit.Participants for request. The result may alias buffer.
+func encodeParticipants(buffer []byte, request *wire.Prepare, site *wire.SiteState) kv.ShardList {
+	if !site.Allows(version.V2) {
+		return request.Participants
+	}
+	dependency := kv.Unconditional
+	if len(request.ReadKeys)+len(request.ReadRanges)+len(request.Conditions) > 0 {
+		dependency = kv.Conditional
+	}
+	return kv.ShardList(request.Participants).WithDependency(buffer, dependency)
+}
