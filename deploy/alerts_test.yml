@@ -32,20 +32,35 @@ tests:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: Both sites report the primary role.}
 
-  # Lag rises, and then an operator suspends the standby.
+  # Two nodes report the same findings. The disk is freed after 2 minutes.
   - interval: 1m
     input_series:
-      - series: plimsoll_standby_lag_seconds{instance="east-1"}
-        values: 0.2 0.2 4 4 4 60
-      - series: plimsoll_standby_lag_limit_seconds{instance="east-1"}
-        values: 10x5
-      - series: plimsoll_standby_limit_lifted{instance="east-1"}
-        values: 0 0 0 0 0 1
+      - series: plimsoll_finding{instance="east-1", site="east", kind="low_disk_space", level="problem", next_step="free space"}
+        values: 1 1 stale
+      - series: plimsoll_finding{instance="east-2", site="east", kind="low_disk_space", level="problem", next_step="free space"}
+        values: 1 1 stale
+      - series: plimsoll_finding{instance="east-1", site="east", kind="dead_nodes", level="problem", next_step="start it"}
+        values: 1x6
+      - series: plimsoll_finding{instance="east-1", site="east", kind="pending_lost_transactions", level="warning", next_step="review them"}
+        values: 1x6
+      - series: plimsoll_finding{instance="east-1", site="east", kind="overload", level="warning"}
+        values: 0x6
     alert_rule_test:
-      - {eval_time: 2m, alertname: PlimsollStandbyLagHigh}
-      - eval_time: 4m
-        alertname: PlimsollStandbyLagHigh
+      - eval_time: 30s
+        alertname: PlimsollProblem
         exp_alerts:
-          - exp_labels: {severity: warning, instance: east-1}
-            exp_annotations: {summary: "The standby is 4s behind. `plimsoll status` names what pins the cut."}
-      - {eval_time: 5m, alertname: PlimsollStandbyLagHigh}
+          - exp_labels: {severity: critical, site: east, kind: low_disk_space, next_step: free space}
+            exp_annotations: {summary: "Site east: low_disk_space. Next: free space."}
+      - {eval_time: 3m, alertname: PlimsollProblem}
+      - {eval_time: 30s, alertname: PlimsollWarning}
+      - eval_time: 2m
+        alertname: PlimsollWarning
+        exp_alerts:
+          - exp_labels: {severity: warning, site: east, kind: pending_lost_transactions, next_step: review them}
+            exp_annotations: {summary: "Site east: pending_lost_transactions. Next: review them."}
+      - {eval_time: 3m, alertname: PlimsollRedundancyReduced}
+      - eval_time: 6m
+        alertname: PlimsollRedundancyReduced
+        exp_alerts:
+          - exp_labels: {severity: warning, site: east, kind: dead_nodes, next_step: start it}
+            exp_annotations: {summary: "Site east: dead_nodes. Next: start it."}

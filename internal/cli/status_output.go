@@ -50,7 +50,7 @@ func (s *deploymentStatus) writeFindings(w io.Writer, heading string, severity h
 
 func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	availability := "unavailable"
-	if site.GetAvailable() {
+	if health.IsServing(site) {
 		availability = "available"
 	}
 	var inDoubtCount uint32
@@ -77,6 +77,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	}
 	if site.GetFenceReason() != "" {
 		writeField("Not serving", "%s", site.GetFenceReason())
+	}
+	if window := health.DescribeLossWindow(site); window != "" {
+		writeField("Loss window", "%s", window)
 	}
 	for _, procedure := range []*plimsollv1.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
 		if procedure != nil {
@@ -112,13 +115,7 @@ func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) 
 	}
 	var rows [][]string
 	for _, node := range site.GetNodes() {
-		id, state := node.GetId(), "down"
-		if node.GetAlive() {
-			state = "up"
-		}
-		if node.GetSlowDisk() {
-			state += ", slow disk"
-		}
+		id, state := node.GetId(), strings.Join(health.DescribeNode(node), ", ")
 		if id == site.GetControlLeader() {
 			state += ", control leader"
 		}

@@ -23,3 +23,8 @@ func ReportUnavailableNode(site string, node kv.NodeID, address string) Finding 
 		fmt.Sprintf("see its own view with `plimsoll status --endpoints %s`", address),
 	}
 }
+
+// ReportSilentSite returns the finding for a site of which no node answered a status request.
+func ReportSilentSite(site string) Finding {
+	return Finding{Kind{"silent_site", Problem}, site, fmt.Sprintf("site %s does not answer this node", site), "ask each of its nodes with `plimsoll status`"}
+}

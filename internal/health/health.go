@@ -80,3 +80,12 @@ func ListMessages(findings []Finding, severity Severity) []string {
 	}
 	return messages
 }
+
+// ListSiteKinds returns every kind that CheckSite can report.
+func ListSiteKinds() []Kind {
+	kinds := make([]Kind, len(siteRules))
+	for index, rule := range siteRules {
+		kinds[index] = rule.kind
+	}
+	return kinds
+}

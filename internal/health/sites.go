@@ -10,8 +10,11 @@ func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetRole() != pb.SiteRole_FENCED {
 		return "", ""
 	}
-	return appendCause("is fenced and serves nothing", site.GetFenceReason()),
-		fmt.Sprintf("make it the standby with `plimsoll rejoin --site %s`", site.GetSite())
+	predicate = appendCause("is fenced and serves nothing", site.GetFenceReason())
+	if isRunning(site.GetSiteProcedure()) {
+		return predicate, procedureStep
+	}
+	return predicate, fmt.Sprintf("make it the standby with `plimsoll rejoin --site %s`", site.GetSite())
 }
 
 func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
@@ -22,11 +25,10 @@ func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
 }
 
 func checkLagRefusal(site *pb.SiteStatus) (predicate, nextStep string) {
-	if site.GetRole() != pb.SiteRole_PRIMARY || !site.GetStandby().GetWritesRefused() {
+	if !isRefusingForLag(site) {
 		return "", ""
 	}
-	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())),
-		"repair the standby or the link, or accept an unbounded loss window with `plimsoll standby suspend`"
+	return appendCause("refuses writes because of standby lag", DescribePin(site.GetStandby())), lagStep
 }
 
 func checkPrimaryCount(sites []*pb.SiteStatus) (message, nextStep string) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/health"
 )
 
 // collectSite exports the node's view of its site. status may be nil.
@@ -14,6 +15,8 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 		return
 	}
 	s.addGauge("site_info", "The node's site and its role.", 1, "site", status.Site, "role", strings.ToLower(status.Role.String()))
+	s.collectFindings(status)
+	s.addGauge("pending_lost_transactions", "Entries of the reconciliation log that are neither applied nor dismissed.", float64(status.PendingLostTransactionCount))
 	var deadCount, slowDiskCount, leaderlessCount, underReplicatedCount float64
 	for _, node := range status.Nodes {
 		if !node.Alive {
@@ -37,6 +40,18 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 	s.addGauge("site_lagging_control_replicas", "Voters of the control group that are behind or missing.", float64(len(status.LaggingControlNodes)))
 	if status.Standby != nil && status.Role == pb.SiteRole_PRIMARY {
 		s.collectStandby(status.Standby)
+	}
+}
+
+func (s scrape) collectFindings(status *pb.SiteStatus) {
+	nextSteps := map[health.Kind]string{}
+	for _, finding := range health.CheckSite(status) {
+		nextSteps[finding.Kind] = finding.NextStep
+	}
+	for _, kind := range health.ListSiteKinds() {
+		nextStep, isPresent := nextSteps[kind]
+		s.addFlag("finding", "1 while the node sees this problem or warning in its site.", isPresent,
+			"site", status.Site, "kind", kind.Name, "level", string(kind.Severity), "next_step", nextStep)
 	}
 }
 

@@ -91,7 +91,7 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 func checkHTTPRoles(t *testing.T, role security.Role, node *endpoint) {
 	for line, required := range map[string]security.Role{
 		"GET /healthz": noRole, "GET /readyz": noRole, "GET /": noRole,
-		"GET /metrics": security.RoleMonitor, "GET /status/site.json": security.RoleMonitor, "GET /status/other-site.json": security.RoleMonitor,
+		"GET /metrics": security.RoleMonitor, "GET /status/site.json": security.RoleMonitor, "GET /status/overview.json": security.RoleMonitor,
 		"GET /v1/keys/key": security.RoleRead, "POST /v1/KeyValue/Get": security.RoleRead,
 		"PUT /v1/keys/key": security.RoleWrite, "DELETE /v1/keys/key": security.RoleWrite, "POST /v1/KeyValue/Commit": security.RoleWrite,
 		"GET /debug/pprof/": security.RoleAdmin, "PUT /debug/faults": security.RoleAdmin,

@@ -12,35 +12,45 @@ const (
 	// SampleInterval is the time between calls to Page.RecordSample.
 	SampleInterval = time.Second
 	maxSampleCount = 300
+	// After a longer interval, the process was paused and what it knows of its peers is outdated.
+	maxSampleInterval = 2 * SampleInterval
 )
 
 // sample describes one SampleInterval.
 type sample struct {
 	UnixMilliseconds int64 `json:"time_ms"`
-	// CommitRate covers the site; the other rates and the latencies cover this node.
+	// The rates cover the site, and the latencies this node.
 	CommitRate    float64 `json:"commit_rate"`
 	ThrottledRate float64 `json:"throttled_rate"`
 	// The latencies are nil if the node acknowledged no commit.
 	LatencyP50 *float64 `json:"latency_p50_ms"`
 	LatencyP99 *float64 `json:"latency_p99_ms"`
-	Lag        uint64   `json:"lag_ms"`
+	// Lag is nil unless the node measures it.
+	Lag *uint64 `json:"lag_ms"`
 }
 
 type latencyCounts [len(gateway.LatencyBounds) + 1]uint64
 
 // totals holds the counters at one instant.
 type totals struct {
-	time           time.Time
-	commitCounts   map[uint32]uint64
-	throttledCount uint64
-	latencies      latencyCounts
+	time      time.Time
+	nodes     map[uint32]*pb.NodeStatus
+	latencies latencyCounts
+}
+
+// getLag returns nil unless status is of a primary that has heard of a cut on its timeline.
+func getLag(status *pb.SiteStatus) (milliseconds *uint64) {
+	if status.Role != pb.SiteRole_PRIMARY || status.Standby.GetLagMs() == 0 || status.Standby.GetVisibleCut() == 0 {
+		return nil
+	}
+	return new(status.Standby.LagMs)
 }
 
 func readTotals(now time.Time, status *pb.SiteStatus, stats *gateway.Stats) totals {
-	result := totals{time: now, commitCounts: map[uint32]uint64{}, throttledCount: stats.ErrorCounts[pb.Error_THROTTLED].Load()}
+	result := totals{time: now, nodes: map[uint32]*pb.NodeStatus{}}
 	for _, node := range status.Nodes {
 		if node.Alive {
-			result.commitCounts[node.Id] = node.CommitCount
+			result.nodes[node.Id] = node
 		}
 	}
 	for index := range result.latencies {
@@ -56,22 +66,33 @@ type history struct {
 	samples []sample
 }
 
-func (h *history) record(current totals, lagMilliseconds uint64) {
-	previous := h.previous
-	h.previous = current
-	if previous.time.IsZero() {
+// addRates adds one node's rates. They are on that node's clock, because its counters can
+// arrive late. interval applies to a node of the first release, which reports no uptime.
+func (s *sample) addRates(previous, current *pb.NodeStatus, interval time.Duration) {
+	if current.UptimeMs != 0 {
+		interval = time.Duration(int64(current.UptimeMs)-int64(previous.GetUptimeMs())) * time.Millisecond
+	}
+	previousThrottled, currentThrottled := previous.GetAdmission().GetThrottledCount(), current.GetAdmission().GetThrottledCount()
+	// A node that restarted, or was considered dead, has no usable difference.
+	if previous == nil || interval <= 0 || current.CommitCount < previous.CommitCount || currentThrottled < previousThrottled {
 		return
 	}
-	seconds := current.time.Sub(previous.time).Seconds()
-	next := sample{
-		UnixMilliseconds: current.time.UnixMilli(), Lag: lagMilliseconds,
-		ThrottledRate: float64(current.throttledCount-previous.throttledCount) / seconds,
+	s.CommitRate += float64(current.CommitCount-previous.CommitCount) / interval.Seconds()
+	s.ThrottledRate += float64(currentThrottled-previousThrottled) / interval.Seconds()
+}
+
+func (h *history) record(current totals, lagMilliseconds *uint64) {
+	previous, interval := h.previous, current.time.Sub(h.previous.time)
+	if interval < SampleInterval/2 {
+		// A late tick is followed by a punctual one.
+		return
 	}
-	for node, count := range current.commitCounts {
-		// A node that restarted, or was out of sight, has no usable difference.
-		if previousCount, isKnown := previous.commitCounts[node]; isKnown && count >= previousCount {
-			next.CommitRate += float64(count-previousCount) / seconds
-		}
+	if h.previous = current; interval > maxSampleInterval {
+		return
+	}
+	next := sample{UnixMilliseconds: current.time.UnixMilli(), Lag: lagMilliseconds}
+	for id, node := range current.nodes {
+		next.addRates(previous.nodes[id], node, interval)
 	}
 	latencies := current.latencies
 	for index, count := range previous.latencies {

@@ -1,9 +1,9 @@
 // Package statuspage serves a read-only web page that shows both sites.
 //
-// The page is three embedded static files that hold no data, load nothing from
-// another origin, and insert every value as text. It polls two JSON documents:
-// this node's view of its own site, and that of a node of the other site, which
-// this node fetches so that the browser needs to reach only one address.
+// The page is embedded static files that hold no data, load nothing from another
+// origin, and insert every value as text. It polls one JSON document with both sites
+// and their findings. This node fetches the other site's part, so that the browser
+// needs to reach only one address.
 package statuspage
 
 import (
@@ -18,17 +18,16 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/encoding/protojson"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
 
 const (
-	ownSitePath      = "/status/site.json"
-	otherSitePath    = "/status/other-site.json"
-	requestTimeout   = 1500 * time.Millisecond
-	maxDocumentBytes = 8 << 20
+	ownSitePath       = "/status/site.json"
+	overviewPath      = "/status/overview.json"
+	requestTimeout    = 3 * time.Second
+	remoteNodeTimeout = 1400 * time.Millisecond
+	maxDocumentBytes  = 8 << 20
 )
 
 //go:embed static
@@ -59,12 +58,6 @@ type Page struct {
 	history history
 }
 
-// siteDocument is the JSON that describes one site.
-type siteDocument struct {
-	Status  json.RawMessage `json:"status"`
-	Samples []sample        `json:"samples"`
-}
-
 // New returns a page without history.
 func New(config Config) *Page { return &Page{config: config} }
 
@@ -72,28 +65,24 @@ func New(config Config) *Page { return &Page{config: config} }
 func (p *Page) AddRoutes(mux *http.ServeMux, authorize func(http.Handler) http.Handler) {
 	root, _ := fs.Sub(staticFiles, "static") // The name is valid.
 	files := http.FileServerFS(root)
-	for _, pattern := range []string{"GET /{$}", "GET /status.js", "GET /status.css"} {
+	for _, pattern := range []string{"GET /{$}", "GET /status.js", "GET /dom.js", "GET /charts.js", "GET /sites.js", "GET /status.css"} {
 		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
 			writer.Header().Set("Content-Security-Policy", "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'")
 			files.ServeHTTP(writer, request)
 		})
 	}
 	mux.Handle("GET "+ownSitePath, authorize(serveDocument(p.describeOwnSite)))
-	mux.Handle("GET "+otherSitePath, authorize(serveDocument(p.fetchOtherSite)))
+	mux.Handle("GET "+overviewPath, authorize(serveDocument(p.buildOverview)))
 }
 
 // RecordSample adds a point to the charts. Call it every SampleInterval.
-func (p *Page) RecordSample(ctx context.Context) {
-	status, err := p.config.GetStatus(ctx)
-	if err != nil {
-		return
-	}
+func (p *Page) RecordSample(status *pb.SiteStatus) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.history.record(readTotals(time.Now(), status, p.config.Gateway), status.Standby.GetLagMs())
+	p.history.record(readTotals(time.Now(), status, p.config.Gateway), getLag(status))
 }
 
-func serveDocument(load func(context.Context) ([]byte, error)) http.HandlerFunc {
+func serveDocument[Document siteDocument | overview](load func(context.Context) (Document, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
@@ -104,56 +93,40 @@ func serveDocument(load func(context.Context) ([]byte, error)) http.HandlerFunc 
 		}
 		writer.Header().Set("Content-Type", "application/json")
 		writer.Header().Set("Cache-Control", "no-store")
-		_, _ = writer.Write(document) // A failure means that the browser has gone.
+		_ = json.NewEncoder(writer).Encode(document) // A failure means that the browser has gone.
 	}
 }
 
-func (p *Page) describeOwnSite(ctx context.Context) ([]byte, error) {
-	status, err := p.config.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
-	encodedStatus, err := protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(status)
-	if err != nil {
-		return nil, err
-	}
-	p.mutex.Lock()
-	samples := p.history.samples
-	p.mutex.Unlock()
-	return json.Marshal(siteDocument{Status: encodedStatus, Samples: samples})
-}
-
-// fetchOtherSite returns JSON null if there is no other site.
-func (p *Page) fetchOtherSite(ctx context.Context) (document []byte, err error) {
+// fetchOtherSite prefers a node through which its site is available.
+func (p *Page) fetchOtherSite(ctx context.Context) (document siteDocument, isFound bool) {
 	nodes := p.config.OtherSiteNodes
-	if len(nodes) == 0 {
-		return []byte("null"), nil
-	}
-	for range nodes {
+	for attempt := 0; attempt < len(nodes) && ctx.Err() == nil; attempt++ {
 		index := p.remoteIndex.Load()
-		if document, err = nodes[int(index)%len(nodes)].fetchSite(ctx); err == nil {
-			return document, nil
+		if fetched, err := nodes[int(index)%len(nodes)].fetchSite(ctx); err == nil && fetched.Status != nil {
+			if document, isFound = fetched, true; fetched.Status.Available {
+				break
+			}
 		}
 		p.remoteIndex.CompareAndSwap(index, index+1)
-		if ctx.Err() != nil {
-			break
-		}
 	}
-	return nil, fmt.Errorf("site %q does not answer: %w", p.config.OtherSiteName, err)
+	return document, isFound
 }
 
-func (n RemoteNode) fetchSite(ctx context.Context) ([]byte, error) {
+func (n RemoteNode) fetchSite(ctx context.Context) (document siteDocument, err error) {
+	ctx, cancel := context.WithTimeout(ctx, remoteNodeTimeout)
+	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.BaseURL+ownSitePath, nil)
 	if err != nil {
-		return nil, err
+		return document, err
 	}
 	response, err := n.Client.Do(request)
 	if err != nil {
-		return nil, err
+		return document, err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("GET %s: %s", request.URL, response.Status)
+		return document, fmt.Errorf("GET %s: %s", request.URL, response.Status)
 	}
-	return io.ReadAll(io.LimitReader(response.Body, maxDocumentBytes))
+	err = json.NewDecoder(io.LimitReader(response.Body, maxDocumentBytes)).Decode(&document)
+	return document, err
 }

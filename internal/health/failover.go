@@ -1,0 +1,112 @@
+package health
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+const (
+	lagStep = "repair the standby or the link, or accept an unbounded loss window with `plimsoll standby suspend`"
+	// Lag is high above the limit divided by highLagDivisor, and above minHighLagMs, which an idle site stays below.
+	highLagDivisor = 5
+	minHighLagMs   = 1000
+	// faultTolerantReplicaCount is the lowest count that survives the loss of a node.
+	faultTolerantReplicaCount = 3
+)
+
+func isPrimary(site *pb.SiteStatus) bool { return site.GetRole() == pb.SiteRole_PRIMARY }
+
+func checkLink(site *pb.SiteStatus) (predicate, nextStep string) {
+	if !site.GetLinkSilent() {
+		return "", ""
+	}
+	predicate = "has lost contact with site " + site.GetOtherSite()
+	if isPrimary(site) {
+		return predicate + ", so new commits have no second copy", "start that site or repair the link; `plimsoll standby suspend` keeps writes going meanwhile"
+	}
+	return predicate, fmt.Sprintf("repair the link or, if the primary is lost, run `plimsoll promote --dry-run --site %s`", site.GetSite())
+}
+
+func checkHighLag(site *pb.SiteStatus) (predicate, nextStep string) {
+	standby := site.GetStandby()
+	if !isPrimary(site) || isRefusingForLag(site) || standby.GetLimitLiftedReason() != "" || standby.GetLagMs() <= max(standby.GetLagLimitMs()/highLagDivisor, minHighLagMs) {
+		return "", ""
+	}
+	lag, limit := time.Duration(standby.GetLagMs())*time.Millisecond, time.Duration(standby.GetLagLimitMs())*time.Millisecond
+	return appendCause(fmt.Sprintf("has a standby lag of %v, and refuses writes before %v", lag.Round(100*time.Millisecond), limit), DescribePin(standby)), lagStep
+}
+
+func isRefusingForLag(site *pb.SiteStatus) bool {
+	isAtLimit := func(node *pb.NodeStatus) bool { return node.GetAdmission().GetAtLagLimit() }
+	return isPrimary(site) && (site.GetStandby().GetWritesRefused() || len(findNodes(site, isAtLimit)) > 0)
+}
+
+func checkLiftedLimit(site *pb.SiteStatus) (predicate, nextStep string) {
+	reason := site.GetStandby().GetLimitLiftedReason()
+	if !isPrimary(site) || reason == "" || site.GetOtherSite() == "" {
+		return "", ""
+	}
+	return "has no bound on the loss in a failover, because its lag limit is lifted: " + reason,
+		fmt.Sprintf("run `plimsoll rejoin --site %s` if that site is fenced, and otherwise `plimsoll standby resume`", site.GetOtherSite())
+}
+
+func checkPendingEntries(site *pb.SiteStatus) (predicate, nextStep string) {
+	if site.GetPendingLostTransactionCount() == 0 {
+		return "", ""
+	}
+	return fmt.Sprintf("has %d pending entries in the reconciliation log", site.GetPendingLostTransactionCount()),
+		"review them with `plimsoll reconcile list`, then apply or dismiss each"
+}
+
+func checkUnmergedBatches(site *pb.SiteStatus) (predicate, nextStep string) {
+	if !isPrimary(site) || site.GetUnmergedLostBatchCount() == 0 {
+		return "", ""
+	}
+	return fmt.Sprintf("has %d batches of lost commits that are not in the reconciliation log yet", site.GetUnmergedLostBatchCount()),
+		"wait for them with `plimsoll reconcile list`"
+}
+
+func checkPrimaryRedundancy(site *pb.SiteStatus) (predicate, nextStep string) {
+	if !isPrimary(site) || site.GetReplicaCount() >= faultTolerantReplicaCount || len(site.GetNodes()) < faultTolerantReplicaCount {
+		return "", ""
+	}
+	return fmt.Sprintf("is the primary with a replica count of %d, so it stops if a node fails", site.GetReplicaCount()),
+		fmt.Sprintf("run `plimsoll site set-replicas %d --site %s`", faultTolerantReplicaCount, site.GetSite())
+}
+
+const procedureStep = "wait for the procedure; `plimsoll status` shows its current step"
+
+func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb.Procedure_RUNNING }
+
+func checkProcedures(site *pb.SiteStatus) (predicate, nextStep string) {
+	for _, procedure := range []*pb.Procedure{site.GetSiteProcedure(), site.GetMembershipProcedure()} {
+		if isRunning(procedure) {
+			return appendCause("is running the procedure "+strings.ToLower(procedure.GetKind().String()), procedure.GetMessage()), procedureStep
+		}
+	}
+	return "", ""
+}
+
+// DescribeLossWindow returns the times between which the site's promotion may have lost
+// acknowledged commits. It is empty unless that promotion is the site's latest procedure.
+func DescribeLossWindow(site *pb.SiteStatus) string {
+	formatTime := func(unixMs int64) string { return time.UnixMilli(unixMs).UTC().Format("2006-01-02T15:04:05.000Z") }
+	switch window := site.GetSiteProcedure().GetLossWindow(); window.GetBound() {
+	case pb.LossWindow_BOUND_UNSPECIFIED:
+		return ""
+	case pb.LossWindow_EMPTY:
+		return "empty"
+	case pb.LossWindow_OPEN_ENDED:
+		return "from " + formatTime(window.StartUnixMs) + ", without a known end"
+	default:
+		return "from " + formatTime(window.StartUnixMs) + " to " + formatTime(window.EndUnixMs)
+	}
+}
+
+// IsServing reports whether site serves requests. A fenced site has leaders, and serves none.
+func IsServing(site *pb.SiteStatus) bool {
+	return site.GetAvailable() && site.GetRole() != pb.SiteRole_FENCED
+}

@@ -1,0 +1,34 @@
+// Formatting and element construction. Values enter the document only as text nodes.
+
+export const findElement = (id) => document.getElementById(id);
+export const formatCount = (value) => Math.round(Number(value)).toLocaleString("en-US");
+
+function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+export function createElement(tag, attributes, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createShape(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+// Makes the children of parent equal to expectedNodes, but keeps the existing nodes, and with them focus and selection.
+export function updateChildren(parent, expectedNodes) {
+  expectedNodes.forEach((expected, index) => {
+    const actual = parent.childNodes[index];
+    if (!actual) parent.append(expected);
+    else if (actual.isEqualNode(expected)) return;
+    else if (actual.nodeName !== expected.nodeName || actual.nodeType === Node.TEXT_NODE) actual.replaceWith(expected);
+    else {
+      for (const name of actual.getAttributeNames()) if (!expected.hasAttribute(name)) actual.removeAttribute(name);
+      for (const { name, value } of expected.attributes) actual.setAttribute(name, value);
+      updateChildren(actual, [...expected.childNodes]);
+    }
+  });
+  while (parent.childNodes.length > expectedNodes.length) parent.lastChild.remove();
+}

@@ -1,0 +1,82 @@
+// Draws the card of one site.
+
+import { createElement, formatCount } from "./dom.js";
+
+const formatTimestamp = (value) => `${BigInt(value) >> 16n}.${BigInt(value) & 0xffffn}`;
+const formatNodes = (ids) => ids.join(", ") || "none";
+const drawBadge = (level, text) => createElement("span", { class: `badge ${level}` }, text);
+
+function drawFacts(attributes, facts) {
+  return createElement("dl", attributes, ...facts.flatMap(([term, value]) => [createElement("dt", {}, term), createElement("dd", {}, value)]));
+}
+
+function listSiteFacts({ status, pin, loss_window }) {
+  const facts = [
+    ["Timeline", BigInt(status.timeline).toString(16).padStart(16, "0")],
+    ["Control leader", status.control_leader ? `node ${status.control_leader}` : "none"],
+    ["Shards", `${status.shards.length}, replica count ${status.replica_count}`],
+    ["In doubt", formatCount(status.shards.reduce((sum, shard) => sum + shard.in_doubt_count, 0))],
+  ];
+  if (Number(status.standby?.cut)) facts.push(["Cut", `${formatTimestamp(status.standby.cut)}, visible ${formatTimestamp(status.standby.visible_cut)}`]);
+  facts.push(["Cut pinned", pin || "no"]);
+  if (loss_window) facts.push(["Loss window", loss_window]);
+  if (Number(status.pending_lost_transaction_count)) facts.push(["Pending entries", formatCount(status.pending_lost_transaction_count)]);
+  for (const procedure of [status.site_procedure, status.membership_procedure]) {
+    if (procedure) facts.push(["Procedure", `${`${procedure.kind} ${procedure.state}`.toLowerCase()}: ${procedure.message}`]);
+  }
+  return facts;
+}
+
+function drawShard(shard, status, isSelected) {
+  const [level, state] = shard.leader === 0 ? ["down", "no leader"]
+    : shard.synchronized.length < status.replica_count ? ["degraded", "replica behind or missing"] : ["healthy", "all replicas current"];
+  const isPinning = status.standby?.pinning_node && status.standby.pinning_shard === shard.shard;
+  return createElement("button", {
+    class: `shard ${level}${isPinning ? " pinning" : ""}`, "data-site": status.site, "data-shard": shard.shard,
+    "aria-label": `Shard ${shard.shard}: ${state}`, "aria-pressed": isSelected,
+  }, shard.leader || "!");
+}
+
+function drawShardDetails(shard) {
+  if (!shard) return createElement("dl", { hidden: "" });
+  return drawFacts({ class: "details" }, [
+    [`Shard ${shard.shard}`, `${shard.leader ? `led by node ${shard.leader}` : "no leader"}, term ${shard.term}`],
+    ["Voters", formatNodes(shard.voters)],
+    ["Current", formatNodes(shard.synchronized)],
+    ["Learners", formatNodes(shard.learners)],
+    ["Complete up to", formatTimestamp(shard.complete_timestamp)],
+    ["In doubt", shard.in_doubt_count],
+  ]);
+}
+
+function drawNodes({ status, node_states }) {
+  const drawRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+  return createElement("div", { class: "nodes" }, createElement("table", {},
+    drawRow("th", ["Node", "State", "Shards led", "Commits", "Throttled", "Elections"]),
+    ...status.nodes.map((node, index) => drawRow("td", [
+      node.id,
+      drawBadge(!node.alive ? "down" : node_states[index].length > 1 ? "degraded" : "healthy", node_states[index].join(", ")),
+      status.shards.filter((shard) => shard.leader === node.id).length,
+      formatCount(node.commit_count),
+      node.admission ? formatCount(node.admission.throttled_count) : "–",
+      formatCount(node.election_count),
+    ]))));
+}
+
+// selectedShard is the shard whose details are shown, or undefined.
+export function drawSite(site, selectedShard) {
+  const { name, status, serving } = site;
+  const drawTitle = (...badges) => createElement("div", { class: "title" }, createElement("h2", {}, `Site ${name}`), ...badges);
+  if (!status) {
+    return createElement("article", { class: "card" }, drawTitle(drawBadge("down", "unreachable")),
+      createElement("p", { class: "label" }, "No node of this site answers, so its state is unknown."));
+  }
+  return createElement("article", { class: "card" },
+    drawTitle(drawBadge("", status.role.replace("SITE_ROLE_UNSPECIFIED", "unknown").toLowerCase()),
+      serving ? drawBadge("healthy", "available") : drawBadge("down", "unavailable")),
+    drawFacts({}, listSiteFacts(site)),
+    createElement("div", { class: `shards${serving ? "" : " not-serving"}` },
+      ...status.shards.map((shard) => drawShard(shard, status, shard.shard === selectedShard))),
+    drawShardDetails(status.shards[selectedShard]),
+    drawNodes(site));
+}
