@@ -73,6 +73,7 @@ type exportedEntry struct {
 	Timeline, State string
 	CommitTimestamp history.Timestamp `json:"commit_timestamp,string"`
 	Complete        bool
+	Conditional     *bool `json:",omitempty"`
 	Mutations       []exportedMutation
 }
 

@@ -192,28 +192,18 @@ func (r *run) applyEntriesConcurrently() {
 	commands.Wait()
 }
 
-// applyRemainingEntries leaves only the entries that are incomplete, or whose Add may be out of bounds.
-func (r *run) applyRemainingEntries() {
-	isBounded := func(mutation exportedMutation) bool { return mutation.Minimum != "" }
-	r.waitUntil("the remaining entries are applied", func() error {
-		err := r.applyAllEntries()
-		for _, entry := range r.exportEntries() {
-			if entry.Complete && entry.State != "applied" && !slices.ContainsFunc(entry.Mutations, isBounded) {
-				return fmt.Errorf("entry %s is %s: %w", entry.ID, entry.State, err)
-			}
-		}
-		return nil
-	})
-}
-
 // finish records the final state and checks the history.
 func (r *run) finish() history.Counts {
+	pendingEntries := r.exportEntries()
 	r.applyEntriesConcurrently()
+	r.checkGuardedEntriesWereSkipped(pendingEntries)
 	r.applyRemainingEntries()
 	r.logStep("reading the final state")
 	r.history.FinalTimeline = r.waitForStandby().Timeline
 	r.history.FinalRows, r.history.FinalStandbyRows = r.readAllRows(r.database, false), r.readAllRows(r.database, true)
-	for _, exported := range r.exportEntries() {
+	finalEntries := r.exportEntries()
+	r.checkApplyOrder(finalEntries)
+	for _, exported := range finalEntries {
 		entry, err := exported.convertToHistory()
 		r.requireNoError(err)
 		r.history.LostEntries = append(r.history.LostEntries, entry)

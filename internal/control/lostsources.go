@@ -32,9 +32,7 @@ func (l *leader) sendLostSources() {
 	if l.isReconciliationLogComplete() {
 		assignment.Tombstones = l.state.GetTombstoneState()
 	}
-	if len(assignment.Sources) > 0 || assignment.Tombstones != wire.Timeline_NONE {
-		l.env.Send(l.config.Self, assignment)
-	}
+	l.env.Send(l.config.Self, assignment)
 }
 
 // isReconciliationLogComplete reports whether the other site has caught up on this

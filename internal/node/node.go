@@ -144,6 +144,10 @@ func (n *Node) getCounters() control.Counters {
 	}
 }
 
+// RecountPendingEntries makes the site's status count the reconciliation log again, if
+// this node leads the control group. Any goroutine may call it.
+func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
+
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
 	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway}, actor.Agent: n.Agent}

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -48,6 +49,9 @@ type Collector struct {
 	sweeper     *sweeper
 	assignedAt  time.Duration
 	commitCount int
+	// counter is nil without an assignment.
+	counter            *pendingCounter
+	isRecountRequested atomic.Bool
 }
 
 // task paces one sequence of gateway calls.
@@ -96,7 +100,7 @@ func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
 		c.receiveBatches(message)
 	case *wire.SiteState:
 		if message.Mode.Version != c.state.GetMode().GetVersion() {
-			c.sources, c.sweeper, c.visibleCut = nil, nil, 0
+			c.sources, c.sweeper, c.counter, c.visibleCut = nil, nil, nil, 0
 			clear(c.mergedDigests)
 		}
 		c.state = message
@@ -110,10 +114,11 @@ func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (c *Collector) Tick() {
 	if c.env.Now()-c.assignedAt >= assignmentTimeout {
-		c.sources, c.sweeper = nil, nil
+		c.sources, c.sweeper, c.counter = nil, nil, nil
 	}
 	c.advanceSources()
 	c.advanceSweep()
+	c.advanceCount()
 }
 
 // Flush implements actor.Actor.
@@ -128,6 +133,7 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 		known[s.ID()] = s
 	}
 	progress := &wire.MergeProgress{Timeline: assignment.Timeline, FinishedTombstones: c.assignSweep(assignment.Tombstones)}
+	progress.PendingCount = c.assignCount(len(assignment.Sources) > 0)
 	c.sources, c.assignedAt = nil, c.env.Now()
 	for _, assigned := range assignment.Sources {
 		s := known[assigned.ID()]

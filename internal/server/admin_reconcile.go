@@ -46,5 +46,6 @@ func (a adminService) SettleLostTransactions(ctx context.Context, request *pb.Se
 }
 
 func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.RestoreLostTransactionsRequest) (*pb.RestoreLostTransactionsResponse, error) {
+	defer a.server.node.RecountPendingEntries()
 	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request.Rows))
 }

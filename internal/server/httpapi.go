@@ -23,12 +23,12 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) {
 		for _, method := range service.description.Methods {
 			path := "/v1/" + strings.TrimPrefix(name, "plimsoll.v1.") + "/" + method.MethodName
 			role := getMethodRole("/" + name + "/" + method.MethodName)
-			mux.Handle("POST "+path, s.requireRole(role, service.newJSONHandler(method.Handler)))
+			mux.Handle("POST "+path, s.requireRole(role, rejectUnsupportedConditions(service.newJSONHandler(method.Handler))))
 		}
 	}
-	mux.Handle("GET "+keyPattern, s.requireRole(security.RoleRead, http.HandlerFunc(s.frontend.serveKeyGet)))
-	mux.Handle("PUT "+keyPattern, s.requireRole(security.RoleWrite, http.HandlerFunc(s.frontend.serveKeyPut)))
-	mux.Handle("DELETE "+keyPattern, s.requireRole(security.RoleWrite, http.HandlerFunc(s.frontend.serveKeyDelete)))
+	mux.Handle("GET "+keyPattern, s.requireRole(security.RoleRead, rejectUnsupportedConditions(s.frontend.serveKeyGet, ifMatchHeader, ifNoneMatchHeader)))
+	mux.Handle("PUT "+keyPattern, s.requireRole(security.RoleWrite, rejectUnsupportedConditions(s.frontend.serveKeyPut, ifMatchHeader, ifNoneMatchHeader)))
+	mux.Handle("DELETE "+keyPattern, s.requireRole(security.RoleWrite, rejectUnsupportedConditions(s.frontend.serveKeyDelete, ifMatchHeader, ifNoneMatchHeader)))
 }
 
 // newJSONHandler ignores the Content-Type, because curl -d declares a form by default.

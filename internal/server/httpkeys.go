@@ -1,6 +1,7 @@
 package server
 
 import (
+	"context"
 	"net/http"
 	"path"
 	"strconv"
@@ -20,6 +21,8 @@ const (
 	keyPattern = keyPathPrefix + "{key...}"
 	// versionHeader holds the commit timestamp of the key's last write.
 	versionHeader = "Plimsoll-Version"
+	// maxConditionalAttempts bounds the attempts of a write whose preconditions need a read.
+	maxConditionalAttempts = 10
 )
 
 func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
@@ -27,6 +30,11 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 	if request.URL.RawQuery == "standby=true" {
 		get.ReadPoint = &pb.ReadPoint{Standby: true}
 	} else if !checkQueryIsEmpty(writer, request) {
+		return
+	}
+	required, err := parsePreconditions(request.Header)
+	if err != nil {
+		writeHTTPError(writer, err)
 		return
 	}
 	response, err := f.callGateway(request.Context(), &pb.Request{Get: get}, false)
@@ -38,9 +46,23 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 		return
 	}
 	value := response.Get.Values[0]
-	writer.Header().Set("Content-Type", "application/octet-stream")
 	writer.Header().Set(versionHeader, strconv.FormatUint(value.Version, 10))
-	_, _ = writer.Write(value.Value) // A failure means that the client has gone.
+	writer.Header().Set("ETag", formatEntityTag(value.Version))
+	writer.Header().Set("Cache-Control", "no-cache")
+	switch required.findFailedHeader(value.Version) {
+	case ifMatchHeader:
+		writePreconditionFailure(writer, get.Keys[0])
+	case ifNoneMatchHeader:
+		writer.WriteHeader(http.StatusNotModified)
+	default:
+		writer.Header().Set("Content-Type", "application/octet-stream")
+		_, _ = writer.Write(value.Value) // A failure means that the client has gone.
+	}
+}
+
+func writePreconditionFailure(writer http.ResponseWriter, key []byte) {
+	failure := &pb.Error{Code: pb.Error_CONDITION_FAILED, Key: key, Message: "the key's version does not satisfy If-Match or If-None-Match"}
+	writeJSON(writer, http.StatusPreconditionFailed, status.Convert(convertError(failure)).Proto())
 }
 
 func (f *frontend) serveKeyPut(writer http.ResponseWriter, request *http.Request) {
@@ -60,14 +82,53 @@ func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Requ
 	if !checkQueryIsEmpty(writer, request) {
 		return
 	}
-	commit := &pb.CommitRequest{Mutations: []*pb.Mutation{{Kind: kind, Key: []byte(request.PathValue("key")), Value: value}}}
-	response, err := f.callGateway(request.Context(), &pb.Request{Commit: commit}, false)
+	required, err := parsePreconditions(request.Header)
 	if err != nil {
 		writeHTTPError(writer, err)
 		return
 	}
-	writer.Header().Set(versionHeader, strconv.FormatUint(response.Commit.CommitTimestamp, 10))
-	writer.WriteHeader(http.StatusNoContent)
+	mutation := &pb.Mutation{Kind: kind, Key: []byte(request.PathValue("key")), Value: value}
+	switch version, err := f.commitConditionally(request.Context(), mutation, required); {
+	case err != nil:
+		writeHTTPError(writer, err)
+	case version == 0:
+		writePreconditionFailure(writer, mutation.Key)
+	default:
+		if kind == pb.Mutation_PUT {
+			writer.Header().Set("ETag", formatEntityTag(version))
+		}
+		writer.Header().Set(versionHeader, strconv.FormatUint(version, 10))
+		writer.WriteHeader(http.StatusNoContent)
+	}
+}
+
+// commitConditionally returns the commit timestamp, or zero if required does not hold.
+func (f *frontend) commitConditionally(ctx context.Context, mutation *pb.Mutation, required preconditions) (uint64, error) {
+	if conditions, isEquivalent := required.convertToConditions(mutation.Key); isEquivalent {
+		return f.tryCommit(ctx, mutation, conditions...)
+	}
+	for range maxConditionalAttempts {
+		response, err := f.callGateway(ctx, &pb.Request{Get: &pb.GetRequest{Keys: [][]byte{mutation.Key}}}, false)
+		if err != nil || required.findFailedHeader(response.Get.Values[0].Version) != "" {
+			return 0, err
+		}
+		unchanged := &pb.Condition{Kind: pb.Condition_VERSION_EQUALS, Key: mutation.Key, Version: response.Get.Values[0].Version}
+		if version, err := f.tryCommit(ctx, mutation, unchanged); version != 0 || err != nil {
+			return version, err
+		}
+	}
+	return 0, convertError(&pb.Error{Code: pb.Error_CONFLICT, Key: mutation.Key, Message: "the key kept changing while its version was compared"})
+}
+
+// tryCommit returns the commit timestamp, or zero if a condition has failed.
+func (f *frontend) tryCommit(ctx context.Context, mutation *pb.Mutation, conditions ...*pb.Condition) (uint64, error) {
+	response, err := f.callGateway(ctx, &pb.Request{Commit: &pb.CommitRequest{Conditions: conditions, Mutations: []*pb.Mutation{mutation}}}, false)
+	for _, detail := range status.Convert(err).Details() {
+		if failure, isFailure := detail.(*pb.Error); isFailure && failure.Code == pb.Error_CONDITION_FAILED {
+			return 0, nil
+		}
+	}
+	return response.GetCommit().GetCommitTimestamp(), err
 }
 
 // checkQueryIsEmpty keeps a key with an unescaped "?" from being cut short without notice.

@@ -3,8 +3,10 @@ package server
 import (
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/metrics"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/statuspage"
@@ -26,8 +28,13 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 
 	page := s.newStatusPage()
 	page.AddRoutes(mux, func(next http.Handler) http.Handler { return s.requireRole(security.RoleMonitor, next) })
-	lifetime := s.runtime.Context()
-	go runPeriodically(lifetime, statuspage.SampleInterval, func() { page.RecordSample(lifetime) })
+	lifetime, findings := s.runtime.Context(), health.NewLog(s.logger)
+	go runPeriodically(lifetime, statuspage.SampleInterval, func() {
+		if status, err := s.getSiteStatus(lifetime); err == nil {
+			page.RecordSample(status)
+			findings.Record(time.Now(), health.CheckSite(status))
+		}
+	})
 }
 
 func (s *server) serveReadiness(writer http.ResponseWriter, request *http.Request) {

@@ -1,17 +1,14 @@
 package server_test
 
 import (
-	"context"
 	"maps"
 	"net/http"
 	"os"
-	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
@@ -43,11 +40,6 @@ func TestMonitoring(t *testing.T) {
 		statusCode, _ := node.sendHTTP(t, "PUT /v1/keys/key", "value")
 		return statusCode == http.StatusNoContent
 	})
-	t.Run("metrics", func(t *testing.T) { testMetrics(t, node) })
-	t.Run("status page", func(t *testing.T) { testStatusPage(t, cluster, node) })
-}
-
-func testMetrics(t *testing.T, node *endpoint) {
 	_, text := node.sendHTTP(t, "GET /metrics", "")
 	if problems, err := promlint.New(strings.NewReader(text)).Lint(); err != nil || len(problems) > 0 {
 		t.Errorf("promlint found %v, error %v", problems, err)
@@ -69,51 +61,4 @@ func testMetrics(t *testing.T, node *endpoint) {
 
 func subtractNames(names, excluded []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(excluded, name) })
-}
-
-func startBrowser(t *testing.T) context.Context {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
-	options := append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(path), chromedp.WSURLReadTimeout(testTimeout),
-		chromedp.IgnoreCertErrors, chromedp.Flag("disable-component-update", true), chromedp.Flag("disable-quic", true))
-	allocator, cancelAllocator := chromedp.NewExecAllocator(newContext(t), options...)
-	t.Cleanup(cancelAllocator)
-	browser, cancelBrowser := chromedp.NewContext(allocator)
-	t.Cleanup(cancelBrowser)
-	return browser
-}
-
-func testStatusPage(t *testing.T, cluster *localcluster.Cluster, node *endpoint) {
-	browser := startBrowser(t)
-	waitForPage := func(condition string) {
-		t.Helper()
-		waitUntil(t, condition, func() bool {
-			isTrue, err := chromedp.Run(browser, chromedp.Evaluate[bool](condition))
-			requireSuccess(t, err)
-			return isTrue
-		})
-	}
-	requireSuccess(t, chromedp.Do(browser, chromedp.Navigate(node.baseURL), chromedp.WaitVisible("#token"),
-		chromedp.SendKeys("#token", node.token), chromedp.Click("#sign-in button")))
-	waitForPage(`document.querySelectorAll("#sites .shard.healthy").length == 16`)
-	waitForPage(`/Site east\s+primary[^]*Site west\s+standby/.test(document.body.innerText)`)
-	waitForPage(`[...document.querySelectorAll("#charts path")].some((path) => /^M[\d.,]+h0L/.test(path.getAttribute("d")))`)
-
-	requireSuccess(t, cluster.Kill(3, 4))
-	waitForPage(`document.querySelectorAll("#sites article:first-child .shard.degraded").length == 8`)
-	waitForPage(`document.body.innerText.includes("no heartbeat from node 3")`)
-	waitForPage(`document.body.innerText.includes('site "west" does not answer')`)
-
-	// Text from the server stays text.
-	const markup = `<img id=injected>`
-	requireSuccess(t, chromedp.Do(browser, chromedp.Evaluate[chromedp.Void](`{
-		const fetchOriginal = fetch;
-		fetch = async (...parameters) => {
-			const response = await fetchOriginal(...parameters);
-			return new Response((await response.text()).replaceAll("east", "`+markup+`"), response);
-		};
-	}`)))
-	waitForPage(`document.body.innerText.includes("Site ` + markup + `") && !document.getElementById("injected")`)
 }

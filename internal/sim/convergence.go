@@ -151,8 +151,9 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 		c.primarySite = s.waitForRoles(p)
 		if final, err = s.compareReplicas(c); err != nil {
 			s.releaseSnapshots(c.primarySite)
+			return err
 		}
-		return err
+		return s.checkPendingCount(c.primarySite, final)
 	})
 	return final
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -88,4 +89,19 @@ func (s *simulation) checkExportedMutations(t *transaction, entry *pb.LostTransa
 	if entry.Complete && !slices.EqualFunc(sortByKey(entry.Mutations), sortByKey(t.request.Mutations), isEqual) {
 		s.fail("P8 export", "transaction %v wrote {%v}, but its entry is {%v}", t.id, t.request, entry)
 	}
+	if entry.Conditional != nil {
+		s.counts["entry that says whether it had conditions or reads"]++
+		if isConditional := len(t.request.ReadKeys)+len(t.request.ReadRanges)+len(t.request.Conditions) > 0; *entry.Conditional != isConditional {
+			s.fail("P8 export", "the request {%v} of transaction %v contradicts conditional in its entry {%v}", t.request, t.id, entry)
+		}
+	}
+}
+
+// checkPendingCount returns an error unless the primary's status counts the entries of final, none of which is ever settled.
+func (s *simulation) checkPendingCount(site string, final finalState) error {
+	entries, err := reconcile.DecodeEntries(final.reconciliationRows)
+	if count := s.listMembers(site)[0].instance.node.Agent.GetStatus().PendingLostTransactionCount; err == nil && count != uint64(len(entries)) {
+		return fmt.Errorf("site %s counts %d pending entries, and its log has %d", site, count, len(entries))
+	}
+	return err
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -37,9 +39,30 @@ func TestStatusNamesCauseOfLongOutage(t *testing.T) {
 						if cause := s.listMachines(site)[0].getStatus().Standby.PinningCause; !strings.Contains(cause, test.expectedCauses[site]) {
 							s.fail("status", "site %s names the cause %q, expected %q", site, cause, test.expectedCauses[site])
 						}
+						if isSilent := hasFinding(s.listMachines(site)[0], "link_silent"); isSilent != strings.HasPrefix(name, "link") {
+							s.fail("status", "site %s reports a silent link: %t", site, isSilent)
+						}
 					}
 				}
 			})
 		})
 	}
+}
+
+func hasFinding(m *machine, kind string) bool {
+	return slices.ContainsFunc(health.CheckSite(m.getStatus()), func(finding health.Finding) bool { return finding.Name == kind })
+}
+
+func TestEveryNodeReportsLowDiskSpaceOfItsPeers(t *testing.T) {
+	runOnDeployments(t, 1, siteShape{1, 1}, func(s *simulation, p *process) {
+		for _, isLow := range []bool{true, false} {
+			s.listMachines(east)[0].disk.Stats.LowSpace = isLow
+			p.sleep(2 * time.Second)
+			for _, m := range s.listMembers(east) {
+				if hasFinding(m, "low_disk_space") != isLow {
+					s.fail("status", "node %d has the status {%v}, and low disk space is %t", m.settings.ID, m.getStatus(), isLow)
+				}
+			}
+		}
+	})
 }

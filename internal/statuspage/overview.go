@@ -2,7 +2,6 @@ package statuspage
 
 import (
 	"context"
-	"encoding/json"
 
 	"google.golang.org/protobuf/encoding/protojson"
 
