@@ -115,7 +115,7 @@ func (s *deploymentStatus) writeNodes(w io.Writer, site *plimsollv1.SiteStatus) 
 	}
 	var rows [][]string
 	for _, node := range site.GetNodes() {
-		id, state := node.GetId(), strings.Join(health.DescribeNode(node), ", ")
+		id, state := node.GetId(), strings.Join(health.DescribeNode(site, node), ", ")
 		if id == site.GetControlLeader() {
 			state += ", control leader"
 		}

@@ -32,7 +32,7 @@ var (
 )
 
 // DescribeNode returns the words that describe the state of node, such as "up" and "slow disk".
-func DescribeNode(node *pb.NodeStatus) []string {
+func DescribeNode(site *pb.SiteStatus, node *pb.NodeStatus) []string {
 	if !node.GetAlive() {
 		return []string{"down"}
 	}
@@ -43,7 +43,7 @@ func DescribeNode(node *pb.NodeStatus) []string {
 	if admission.GetLowDiskSpace() {
 		words = append(words, "low disk space")
 	}
-	if admission.GetOverloaded() || admission.GetSlowedForStandby() || admission.GetAtLagLimit() {
+	if admission.GetOverloaded() || admission.GetSlowedForStandby() || admission.GetAtLagLimit() && isPrimary(site) {
 		words = append(words, "throttling")
 	}
 	return words

@@ -17,7 +17,14 @@ func checkDeadNodes(site *pb.SiteStatus) (predicate, nextStep string) {
 	if len(nodes) == 0 {
 		return "", ""
 	}
-	return "has lost contact with node " + FormatIDs(nodes), formatRestartStep(nodes[0])
+	if predicate = "has lost contact with node " + FormatIDs(nodes); isPrimary(site) && site.GetControlLeader() == 0 {
+		return predicate, majorityStep
+	}
+	return predicate, formatRestartStep(nodes[0])
+}
+
+func lacksLeader(site *pb.SiteStatus) bool {
+	return site.GetControlLeader() == 0 || len(adminclient.FindLeaderlessShards(site)) > 0
 }
 
 func formatRestartStep(node uint32) string {

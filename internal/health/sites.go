@@ -18,7 +18,8 @@ func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
 }
 
 func checkAvailability(site *pb.SiteStatus) (predicate, nextStep string) {
-	if site.GetAvailable() || site.GetRole() == pb.SiteRole_FENCED {
+	// Other rules name those causes.
+	if site.GetAvailable() || site.GetRole() == pb.SiteRole_FENCED || site.GetFenceReason() == "" && lacksLeader(site) {
 		return "", ""
 	}
 	return appendCause("is unavailable", site.GetFenceReason()), "see which shards it waits for with `plimsoll status --shards`"

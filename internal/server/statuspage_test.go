@@ -115,7 +115,7 @@ func TestStatusPageSignIn(t *testing.T) {
 	p.waitForText("This token is not valid")
 	p.requireNoText(`[{}]`)
 	p.saveScreenshot("sign-in")
-	signIn(createToken(t, p.Cluster, security.RoleRead))
+	signIn(createToken(t, p.Cluster, security.RoleMonitor))
 	p.waitForText("No problems", `Site east\s+primary\s+available[^]*Site west\s+standby\s+available`)
 	p.waitForElementCount("#sites .shard.healthy", 16)
 	p.waitForCondition(`[...document.querySelectorAll("#charts path")].some((path) => /h0L/.test(path.getAttribute("d")))`)

@@ -78,7 +78,7 @@ func newSiteView(document siteDocument) siteView {
 		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
 	}
 	for _, node := range status.Nodes {
-		view.NodeStates = append(view.NodeStates, health.DescribeNode(node))
+		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))
 	}
 	return view
 }

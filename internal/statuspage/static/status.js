@@ -13,18 +13,20 @@ let latest = {};
 // Maps a site's name to the shard whose details are shown.
 const selectedShards = new Map();
 
-function drawFinding({ severity, message, next_step }) {
-  // Commands are between backticks.
-  const parts = next_step.split("`").map((text, index) => (index % 2 ? createElement("code", {}, text) : text));
-  return createElement("p", { class: `alert ${LEVELS[severity]}` },
-    createElement("strong", {}, severity === "problem" ? "Problem: " : "Warning: "), message,
-    createElement("small", {}, "Next: ", ...parts));
+// Commands are between backticks.
+const drawText = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", {}, part) : part));
+
+// Draws findings that share their severity and next step.
+function drawFindings(findings) {
+  const [{ severity, next_step }] = findings;
+  const drawMessage = ({ message }) => createElement("div", {}, createElement("strong", {}, severity === "problem" ? "Problem: " : "Warning: "), ...drawText(message));
+  return createElement("div", { class: `alert ${LEVELS[severity]}` }, ...findings.map(drawMessage), createElement("small", {}, "Next: ", ...drawText(next_step)));
 }
 
 function drawAlerts({ overview, error, level = "down" }) {
   if (error) return [createElement("p", { class: `alert ${level}` }, error)];
   if (overview.findings.length === 0) return [createElement("p", { class: "alert healthy" }, "No problems.")];
-  return overview.findings.map(drawFinding);
+  return [...Map.groupBy(overview.findings, (finding) => finding.severity + finding.next_step).values()].map(drawFindings);
 }
 
 function drawPage() {
