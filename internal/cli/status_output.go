@@ -75,9 +75,6 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	if cause := health.DescribePin(standby); cause != "" {
 		writeField("Cut pinned", "%s", cause)
 	}
-	if site.GetFenceReason() != "" {
-		writeField("Not serving", "%s", site.GetFenceReason())
-	}
 	if window := health.DescribeLossWindow(site); window != "" {
 		writeField("Loss window", "%s", window)
 	}
