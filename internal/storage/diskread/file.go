@@ -1,0 +1,65 @@
+package diskread
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// File names an immutable file, which its first read opens. It is safe for concurrent use.
+type File struct {
+	reader *Reader
+	fs     vfs.FS
+	path   string
+	// retained stays open until Close.
+	retained atomic.Pointer[handle]
+}
+
+// handle is an open file.
+type handle struct {
+	file vfs.File
+	// alignment divides the offset and length of every read, since O_DIRECT may be set during one.
+	alignment int
+	// enableDirectReads sets O_DIRECT once, and reports whether the file system supports it.
+	enableDirectReads func() bool
+}
+
+// NewFile returns the file of fs at path.
+func (reader *Reader) NewFile(fs vfs.FS, path string) *File {
+	return &File{reader: reader, fs: fs, path: path}
+}
+
+// GetPath returns the path that was passed to NewFile.
+func (file *File) GetPath() string { return file.path }
+
+func (file *File) acquireHandle() (*handle, error) {
+	if retained := file.retained.Load(); retained != nil {
+		return retained, nil
+	}
+	// Callers read ahead themselves.
+	opened, err := file.fs.Open(file.path, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	created := &handle{file: opened, alignment: getAlignment(opened), enableDirectReads: sync.OnceValue(func() bool { return setDirect(opened) })}
+	if file.reader.descriptors.TryAcquire(1) && !file.retained.CompareAndSwap(nil, created) {
+		file.reader.descriptors.Release(1)
+	}
+	return created, nil
+}
+
+// releaseHandle accepts nil.
+func (file *File) releaseHandle(acquired *handle) {
+	if acquired != nil && acquired != file.retained.Load() {
+		_ = acquired.file.Close() // Nothing was written.
+	}
+}
+
+// Close requires that no read of file is running.
+func (file *File) Close() {
+	if retained := file.retained.Swap(nil); retained != nil {
+		file.releaseHandle(retained)
+		file.reader.descriptors.Release(1)
+	}
+}

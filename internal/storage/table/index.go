@@ -1,0 +1,120 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sort"
+
+	"github.com/cockroachdb/crlib/crbytes"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// An index takes about five bytes per block, in memory as on disk. It is the table's last key,
+// the groups (both with a length prefix) and an entry per block. An entry has the block's
+// separator, which is the shortest prefix of its first key above all earlier keys:
+//
+//	byte     16 times the bytes to drop from the previous separator, plus the bytes to append;
+//	         or longEntryMarker, and both as uvarints
+//	the bytes to append
+//	uvarint  the block's size in frameUnits
+//
+// The first entry of a group appends to an empty separator. A group is two uint32: the
+// offset of that entry, and that of its block in frameUnits.
+const (
+	blocksPerGroup  = 64
+	groupBytes      = 8
+	longEntryMarker = 0xff
+)
+
+// extent is the position of a frame in its file.
+type extent struct {
+	offset    int64
+	byteCount int
+}
+
+func (e extent) getEnd() int64 { return e.offset + int64(e.byteCount) }
+
+type indexBuilder struct {
+	groups, entries []byte
+	separator       []byte
+	blockCount      int
+}
+
+// add records the next block.
+func (builder *indexBuilder) add(separator []byte, block extent) {
+	if builder.blockCount%blocksPerGroup == 0 {
+		builder.groups = binary.LittleEndian.AppendUint32(builder.groups, uint32(len(builder.entries)))
+		builder.groups = binary.LittleEndian.AppendUint32(builder.groups, uint32(block.offset/frameUnit))
+		builder.separator = builder.separator[:0]
+	}
+	builder.blockCount++
+	sharedBytes := crbytes.CommonPrefix(builder.separator, separator)
+	droppedBytes, suffix := len(builder.separator)-sharedBytes, separator[sharedBytes:]
+	entries := builder.entries
+	if droppedBytes < 15 && len(suffix) < 16 {
+		entries = append(entries, byte(16*droppedBytes+len(suffix)))
+	} else {
+		entries = binary.AppendUvarint(binary.AppendUvarint(append(entries, longEntryMarker), uint64(droppedBytes)), uint64(len(suffix)))
+	}
+	builder.entries = binary.AppendUvarint(append(entries, suffix...), uint64(block.byteCount/frameUnit))
+	builder.separator = append(builder.separator[:sharedBytes], suffix...)
+}
+
+func (builder *indexBuilder) encode(lastKey []byte) []byte {
+	return append(kv.AppendField(kv.AppendField(nil, lastKey), builder.groups), builder.entries...)
+}
+
+// index finds the block of a key. It is immutable.
+type index struct {
+	// firstKey is also the first separator.
+	firstKey, lastKey []byte
+	groups, entries   []byte
+}
+
+// decodeIndex retains data, whose checksum has been verified.
+func decodeIndex(data []byte) (decoded index) {
+	decoded.lastKey, data, _ = kv.CutField(data)
+	decoded.groups, decoded.entries, _ = kv.CutField(data)
+	_, decoded.firstKey, _ = cutSeparator(decoded.entries)
+	return decoded
+}
+
+// cutSeparator splits an entry before the size of its block.
+func cutSeparator(entries []byte) (droppedBytes int, suffix, rest []byte) {
+	droppedBytes, suffixBytes, rest := int(entries[0]/16), int(entries[0]%16), entries[1:]
+	if entries[0] == longEntryMarker {
+		droppedBytes, rest = cutUvarint(rest)
+		suffixBytes, rest = cutUvarint(rest)
+	}
+	return droppedBytes, rest[:suffixBytes], rest[suffixBytes:]
+}
+
+// getEntryOffset returns where the entries of a group start. groupIndex may be one past the last.
+func (x *index) getEntryOffset(groupIndex int) int {
+	if groupIndex*groupBytes == len(x.groups) {
+		return len(x.entries)
+	}
+	return int(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes:]))
+}
+
+// findBlock returns the last block whose separator is not above key, or else the first block.
+func (x *index) findBlock(key []byte) extent {
+	groupIndex := sort.Search(len(x.groups)/groupBytes-1, func(previousIndex int) bool {
+		_, separator, _ := cutSeparator(x.entries[x.getEntryOffset(previousIndex+1):])
+		return bytes.Compare(separator, key) > 0
+	})
+	found := extent{offset: int64(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes+4:])) * frameUnit}
+	separator := make([]byte, 0, 128)
+	for entries := x.entries[x.getEntryOffset(groupIndex):x.getEntryOffset(groupIndex+1)]; len(entries) > 0; {
+		droppedBytes, suffix, rest := cutSeparator(entries)
+		separator = append(separator[:len(separator)-droppedBytes], suffix...)
+		if found.byteCount > 0 && bytes.Compare(separator, key) > 0 {
+			break
+		}
+		var unitCount int
+		unitCount, entries = cutUvarint(rest)
+		found = extent{offset: found.getEnd(), byteCount: unitCount * frameUnit}
+	}
+	return found
+}

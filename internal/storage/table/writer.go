@@ -1,0 +1,117 @@
+package table
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/crlib/crbytes"
+	"github.com/minio/minlz"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// Writer encodes one table. Its memory is four bytes per entry, and one block.
+type Writer struct {
+	output    io.Writer
+	byteCount int64
+
+	block      blockBuilder
+	index      indexBuilder
+	hashes     []KeyHash
+	compressor compressor
+	// separator is that of the open block. frame is a buffer.
+	lastKey, separator, frame []byte
+}
+
+// NewWriter returns a Writer that makes one call of output.Write per block.
+func NewWriter(output io.Writer) *Writer {
+	return &Writer{output: output, compressor: compressor{encode: minlz.Encode}}
+}
+
+// GetWrittenBytes returns the bytes that have been passed to the output.
+func (writer *Writer) GetWrittenBytes() int64 { return writer.byteCount }
+
+// Add copies change into the table. Keys must be strictly ascending.
+func (writer *Writer) Add(change storage.Change) error {
+	isFirst := len(writer.hashes) == 0
+	if !isFirst && bytes.Compare(change.Key, writer.lastKey) <= 0 {
+		return fmt.Errorf("key %q is not above the previous key %q", change.Key, writer.lastKey)
+	}
+	if change.Kind < kv.Put || change.Kind > kv.Add {
+		return fmt.Errorf("change of key %q has the unknown kind %d", change.Key, change.Kind)
+	}
+	// A large value gets its own block, so that lookups of its neighbours do not read it.
+	if len(change.Value) >= targetBlockBytes {
+		if err := writer.finishBlock(); err != nil {
+			return err
+		}
+	}
+	if isFirst {
+		writer.separator = bytes.Clone(change.Key)
+	} else if writer.block.entryCount == 0 {
+		writer.separator = append(writer.separator[:0], change.Key[:crbytes.CommonPrefix(writer.lastKey, change.Key)+1]...)
+	}
+	writer.block.add(change, writer.lastKey)
+	writer.lastKey, writer.hashes = append(writer.lastKey[:0], change.Key...), append(writer.hashes, HashKey(change.Key))
+	if writer.block.isFull() {
+		return writer.finishBlock()
+	}
+	return nil
+}
+
+func (writer *Writer) finishBlock() error {
+	if writer.block.entryCount == 0 {
+		return nil
+	}
+	writer.block.entryCount = 0
+	written, err := writer.writeFrame(writer.block.data, writer.compressor.compress(writer.block.data))
+	writer.index.add(writer.separator, written)
+	return err
+}
+
+func (writer *Writer) writeFrame(content, compressed []byte) (extent, error) {
+	writer.frame = appendFrame(writer.frame[:0], writer.byteCount, content, compressed)
+	written := extent{offset: writer.byteCount, byteCount: len(writer.frame)}
+	writer.byteCount = written.getEnd()
+	_, err := writer.output.Write(writer.frame)
+	return written, err
+}
+
+// Finish completes a table that has at least one entry.
+func (writer *Writer) Finish(filterBitsPerKey int) error {
+	err := writer.finishBlock()
+	var sections footer
+	if err == nil {
+		sections.filter, err = writer.writeFrame(buildFilter(writer.hashes, filterBitsPerKey), nil)
+	}
+	if err == nil {
+		sections.index, err = writer.writeFrame(writer.index.encode(writer.lastKey), nil)
+	}
+	if err == nil {
+		_, err = writer.writeFrame(sections.encode(), nil)
+	}
+	return err
+}
+
+// footer is the last frame of a table, of one frameUnit. Its content is three uint64:
+// formatVersion and the offsets of the filter and the index.
+type footer struct{ filter, index extent }
+
+const formatVersion = 1
+
+func (f footer) encode() []byte {
+	data := binary.LittleEndian.AppendUint64(nil, formatVersion)
+	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(data, uint64(f.filter.offset)), uint64(f.index.offset))
+}
+
+// decodeFooter decodes the verified content of the frame at offset.
+func decodeFooter(data []byte, offset int64) (footer, error) {
+	if version := binary.LittleEndian.Uint64(data); version > formatVersion {
+		return footer{}, fmt.Errorf("the table has format version %d, but this binary supports at most %d", version, formatVersion)
+	}
+	filterOffset, indexOffset := int64(binary.LittleEndian.Uint64(data[8:])), int64(binary.LittleEndian.Uint64(data[16:]))
+	return footer{filter: extent{filterOffset, int(indexOffset - filterOffset)}, index: extent{indexOffset, int(offset - indexOffset)}}, nil
+}

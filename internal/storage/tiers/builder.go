@@ -1,0 +1,153 @@
+package tiers
+
+import (
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
+// The categories with which tables are created.
+const (
+	BatchWrites      vfs.DiskWriteCategory = "batch"
+	CompactionWrites vfs.DiskWriteCategory = "compaction"
+)
+
+// Edit is a change of a Tree, with the synced tables that it adds. It ends with Tree.Apply or Discard.
+type Edit struct {
+	tree    *Tree
+	files   []*file
+	applyTo func(draft *layout) error
+}
+
+// Discard deletes the tables of an Edit that has not been applied.
+func (edit *Edit) Discard() {
+	edit.tree.releaseFiles(edit.files)
+	edit.files = nil
+}
+
+// Builder streams changes into tables, so its memory does not depend on their number.
+type Builder struct {
+	edit     Edit
+	category vfs.DiskWriteCategory
+	// A table ends at targetBytes. One below maxSmallBytes gets the more precise filter.
+	targetBytes, maxSmallBytes int64
+
+	// output, writer and info belong to the open table. output is nil if there is none.
+	output vfs.File
+	writer *table.Writer
+	info   TableInfo
+}
+
+// NewBuilder returns a Builder. The caller must call Abort, even after it has finished.
+func (tree *Tree) NewBuilder(category vfs.DiskWriteCategory) *Builder {
+	return &Builder{
+		edit: Edit{tree: tree}, category: category,
+		targetBytes: tree.getTargetPartitionBytes(tree.GetStats()), maxSmallBytes: tree.environment.scaleSize(largeBatchBytes),
+	}
+}
+
+// Add copies change into a table. Keys must be strictly ascending.
+func (builder *Builder) Add(change storage.Change) (err error) {
+	if builder.IsTableFull() {
+		if err := builder.finishTable(); err != nil {
+			return err
+		}
+	}
+	if builder.output == nil {
+		tree := builder.edit.tree
+		builder.info = TableInfo{Number: tree.environment.lastNumber.Add(1)}
+		output, err := tree.environment.FS.Create(tree.getPath(builder.info.Number), builder.category)
+		if err != nil {
+			return err
+		}
+		builder.output, builder.writer = output, table.NewWriter(output)
+	}
+	if builder.info.EntryCount++; change.Kind == kv.Delete {
+		builder.info.DeletionCount++
+	}
+	return builder.writer.Add(change)
+}
+
+// IsTableFull reports whether the next Add would start another table, and so another partition.
+func (builder *Builder) IsTableFull() bool {
+	return builder.hasTableOf(builder.targetBytes) || builder.output != nil && builder.info.EntryCount >= maxTableEntryCount
+}
+
+func (builder *Builder) hasTableOf(minBytes int64) bool {
+	return builder.output != nil && builder.writer.GetWrittenBytes() >= minBytes
+}
+
+// finishTable syncs the open table, if there is one, and reads its index back.
+func (builder *Builder) finishTable() error {
+	if builder.output == nil {
+		return nil
+	}
+	filterBits := smallFilterBitsPerKey
+	if builder.hasTableOf(builder.maxSmallBytes) {
+		filterBits = filterBitsPerKey
+	}
+	err := builder.writer.Finish(filterBits)
+	if err == nil {
+		err = builder.output.Sync()
+	}
+	err = errors.Join(err, builder.output.Close())
+	builder.info.FileBytes = builder.writer.GetWrittenBytes()
+	finished := builder.edit.tree.openFile(builder.info)
+	finished.referenceCount.Add(1)
+	builder.output, builder.writer, builder.edit.files = nil, nil, append(builder.edit.files, finished)
+	if err == nil {
+		err = finished.LoadIndex()
+	}
+	if err == nil {
+		finished.BlockBytes = finished.EstimateBytes(kv.Range{})
+	}
+	return err
+}
+
+// finish returns an Edit that calls apply.
+func (builder *Builder) finish(apply func(draft *layout, files []*file) error) (*Edit, error) {
+	builder.edit.applyTo = func(draft *layout) error { return apply(draft, builder.edit.files) }
+	return &builder.edit, builder.finishTable()
+}
+
+// FinishBatch returns the Edit that adds the changes as the newest of the Tree.
+func (builder *Builder) FinishBatch() (*Edit, error) {
+	return builder.finish(func(draft *layout, files []*file) error {
+		if len(files) == 0 {
+			return nil
+		}
+		// The tables of an ascending load become bottoms, which no merge has to rewrite.
+		if firstKey, _ := files[0].GetBounds(); files[0].BlockBytes >= builder.maxSmallBytes {
+			if err := draft.splitAfterLastKey(firstKey); err != nil {
+				return err
+			}
+		}
+		draft.sequence++
+		return draft.insertTables(files, draft.sequence)
+	})
+}
+
+// FinishOldest returns the Edit that adds the changes as older than all others. Such edits must
+// cover ascending ranges, of which this one ends at end. An empty end is no bound.
+func (builder *Builder) FinishOldest(end []byte) (*Edit, error) {
+	return builder.finish(func(draft *layout, files []*file) error {
+		if err := draft.split(end); err != nil {
+			return err
+		}
+		return draft.insertTables(files, 0)
+	})
+}
+
+// Abort deletes the tables, unless they have been applied.
+func (builder *Builder) Abort() {
+	if builder.output != nil {
+		_ = builder.output.Close() // The content does not matter.
+		builder.edit.tree.deleteTable(builder.info.Number)
+		builder.output = nil
+	}
+	builder.edit.Discard()
+}

@@ -1,0 +1,119 @@
+package tiers
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
+// mergePlan describes a tier merge or a full merge.
+type mergePlan struct {
+	// inputs is ascending. Those of a full merge are adjacent.
+	inputs []mergeInput
+	isFull bool
+	// sequence is that of the output. In each partition it is below that of every newer run.
+	sequence uint64
+	// partitionBytes is the size of all runs of the inputs' partitions.
+	inputBytes, partitionBytes int64
+}
+
+// mergeInput stands for partition.runs[start:end].
+type mergeInput struct {
+	*partition
+	start, end int
+}
+
+func (plan *mergePlan) addInput(p *partition, start, end int) {
+	plan.inputs = append(plan.inputs, mergeInput{p, start, end})
+	plan.inputBytes += sumBytes(p.runs[start:end])
+	plan.partitionBytes += sumBytes(p.runs)
+}
+
+// applyTo replaces the inputs with outputs. Batches may have added runs and split partitions since the plan was made.
+func (plan *mergePlan) applyTo(draft *layout, outputs []*file) error {
+	for _, input := range plan.inputs {
+		start, end := draft.findPartitions(input.Range)
+		for index := start; index < end; index++ {
+			p := &draft.partitions[index]
+			p.runs = slices.DeleteFunc(p.runs, func(r run) bool {
+				return slices.ContainsFunc(input.runs[input.start:input.end], func(merged run) bool { return merged.file == r.file })
+			})
+		}
+	}
+	if plan.isFull {
+		keys := kv.Range{Start: plan.inputs[0].Start, End: plan.inputs[len(plan.inputs)-1].End}
+		start, end := draft.findPartitions(keys)
+		if err := draft.repartition(start, end, keys); err != nil {
+			return err
+		}
+	}
+	return draft.insertTables(outputs, plan.sequence)
+}
+
+// CompactionOptions configures Tree.Compact.
+type CompactionOptions struct {
+	// HasOlderRows is set while Builder.FinishOldest may still add rows, which deletions and Adds then apply to.
+	HasOlderRows bool
+	// Poll is called for each key. An error ends the compaction.
+	Poll func() error
+	// Apply must pass its argument to Tree.Apply.
+	Apply func(*Edit) error
+}
+
+// Compact runs the most urgent merge. It returns false if none is due.
+func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
+	version := tree.AcquireVersion()
+	defer version.Release()
+	plan := version.planMerge()
+	if len(plan.inputs) == 0 {
+		return false, nil
+	}
+	builder := tree.NewBuilder(CompactionWrites)
+	defer builder.Abort()
+	if builder.maxSmallBytes = 0; plan.inputBytes*smallRunDivisor < plan.partitionBytes {
+		builder.maxSmallBytes = plan.partitionBytes
+	}
+	if tableCount := plan.inputBytes/builder.targetBytes + 1; plan.isFull && tableCount > 1 {
+		builder.targetBytes = plan.inputBytes / tableCount
+	}
+	older := resolver{isComplete: !options.HasOlderRows, readBudget: minResolverReadCount + plan.inputBytes/inputBytesPerResolverRead}
+	for _, input := range plan.inputs {
+		err := input.writeTo(builder, &older, options.Poll)
+		if err == nil && !plan.isFull && builder.hasTableOf(tree.environment.scaleSize(sharedTableBytes)) {
+			err = builder.finishTable()
+		}
+		if err != nil {
+			return true, err
+		}
+	}
+	edit, err := builder.finish(plan.applyTo)
+	if err != nil {
+		return true, err
+	}
+	return true, options.Apply(edit)
+}
+
+func (input mergeInput) writeTo(builder *Builder, older *resolver, poll func() error) error {
+	if err := input.load(); err != nil {
+		return err
+	}
+	older.open(input.runs[input.end:], input.End)
+	defer older.close()
+	var changes merger
+	changes.open(input.runs[input.start:input.end], input.Range, table.SequentialAccess)
+	defer changes.close()
+	for change, ok := changes.next(); ok; change, ok = changes.next() {
+		isNeeded, err := true, poll()
+		if err == nil && change.Kind != kv.Put {
+			change, isNeeded, err = older.resolve(change)
+		}
+		if err == nil && isNeeded {
+			err = builder.Add(change)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return changes.err
+}

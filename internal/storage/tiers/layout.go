@@ -1,0 +1,175 @@
+package tiers
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
+// maxCheckedRunBytes is more than two ordinary blocks. A range that meets more blocks includes a whole one.
+const maxCheckedRunBytes = 32 << 10
+
+// run is the part of a table that lies in one partition.
+type run struct {
+	*file
+	byteCount int64
+}
+
+func sumBytes(runs []run) (total int64) {
+	for _, r := range runs {
+		total += r.byteCount
+	}
+	return total
+}
+
+// measureRun returns the part of f in keys. Its size is zero only if it has no entry.
+func measureRun(f *file, keys kv.Range) (run, error) {
+	if err := f.LoadIndex(); err != nil {
+		return run{}, err
+	}
+	measured := run{file: f, byteCount: f.EstimateBytes(keys)}
+	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) || keys.Contains(lastKey) {
+		return measured, nil
+	}
+	iterator := f.NewIterator(keys.End, table.SequentialAccess)
+	defer iterator.Close()
+	var batch table.Batch
+	batch.Add(iterator, keys.Start)
+	if err := batch.Read(); err != nil || iterator.Seek(keys.Start) {
+		return measured, err
+	}
+	return run{}, iterator.Err()
+}
+
+// partition is a key range and its runs, newest first.
+type partition struct {
+	kv.Range
+	runs []run
+	// seekCount counts the seeks of scans in upper runs since the last merge. Versions share it.
+	seekCount *atomic.Int64
+}
+
+func newPartition(keys kv.Range) partition {
+	return partition{Range: keys, seekCount: new(atomic.Int64)}
+}
+
+func (p *partition) getUpperRuns() []run { return p.runs[:max(len(p.runs)-1, 0)] }
+
+// load makes the indexes of all runs and the filters of upper runs resident.
+func (p *partition) load() error {
+	for index, r := range p.runs {
+		err := r.LoadIndex()
+		if err == nil && index < len(p.runs)-1 {
+			err = r.LoadFilter()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// insertTable adds the run of f, unless that is empty or listed already.
+func (p *partition) insertTable(f *file) error {
+	if slices.ContainsFunc(p.runs, func(r run) bool { return r.file == f }) {
+		return nil
+	}
+	inserted, err := measureRun(f, p.Range)
+	if err == nil && inserted.byteCount > 0 {
+		index := sort.Search(len(p.runs), func(index int) bool { return p.runs[index].Sequence <= f.Sequence })
+		p.runs = slices.Insert(p.runs, index, inserted)
+	}
+	return err
+}
+
+// layout is the content of a Version. Its partitions are ascending, and cover all keys.
+type layout struct {
+	sequence   uint64
+	partitions []partition
+}
+
+func (l *layout) clonePartitions() []partition {
+	partitions := slices.Clone(l.partitions)
+	for index := range partitions {
+		partitions[index].runs = slices.Clone(partitions[index].runs)
+	}
+	return partitions
+}
+
+// findPartition returns the index of the partition of key.
+func (l *layout) findPartition(key []byte) int {
+	return sort.Search(len(l.partitions)-1, func(index int) bool { return bytes.Compare(l.partitions[index].End, key) > 0 })
+}
+
+// findPartitions returns the indexes of the partitions of keys, whose bounds must be those of partitions.
+func (l *layout) findPartitions(keys kv.Range) (start, end int) {
+	if len(keys.End) == 0 {
+		return l.findPartition(keys.Start), len(l.partitions)
+	}
+	return l.findPartition(keys.Start), l.findPartition(keys.End)
+}
+
+// repartition replaces partitions[start:end] with one partition for each of ranges, which cover the same keys.
+func (l *layout) repartition(start, end int, ranges ...kv.Range) error {
+	var created []partition
+	for _, keys := range ranges {
+		p := newPartition(keys)
+		for _, source := range l.partitions[start:end] {
+			for _, r := range source.runs {
+				if err := p.insertTable(r.file); err != nil {
+					return err
+				}
+			}
+		}
+		created = append(created, p)
+	}
+	l.partitions = slices.Replace(l.partitions, start, end, created...)
+	return nil
+}
+
+// split makes key the start of a partition.
+func (l *layout) split(key []byte) error {
+	index := l.findPartition(key)
+	whole := l.partitions[index].Range
+	if bytes.Equal(whole.Start, key) {
+		return nil
+	}
+	key = bytes.Clone(key) // It may be a slice of an index.
+	return l.repartition(index, index+1, kv.Range{Start: whole.Start, End: key}, kv.Range{Start: key, End: whole.End})
+}
+
+// insertTables adds ascending tables to their partitions, and splits any that two of them would share.
+func (l *layout) insertTables(files []*file, sequence uint64) error {
+	lastIndex := -1
+	for _, f := range files {
+		f.Sequence = sequence
+		firstKey, lastKey := f.GetBounds()
+		if l.findPartition(firstKey) == lastIndex {
+			if err := l.split(firstKey); err != nil {
+				return err
+			}
+		}
+		lastIndex = l.findPartition(lastKey)
+		for index := l.findPartition(firstKey); index <= lastIndex; index++ {
+			if err := l.partitions[index].insertTable(f); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// splitAfterLastKey starts a partition at key if its partition has only lower keys.
+func (l *layout) splitAfterLastKey(key []byte) error {
+	p := l.partitions[l.findPartition(key)]
+	for _, r := range p.runs {
+		if rest, err := measureRun(r.file, kv.Range{Start: key, End: p.End}); err != nil || rest.byteCount > 0 {
+			return err
+		}
+	}
+	return l.split(key)
+}

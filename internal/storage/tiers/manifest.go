@@ -1,0 +1,77 @@
+package tiers
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+// Manifest is the stored form of a Version. The zero value has no rows.
+type Manifest struct {
+	// Sequence counts the batches.
+	Sequence   uint64          `json:"sequence"`
+	Tables     []TableInfo     `json:"tables"`
+	Partitions []PartitionInfo `json:"partitions"`
+}
+
+// TableInfo describes a table.
+type TableInfo struct {
+	Number uint64 `json:"number"`
+	// Sequence is that of the newest batch whose entries the table may have.
+	Sequence      uint64 `json:"sequence"`
+	FileBytes     int64  `json:"file_bytes"`
+	BlockBytes    int64  `json:"block_bytes"`
+	EntryCount    int64  `json:"entries"`
+	DeletionCount int64  `json:"deletions,omitempty"`
+}
+
+// PartitionInfo describes a partition, which ends where the next one starts.
+type PartitionInfo struct {
+	Start []byte `json:"start"`
+	// Runs has the number of each run's table, and the run's size in bytes.
+	Runs [][2]uint64 `json:"runs"`
+}
+
+// GetManifest returns the stored form of version.
+func (version *Version) GetManifest() Manifest {
+	manifest := Manifest{Sequence: version.sequence}
+	for _, f := range version.files {
+		manifest.Tables = append(manifest.Tables, f.TableInfo)
+	}
+	for _, p := range version.partitions {
+		info := PartitionInfo{Start: p.Start}
+		for _, r := range p.runs {
+			info.Runs = append(info.Runs, [2]uint64{r.Number, uint64(r.byteCount)})
+		}
+		manifest.Partitions = append(manifest.Partitions, info)
+	}
+	return manifest
+}
+
+// decodeManifest takes tables from files, and adds those that are not there.
+func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (*Version, error) {
+	for _, info := range manifest.Tables {
+		if files[info.Number] == nil {
+			files[info.Number] = tree.openFile(info)
+		}
+	}
+	if len(manifest.Partitions) == 0 {
+		manifest.Partitions = []PartitionInfo{{}}
+	}
+	decoded := layout{sequence: manifest.Sequence}
+	for index, info := range manifest.Partitions {
+		p := partition{Range: kv.Range{Start: info.Start}, seekCount: new(atomic.Int64)}
+		if index+1 < len(manifest.Partitions) {
+			p.End = manifest.Partitions[index+1].Start
+		}
+		for _, stored := range info.Runs {
+			if files[stored[0]] == nil {
+				return nil, fmt.Errorf("partition %d lists table %d, which the manifest does not describe", index, stored[0])
+			}
+			p.runs = append(p.runs, run{file: files[stored[0]], byteCount: int64(stored[1])})
+		}
+		decoded.partitions = append(decoded.partitions, p)
+	}
+	return tree.newVersion(decoded), nil
+}

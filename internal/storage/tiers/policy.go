@@ -1,0 +1,230 @@
+package tiers
+
+import "slices"
+
+// The measurements behind these values are in journal/partitioned-tiers.md.
+const (
+	// An epoch of tier 1 is fanIn batches, and an epoch of tier 2 is fanIn of those.
+	// When an epoch ends, each partition merges the upper runs that it got meanwhile.
+	minFanIn    = 14
+	fanInSpread = 7
+	// maxOldRunCount bounds a partition's runs from ended epochs of tier 2. Only a large Tree with few writes reaches it.
+	maxOldRunCount = 32
+
+	// Full merges hold the upper runs at this share of the bottoms. That bounds the
+	// space of overwritten rows, and the memory of filters.
+	upperPercent = 20
+	// minUpperBudgetBytes saves a small Tree from rewriting its bottoms at the end of each epoch.
+	minUpperBudgetBytes = 128 << 20
+	// maxOpenEpochBytes of the current epoch do not count as upper runs.
+	maxOpenEpochBytes = 256 << 20
+
+	// A partition's size is that of the Tree divided by targetPartitionCount, within these bounds.
+	// It limits the time and the extra disk space of one merge.
+	targetPartitionCount = 32
+	minPartitionBytes    = 64 << 20
+	maxPartitionBytes    = 2 << 30
+	// maxTableEntryCount bounds the memory that building a filter takes.
+	maxTableEntryCount = 16 << 20
+	// A tier merge takes partitions until it has tierMergeBytes of input. They share an output table until that has sharedTableBytes.
+	tierMergeBytes   = 128 << 20
+	sharedTableBytes = 8 << 20
+	largeBatchBytes  = 16 << 20
+
+	// The false positives of all runs add up, while the memory is in the large ones. So a run gets
+	// more bits per key if it is from a batch that is not large, or is smallRunDivisor times smaller than its partition.
+	filterBitsPerKey      = 12
+	smallFilterBitsPerKey = 20
+	smallRunDivisor       = 200
+
+	// A Tree is behind or stalled if one partition has that many runs from its last recentBatchCount batches.
+	recentBatchCount = 64
+	behindRunCount   = 32
+	stallRunCount    = 48
+	// maxRunCount stalls a Tree whatever the age of the runs.
+	maxRunCount = 112
+
+	// mergedBytesPerSeek is what a merge rewrites in the CPU time of one seek, and mergeOverheadBytes in its fixed cost.
+	mergedBytesPerSeek = 400
+	mergeOverheadBytes = 1 << 20
+)
+
+func (tree *Tree) getTargetPartitionBytes(stats Stats) int64 {
+	scale := tree.environment.scaleSize
+	return min(max(stats.BottomBytes/targetPartitionCount, scale(minPartitionBytes)), scale(maxPartitionBytes))
+}
+
+// epoch is a range of sequence numbers. Tier 0 is the epoch of tier 1 that has not ended.
+type epoch struct{ tier, index uint64 }
+
+// getEpoch returns the longest ended epoch that includes the sequence number of r.
+func (version *Version) getEpoch(r run) epoch {
+	fanIn, position := version.tree.fanIn, max(r.Sequence, 1)-1
+	switch {
+	case position/fanIn/fanIn < version.sequence/fanIn/fanIn:
+		return epoch{2, position / fanIn / fanIn}
+	case position/fanIn < version.sequence/fanIn:
+		return epoch{1, position / fanIn}
+	}
+	return epoch{}
+}
+
+// isMostlyDead reports whether r keeps a table on disk that most other partitions have dropped.
+func (version *Version) isMostlyDead(r run) bool {
+	return 4*version.liveBytes[r.file] < r.BlockBytes && version.getEpoch(r).tier > 0
+}
+
+// findDueRuns returns the newest runs of p that need a tier merge, as p.runs[start:end].
+func (version *Version) findDueRuns(p *partition) (start, end int) {
+	upper := p.getUpperRuns()
+	for ; start < len(upper); start = end {
+		current := version.getEpoch(upper[start])
+		for end < len(upper) && version.getEpoch(upper[end]) == current {
+			end++
+		}
+		if current.tier > 0 && end-start > 1 || version.isMostlyDead(upper[start]) {
+			return start, end
+		}
+		if current.tier == 2 && len(upper)-start > maxOldRunCount {
+			// The result of an earlier such merge takes part once the others are as large.
+			for end = start + maxOldRunCount/2; end < len(upper) && upper[end].byteCount <= sumBytes(upper[start:end]); {
+				end++
+			}
+			return start, end
+		}
+	}
+	return 0, 0
+}
+
+// weighRun returns the size of an upper run of p, plus that of the rows that it may delete.
+func (p *partition) weighRun(r run) int64 {
+	bottom := p.runs[len(p.runs)-1]
+	deletionCount := float64(r.DeletionCount) * float64(r.byteCount) / float64(r.BlockBytes)
+	return r.byteCount + min(int64(deletionCount*float64(bottom.BlockBytes)/float64(bottom.EntryCount)), bottom.byteCount)
+}
+
+// getExcessBytes returns by how much the upper runs exceed their budget.
+func (version *Version) getExcessBytes(bottomBytes int64) int64 {
+	var upperBytes, openEpochBytes int64
+	for _, p := range version.partitions {
+		for _, r := range p.getUpperRuns() {
+			weight := p.weighRun(r)
+			if upperBytes += weight; version.getEpoch(r).tier == 0 {
+				openEpochBytes += weight
+			}
+		}
+	}
+	scale := version.tree.environment.scaleSize
+	return max(upperBytes-min(openEpochBytes, scale(maxOpenEpochBytes))-max(bottomBytes*upperPercent/100, scale(minUpperBudgetBytes)), 0)
+}
+
+func (version *Version) computeStats() Stats {
+	stats := Stats{TableCount: len(version.files), PartitionCount: len(version.partitions)}
+	var maxRecentRunCount int
+	for _, p := range version.partitions {
+		upperBytes := sumBytes(p.getUpperRuns())
+		stats.UpperBytes += upperBytes
+		stats.BottomBytes += sumBytes(p.runs) - upperBytes
+		stats.MaxRunCount = max(stats.MaxRunCount, len(p.runs))
+		start, end := version.findDueRuns(&p)
+		stats.DebtBytes += sumBytes(p.runs[start:end])
+		for index, r := range p.runs {
+			if r.Sequence+recentBatchCount > version.sequence {
+				maxRecentRunCount = max(maxRecentRunCount, index+1)
+			}
+		}
+	}
+	// Only a merge that is due can end a stall.
+	stats.IsStalled = stats.DebtBytes > 0 && (maxRecentRunCount >= stallRunCount || stats.MaxRunCount >= maxRunCount)
+	stats.IsBehind = stats.IsStalled || stats.DebtBytes > 0 && maxRecentRunCount >= behindRunCount
+	// A partition's upper runs are twice the average when it is merged.
+	stats.DebtBytes += version.getExcessBytes(stats.BottomBytes) * (100 + 2*upperPercent) / (2 * upperPercent)
+	return stats
+}
+
+// areScansCostly reports whether the seeks in upper runs have cost as much as a full
+// merge does. Merging then at most doubles the cost of either choice.
+func (p *partition) areScansCostly() bool {
+	return len(p.runs) > 1 && p.seekCount.Load()*mergedBytesPerSeek > sumBytes(p.runs)+mergeOverheadBytes
+}
+
+// planMerge returns the merge that is most urgent. It has no inputs if none is due.
+func (version *Version) planMerge() mergePlan {
+	// Full merges come first, since each saves the tier merges of its partition.
+	if !version.stats.IsBehind && version.getExcessBytes(version.stats.BottomBytes) > 0 {
+		return version.planFullMerge(version.choosePartition())
+	}
+	if plan := version.planTierMerge(); len(plan.inputs) > 0 {
+		return plan
+	}
+	if index := slices.IndexFunc(version.partitions, func(p partition) bool {
+		return p.areScansCostly() || len(p.runs) > 0 && version.isMostlyDead(p.runs[len(p.runs)-1])
+	}); index >= 0 {
+		return version.planFullMerge(index)
+	}
+	return mergePlan{}
+}
+
+// choosePartition returns the index of the partition whose full merge pays best.
+//
+// For a given budget, the fewest bytes are rewritten if each partition's share is proportional
+// to the square root of its bottom times its write rate. That holds if this score is the same at every merge.
+func (version *Version) choosePartition() (bestIndex int) {
+	var bestScore float64
+	for index, p := range version.partitions {
+		var score float64
+		for _, r := range p.getUpperRuns() {
+			bottom := p.runs[len(p.runs)-1]
+			score += float64(p.weighRun(r)) * float64(version.sequence-bottom.Sequence+1) / float64(bottom.byteCount)
+		}
+		if score > bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
+}
+
+// planFullMerge takes the partition at index, and as many neighbours as fit in one partition with it.
+func (version *Version) planFullMerge(index int) mergePlan {
+	partitions := version.partitions
+	spareBytes := version.tree.getTargetPartitionBytes(version.stats) - sumBytes(partitions[index].runs)
+	start, end := index, index+1
+	for ; start > 0 && sumBytes(partitions[start-1].runs) <= max(spareBytes, 0); start-- {
+		spareBytes -= sumBytes(partitions[start-1].runs)
+	}
+	for ; end < len(partitions) && sumBytes(partitions[end].runs) <= max(spareBytes, 0); end++ {
+		spareBytes -= sumBytes(partitions[end].runs)
+	}
+	plan := mergePlan{isFull: true, sequence: version.sequence}
+	for _, p := range partitions[start:end] {
+		plan.addInput(&p, 0, len(p.runs))
+	}
+	return plan
+}
+
+// planTierMerge takes the due runs of the newest epoch that has any.
+func (version *Version) planTierMerge() (plan mergePlan) {
+	var newest *run
+	for index, p := range version.partitions {
+		start, end := version.findDueRuns(&p)
+		if start == end {
+			continue
+		}
+		// A full merge then costs little more.
+		if 3*sumBytes(p.runs[start:end]) >= 2*sumBytes(p.runs) {
+			return version.planFullMerge(index)
+		}
+		if newest == nil || p.runs[start].Sequence > newest.Sequence {
+			newest = &p.runs[start]
+		}
+	}
+	for _, p := range version.partitions {
+		if start, end := version.findDueRuns(&p); start < end && version.getEpoch(p.runs[start]) == version.getEpoch(*newest) {
+			plan.sequence = newest.Sequence
+			if plan.addInput(&p, start, end); plan.inputBytes >= version.tree.environment.scaleSize(tierMergeBytes) {
+				break
+			}
+		}
+	}
+	return plan
+}

@@ -1,0 +1,124 @@
+package tiers
+
+import (
+	"sync/atomic"
+
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
+// file is a table that versions and edits share.
+type file struct {
+	*table.Table
+	TableInfo
+	referenceCount atomic.Int32
+}
+
+func (tree *Tree) openFile(info TableInfo) *file {
+	environment := tree.environment
+	tree.diskBytes.Add(info.FileBytes)
+	return &file{TableInfo: info, Table: table.Open(environment.Reader, environment.Cache, environment.FS, tree.getPath(info.Number), info.FileBytes)}
+}
+
+func (tree *Tree) releaseFiles(files []*file) {
+	for _, f := range files {
+		if f.referenceCount.Add(-1) > 0 {
+			continue
+		}
+		f.Close()
+		if !tree.keepsFiles.Load() {
+			tree.deleteTable(f.Number)
+		}
+		tree.diskBytes.Add(-f.FileBytes)
+	}
+}
+
+// Version is an immutable state of a Tree. Keeping one costs the disk space of the
+// tables that later merges replace, and their indexes and filters. It is safe for concurrent use.
+type Version struct {
+	layout
+	tree  *Tree
+	files []*file
+	// liveBytes is the sum of the runs of each of files.
+	liveBytes map[*file]int64
+	stats     Stats
+	// isLoaded is set if no partition needs load.
+	isLoaded       atomic.Bool
+	referenceCount atomic.Int32
+}
+
+// Stats describes a Version.
+type Stats struct {
+	// BottomBytes and UpperBytes are the sizes of the runs.
+	BottomBytes, UpperBytes    int64
+	TableCount, PartitionCount int
+	// MaxRunCount is the highest number of runs in one partition.
+	MaxRunCount int
+	// DebtBytes estimates the input of the merges that are due.
+	DebtBytes int64
+	// IsBehind asks for merges at full speed. IsStalled asks that no batch be added before they have run.
+	IsBehind, IsStalled bool
+}
+
+func (tree *Tree) newVersion(content layout) *Version {
+	version := &Version{layout: content, tree: tree, liveBytes: map[*file]int64{}}
+	for _, p := range content.partitions {
+		for _, r := range p.runs {
+			if _, isListed := version.liveBytes[r.file]; !isListed {
+				r.referenceCount.Add(1)
+				version.files = append(version.files, r.file)
+			}
+			version.liveBytes[r.file] += r.byteCount
+		}
+	}
+	version.stats = version.computeStats()
+	version.isLoaded.Store(tree.isLoaded.Load())
+	return version.Acquire()
+}
+
+// Acquire adds a reference to a Version that the caller holds.
+func (version *Version) Acquire() *Version {
+	version.referenceCount.Add(1)
+	return version
+}
+
+// Release drops a reference. It may block to delete files.
+func (version *Version) Release() {
+	if version.referenceCount.Add(-1) == 0 {
+		version.tree.releaseFiles(version.files)
+	}
+}
+
+// GetStats describes version.
+func (version *Version) GetStats() Stats { return version.stats }
+
+// loadPartition returns the partition of key, ready for reads.
+func (version *Version) loadPartition(key []byte) (*partition, error) {
+	p := &version.partitions[version.findPartition(key)]
+	if version.isLoaded.Load() {
+		return p, nil
+	}
+	return p, p.load()
+}
+
+// adjustFilters loads the filters of upper runs, without which a lookup would read every run.
+// The filter of a bottom saves only the read for an absent key, so it is resident only while there is room.
+func (version *Version) adjustFilters() error {
+	isUpper := map[*file]bool{}
+	for _, p := range version.partitions {
+		for _, r := range p.getUpperRuns() {
+			isUpper[r.file] = true
+		}
+	}
+	for _, f := range version.files {
+		switch spareBytes := version.tree.environment.Cache.GetSpareFilterBytes(); {
+		case !f.HasIndex():
+		case isUpper[f] || 2*f.GetMissingFilterBytes() <= spareBytes:
+			if err := f.LoadFilter(); err != nil {
+				return err
+			}
+		case spareBytes < 0:
+			f.DropFilter()
+		}
+	}
+	return nil
+}
