@@ -19,7 +19,7 @@ const (
 	maxRequestBytes = 256 << 20
 	// diffBudgetPercent is the disk space for changed-key lists, relative to the data.
 	diffBudgetPercent = 5
-	// maxOpenTableCount covers about 4 TB of tables that serve reads.
+	// maxOpenTableCount covers about 4 TB of tables.
 	maxOpenTableCount = 1 << 16
 )
 

@@ -232,7 +232,9 @@ func (s *server) openStorage(options Options) error {
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
-		WaitToWrite: pacer.WaitToWrite,
+		WaitToWrite: pacer.WaitToWrite, Gate: s.directory.gate,
+		// The default budget leaves as much memory again to the operating system.
+		PageCacheBytes: int64(s.budgets.Memory),
 		// Half of the descriptors are left to connections and the log.
 		MaxOpenTableCount: min(machine.GetOpenFileLimit()/2, maxOpenTableCount),
 	})

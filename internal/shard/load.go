@@ -2,16 +2,16 @@ package shard
 
 import (
 	"math"
+	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
 const (
-	// maxRunningLoads is a shard's queue depth at the disk. At 1 ms per read, it allows
-	// several times the reads of one of 64 shards at 150,000 commits per second.
+	// maxRunningLoads bounds a shard's jobs that wait for the disk.
 	maxRunningLoads = 16
-	// maxLoadKeyCount splits the queue, unless one request needs more keys. The keys
-	// of a load are read one after the other.
+	// maxLoadKeyCount splits the queue, unless one request needs more keys. The keys of a load are read at the same time.
 	maxLoadKeyCount = 8
 )
 
@@ -24,9 +24,14 @@ type loadQueue struct {
 
 type loadBatch struct {
 	keys    [][]byte
-	waiters []func(*storage.Load)
+	waiters []loadWaiter
 	// maxValueBytes is the longest value that any waiter can use.
 	maxValueBytes int
+}
+
+type loadWaiter struct {
+	resume    func(*storage.Load)
+	queueTime time.Duration
 }
 
 func (q *loadQueue) isFull() bool { return q.waiterCount >= maxWaiterCount }
@@ -43,7 +48,7 @@ func (r *replica) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storag
 		q.batches = append(q.batches, loadBatch{})
 	}
 	batch := &q.batches[len(q.batches)-1]
-	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, resume)
+	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, loadWaiter{resume, r.worker.env.Now()})
 	batch.maxValueBytes = max(batch.maxValueBytes, maxValueBytes)
 	q.waiterCount++
 	r.markDirty()
@@ -61,8 +66,9 @@ func (r *replica) maybeStartLoad() {
 			q.runningCount--
 			q.waiterCount -= len(waiters)
 			r.store.FinishLoad(load)
-			for _, resume := range waiters {
-				resume(load)
+			for _, waiter := range waiters {
+				r.worker.env.RecordStage(stagetime.DiskRead, waiter.queueTime)
+				waiter.resume(load)
 			}
 			r.markDirty()
 		})

@@ -25,7 +25,7 @@ type Engine interface {
 
 // Base is the durable, single-version table of one replica. It is safe for
 // concurrent use. Any method of it, its views and its batches may block, except
-// View.Timestamp, View.EstimateBytes and View.Close.
+// View.Timestamp, View.EstimateBytes, View.MayContain and View.Close.
 type Base interface {
 	// NewView returns the state after the last committed Batch.
 	NewView() (View, error)
@@ -52,6 +52,8 @@ type View interface {
 	EstimateBytes() int64
 	// ReadMeta returns all metadata, ascending by Key.
 	ReadMeta() ([]Meta, error)
+	// MayContain returns false only if key does not exist.
+	MayContain(key []byte) bool
 	// Get visits each of the ascending keys that exists.
 	Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error
 	// GetRecent visits key if it exists. It is cheaper than Get for a key that changed recently.

@@ -30,11 +30,10 @@ func (s *Store) IsDeltaSmall() bool {
 
 // Checkpoint is a job that moves the oldest commits of the delta into the base.
 type Checkpoint struct {
-	base   Base
-	cache  *rowCache
-	filter keyFilter
-	delta  frozenDelta
-	meta   []Meta
+	base  Base
+	cache *rowCache
+	delta frozenDelta
+	meta  []Meta
 	// encoders return further metadata.
 	encoders []func() Meta
 	// pins are the snapshots at the checkpoint's timestamp that must survive restarts.
@@ -54,7 +53,7 @@ func (s *Store) BeginCheckpoint(at kv.Timestamp, meta []Meta) *Checkpoint {
 		panic(fmt.Sprintf("storage: checkpoint at %v is below the checkpoint timestamp %v", at, s.checkpointTimestamp))
 	}
 	s.checkpointTimestamp = at
-	c := &Checkpoint{base: s.base, cache: s.cache, filter: s.filter.beginCheckpoint(s.options.getFilterBytes()), delta: s.freezeDelta(at), meta: meta}
+	c := &Checkpoint{base: s.base, cache: s.cache, delta: s.freezeDelta(at), meta: meta}
 	for _, pinned := range s.pins {
 		if pinned.needsBasePin(at) {
 			c.pins = append(c.pins, pinned)
@@ -114,7 +113,6 @@ func (c *Checkpoint) write() error {
 				c.coldCounters = append(c.coldCounters, bytes.Clone(change.Key))
 			}
 		}
-		c.filter.update(changes)
 	}
 	if err := batch.Commit(c.delta.upTo, c.meta); err != nil {
 		return err
@@ -126,7 +124,7 @@ func (c *Checkpoint) write() error {
 		c.view = emptyView{c.view}
 		return err
 	}
-	return c.filter.rebuildIfNeeded(c.view)
+	return nil
 }
 
 // FinishCheckpoint switches reads to the new base and frees the commits it holds.
@@ -139,9 +137,8 @@ func (s *Store) FinishCheckpoint(c *Checkpoint) {
 	}
 	s.rebasePins()
 	s.coldCounters = c.coldCounters
-	s.filter = c.filter
 	if !s.versionsUsed {
-		s.versions, s.filter.bloom = nil, nil
+		s.versions = nil
 	}
 	if s.versions != nil {
 		s.versions.trim()

@@ -8,12 +8,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// While the row cache is less than half full, a Load also fetches the rows that
-// follow a key. A sequential row costs a twentieth of a lookup, so a new leader
-// with a small working set is warm within seconds.
+// While the row cache has room for the whole base, a Load also fetches the rows that
+// follow a key. A sequential row costs a twentieth of a lookup, so the leader of a
+// small shard is warm within seconds.
 const (
 	readAheadRowCount = 64
 	readAheadBytes    = 32 << 10
+	// cachedBytesPerStoredByte allows for compression and the index of the cache.
+	cachedBytesPerStoredByte = 3
 )
 
 // Load is a job that reads rows from the base.
@@ -34,7 +36,8 @@ type Load struct {
 // any order. The caller must call Run once and, if it succeeds, FinishLoad.
 func (s *Store) NewLoad(keys [][]byte) *Load {
 	buffer := bytes.Join(keys, nil)
-	load := &Load{view: s.view.acquire(), keys: make([][]byte, len(keys)), readsAhead: s.cache.getSpareBytes() > readAheadBytes}
+	load := &Load{view: s.view.acquire(), keys: make([][]byte, len(keys))}
+	load.readsAhead = int64(s.options.RowCacheBytes-s.RowCacheBytes()-readAheadBytes) > cachedBytesPerStoredByte*s.view.estimatedBytes
 	for index, key := range keys {
 		load.keys[index], buffer = buffer[:len(key)], buffer[len(key):]
 	}
@@ -82,11 +85,6 @@ func (load *Load) readAhead(key []byte) error {
 func (s *Store) FinishLoad(load *Load) {
 	if load.view != s.view {
 		return
-	}
-	for _, row := range load.rows {
-		if !row.exists {
-			s.filter.absentLoadCount++
-		}
 	}
 	if s.checkpointTimestamp == s.view.timestamp {
 		s.cache.add(load.keys, load.rows)

@@ -41,6 +41,7 @@ func isPartialCopy(view View) (bool, error) {
 type emptyView struct{ View }
 
 func (emptyView) EstimateBytes() int64                   { return 0 }
+func (emptyView) MayContain([]byte) bool                 { return false }
 func (emptyView) Get([][]byte, func(int, kv.Row)) error  { return nil }
 func (emptyView) GetRecent([]byte, func(kv.Row)) error   { return nil }
 func (emptyView) Scan(kv.Range, func(kv.Row) bool) error { return nil }

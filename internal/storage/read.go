@@ -115,8 +115,8 @@ func (s *Store) readBase(key []byte, loaded *Load) (rowState, bool) {
 			return loaded.rows[index], true
 		}
 	}
-	if s.filter.excludes(key) {
-		return rowState{}, true
+	if state, ok := s.cache.get(key); ok {
+		return state, true
 	}
-	return s.cache.get(key)
+	return rowState{}, !s.view.MayContain(key)
 }

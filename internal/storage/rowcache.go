@@ -57,13 +57,6 @@ func (cache *rowCache) setCapacity(capacityBytes int) {
 	cache.evict()
 }
 
-// getSpareBytes returns how much may be added before the cache is half full.
-func (cache *rowCache) getSpareBytes() int {
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	return cache.capacityBytes/2 - cache.sumCharges()
-}
-
 func (cache *rowCache) getChargeBytes() int {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()

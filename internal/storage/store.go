@@ -26,13 +26,10 @@ import (
 
 // Options configures a Store.
 type Options struct {
-	// RowCacheBytes bounds the rows cached from the base and the filter of its keys.
+	// RowCacheBytes bounds the rows cached from the base.
 	// The memory is allocated as reads miss, so a replica that serves no reads uses none.
 	RowCacheBytes int
 }
-
-func (options Options) getFilterBytes() int { return options.RowCacheBytes / 8 }
-func (options Options) getRowBytes() int    { return options.RowCacheBytes - options.getFilterBytes() }
 
 // Store is the storage of one shard replica. It is not safe for concurrent use.
 type Store struct {
@@ -52,7 +49,6 @@ type Store struct {
 	pins       []*PinnedSnapshot
 	// coldCounters are keys that the last checkpoint added to and the row cache lacks.
 	coldCounters [][]byte
-	filter       keyFilter
 }
 
 // Open returns a Store over base and all metadata, ascending by Key. It blocks.
@@ -85,7 +81,7 @@ func newStore(base Base, view View, options Options, pins []*PinnedSnapshot) *St
 		pins:                pins,
 		view:                newSharedView(view),
 		checkpointTimestamp: view.Timestamp(),
-		cache:               newRowCache(options.getRowBytes()),
+		cache:               newRowCache(options.RowCacheBytes),
 	}
 }
 
@@ -104,7 +100,7 @@ func (s *Store) Close() error {
 func (s *Store) SetRowCacheBytes(byteCount int) {
 	if byteCount != s.options.RowCacheBytes {
 		s.options.RowCacheBytes = byteCount
-		s.cache.setCapacity(s.options.getRowBytes())
+		s.cache.setCapacity(s.options.RowCacheBytes)
 	}
 }
 

@@ -6,11 +6,14 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 )
 
 // The keys are prefixes of each other, and end in zero bytes, at every sort digit.
@@ -86,10 +89,12 @@ func TestLargestKeyAndValue(t *testing.T) {
 	})
 }
 
-// The base grows to many times the first filter, so the filter is both updated and rebuilt.
-func TestKeyFilterAnswersAbsentKeysWithoutLoads(t *testing.T) {
+func TestFiltersAnswerAbsentKeysWithoutLoads(t *testing.T) {
 	const roundCount, insertCount = 30, 500
-	store, _ := openStore(t, membase.NewEngine(), 1<<20)
+	engine, err := pebblebase.Open("/data", pebblebase.Options{FS: vfs.NewMem()})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, engine.Close()) }()
+	store, _ := openStore(t, engine, 1<<20)
 	loadCount := 0
 	for round := range roundCount {
 		at := kv.Timestamp(round + 1)
@@ -110,7 +115,7 @@ func TestKeyFilterAnswersAbsentKeysWithoutLoads(t *testing.T) {
 			}
 		}
 	}
-	if limit := insertCount + roundCount*insertCount/50; loadCount > limit {
+	if limit := roundCount * insertCount / 50; loadCount > limit {
 		t.Errorf("%d reads needed a load, expected at most %d", loadCount, limit)
 	}
 }

@@ -6,6 +6,7 @@ package membase
 import (
 	"bytes"
 	"fmt"
+	"hash/crc32"
 	"maps"
 	"slices"
 	"sort"
@@ -170,6 +171,12 @@ func (s *state) ReadMeta() ([]storage.Meta, error) {
 		meta = append(meta, storage.Meta{Key: key, Value: bytes.Clone(s.meta[key])})
 	}
 	return meta, nil
+}
+
+// MayContain has a false positive for every other key, so that simulations reach both cases.
+func (s *state) MayContain(key []byte) bool {
+	_, exists := searchRows(s.rows, key)
+	return exists || crc32.ChecksumIEEE(key)%2 == 0
 }
 
 func (s *state) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {

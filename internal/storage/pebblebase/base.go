@@ -4,48 +4,47 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
 // base implements storage.Base. Locks are taken in the order of the fields.
 type base struct {
-	engine        *Engine
-	shard         kv.ShardID
-	fs            vfs.FS
-	directory     string
-	db            *pebble.DB
-	scheduler     *schedulerClient
-	writerOptions sstable.WriterOptions
+	engine    *Engine
+	shard     kv.ShardID
+	fs        vfs.FS
+	directory string
+	tree      *tiers.Tree
+	compactor *compactor
+	// compactionFailure is the result of the last background step.
+	compactionFailure atomic.Pointer[error]
 
-	usesLastLevelFilters atomic.Bool
-	// tableBytes and tableCount describe the tables after the last batch.
-	tableBytes, tableCount atomic.Int64
-	lookups                lookupState
-	readCompaction         readCompaction
-	// These determine the rate of compactions, and are as old as tableBytes.
-	compactionDebtBytes atomic.Uint64
-	isCompactionUrgent  atomic.Bool
-
-	// closing tells long reads to give up useMutex.
+	// closing tells long jobs to give up useMutex.
 	closing atomic.Bool
-	// useMutex is held for reading during every use of db, and for writing by Close.
+	// useMutex is held for reading during every use of tree and levels, and for writing by Close.
 	useMutex sync.RWMutex
+	isClosed bool
 
-	// commitMutex keeps state and the rows in db consistent with each other.
+	pins pinSet
+
+	// commitMutex keeps state, tree and levels consistent with each other.
 	commitMutex sync.Mutex
 	state       atomic.Pointer[state]
+	// levels is nil until a row is written in format version 1, and again after the migration.
+	levels atomic.Pointer[levels]
 	// failure is set when a commit may or may not be durable.
 	failure error
 	// obsoleteMetaFiles are deleted once no view refers to them.
 	obsoleteMetaFiles []string
+
+	format formatSwitch
 
 	viewMutex sync.Mutex
 	views     map[*view]struct{}
@@ -67,21 +66,37 @@ func (b *base) beginUse() bool {
 
 func (b *base) endUse() { b.useMutex.RUnlock() }
 
-func (b *base) NewView() (storage.View, error) {
+// withUse calls use between beginUse and endUse, or returns storage.ErrClosed.
+func (b *base) withUse(use func() error) error {
 	if !b.beginUse() {
-		return nil, storage.ErrClosed
+		return storage.ErrClosed
 	}
 	defer b.endUse()
-	b.commitMutex.Lock()
-	defer b.commitMutex.Unlock()
-	if b.failure != nil {
-		return nil, b.failure
+	return use()
+}
+
+func (b *base) NewView() (created storage.View, err error) {
+	err = b.withUse(func() error {
+		b.commitMutex.Lock()
+		defer b.commitMutex.Unlock()
+		if b.failure == nil {
+			created = b.addView(b.state.Load(), b.tree.AcquireVersion())
+		}
+		return b.failure
+	})
+	return created, err
+}
+
+// addView takes over the reference to tables. If viewed has levels, it must be the current state.
+func (b *base) addView(viewed *state, tables *tiers.Version) *view {
+	created := &view{base: b, state: viewed, tables: tables}
+	if viewed.hasLevels() {
+		created.levels = b.levels.Load().newSnapshot()
 	}
-	created := newView(b)
 	b.viewMutex.Lock()
 	defer b.viewMutex.Unlock()
 	b.views[created] = struct{}{}
-	return created, nil
+	return created
 }
 
 func (b *base) listViews() []*view {
@@ -90,81 +105,73 @@ func (b *base) listViews() []*view {
 	return slices.Collect(maps.Keys(b.views))
 }
 
-func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
-	if !b.beginUse() {
-		return nil, storage.ErrClosed
-	}
-	defer b.endUse()
-	shallow, err := b.renewShallowSnapshot()
-	if err != nil {
-		return nil, err
-	}
-	return &batch{base: b, recordKeys: recordKeys, shallowSnapshot: shallow}, nil
+// ensureLevels opens or creates the levels, unless they are open.
+func (b *base) ensureLevels() (opened *levels, err error) {
+	err = b.withUse(func() (err error) {
+		b.commitMutex.Lock()
+		defer b.commitMutex.Unlock()
+		if opened = b.levels.Load(); opened == nil {
+			opened, err = openLevels(b.engine, b.shard, b.getPath(rowsName))
+			b.levels.Store(opened)
+		}
+		return err
+	})
+	return opened, err
 }
 
-func (b *base) Close() error {
+func (b *base) createTemporaryFile() (file vfs.File, path string, err error) {
+	path = b.getPath(strconv.FormatUint(b.engine.temporaryCount.Add(1), 10) + temporaryExtension)
+	err = b.withUse(func() (err error) {
+		file, err = b.fs.Create(path, tiers.BatchWrites)
+		return err
+	})
+	return file, path, err
+}
+
+func (b *base) Close() (err error) {
 	b.closing.Store(true)
-	b.readCompaction.cancel()
 	b.useMutex.Lock()
 	defer b.useMutex.Unlock()
-	if b.db == nil {
+	if b.isClosed {
 		return nil
 	}
-	b.dropShallowSnapshot()
-	var err error
+	b.isClosed = true
+	b.compactor.client.unregister()
 	for _, open := range b.listViews() {
 		err = errors.Join(err, open.release())
 	}
-	err = errors.Join(err, b.db.Close())
-	b.db = nil
+	// The tree is nil if the base could not be opened. It closes first, so that the tables of pins stay on disk.
+	if b.tree != nil {
+		b.tree.Close()
+	}
+	b.pins.releaseAll()
+	if source := b.levels.Load(); source != nil {
+		err = errors.Join(err, source.db.Close())
+	}
 	b.engine.setBase(b.shard, nil)
 	return err
 }
 
-// refreshAfterWrite makes later reads use the current tables.
-func (b *base) refreshAfterWrite() {
-	b.adaptToSize(b.db.Metrics())
+// refreshLevels makes later reads use the current tables of the levels. It requires commitMutex.
+func (b *base) refreshLevels() {
+	source := b.levels.Load()
+	if source == nil {
+		return
+	}
+	source.refreshMetrics(b.engine)
 	for _, open := range b.listViews() {
-		open.iterators.clear()
+		if open.levels != nil {
+			open.levels.iterators.clear()
+		}
 	}
 }
 
-// adaptToSize updates the settings that depend on the size of the tables.
-func (b *base) adaptToSize(metrics *pebble.Metrics) {
-	total := metrics.Total()
-	b.tableBytes.Store(total.TablesSize)
-	b.tableCount.Store(total.TablesCount)
-	b.readCompaction.setRunCount(metrics.ReadAmp())
-	b.scheduler.setBehind(metrics.Levels[0].Sublevels >= behindRunCount)
-	b.chooseFilterUse(metrics)
-	b.recordCompactionDebt(metrics)
+// getTableBytes returns the disk space of the rows, with those that only views and pins need.
+func (b *base) getTableBytes() int64 {
+	return b.tree.GetDiskBytes() + b.levels.Load().getMetrics().diskBytes
 }
 
 func (b *base) getKeyListBudget() int64 {
 	options := &b.engine.options
-	return max(b.engine.getShare(options.DiffBudgetBytes), b.tableBytes.Load()*options.DiffBudgetPercent/100)
-}
-
-// chooseFilterUse enables the Bloom filters of the last level if they fit in the
-// block cache. They save a block read for each absent key, but a filter that is not
-// cached is a read of hundreds of KiB.
-func (b *base) chooseFilterUse(metrics *pebble.Metrics) {
-	filterBytes := metrics.Levels[len(metrics.Levels)-1].TablesSize / tableBytesPerFilterByte
-	b.usesLastLevelFilters.Store(filterBytes <= b.engine.getShare(b.engine.options.CacheBytes)/2)
-}
-
-func (b *base) getIteratorOptions() *pebble.IterOptions {
-	return &pebble.IterOptions{UseL6Filters: b.usesLastLevelFilters.Load()}
-}
-
-func (b *base) addStats(stats *Stats) {
-	if !b.beginUse() {
-		return
-	}
-	defer b.endUse()
-	metrics := b.db.Metrics()
-	stats.TableBytes += metrics.DiskSpaceUsage()
-	stats.KeyListBytes += uint64(b.state.Load().sumKeyListBytes())
-	stats.CompactionDebtBytes += metrics.Compact.EstimatedDebt
-	stats.MaxReadAmplification = max(stats.MaxReadAmplification, metrics.ReadAmp())
+	return max(b.engine.getShare(options.DiffBudgetBytes), b.getTableBytes()*options.DiffBudgetPercent/100)
 }

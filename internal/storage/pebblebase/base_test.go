@@ -11,6 +11,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 func flipByte(t *testing.T, fs vfs.FS, path string) {
@@ -22,26 +24,34 @@ func flipByte(t *testing.T, fs vfs.FS, path string) {
 
 func TestOpenRejectsDamagedBase(t *testing.T) {
 	const statePath = testShardDirectory + "/" + stateName
-	for expectedText, damage := range map[string]func(t *testing.T, fs vfs.FS){
-		"STATE is corrupt": func(t *testing.T, fs vfs.FS) { flipByte(t, fs, statePath) },
-		".meta is corrupt": func(t *testing.T, fs vfs.FS) { flipByte(t, fs, listFiles(t, fs, testShardDirectory, metaExtension)[0]) },
-		"expects batch 0":  func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.Remove(statePath)) },
-		"expects batch 1":  func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.RemoveAll(testShardDirectory+"/"+rowsName)) },
-		"format version 2": func(t *testing.T, fs vfs.FS) {
+	findFile := func(fs vfs.FS, extension string) string { return listFiles(t, fs, testShardDirectory, extension)[0] }
+	removeState := func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.Remove(statePath)) }
+	for _, test := range []struct {
+		expectedText string
+		version      version.Deployment
+		damage       func(t *testing.T, fs vfs.FS)
+	}{
+		{"STATE is corrupt", version.V2, func(t *testing.T, fs vfs.FS) { flipByte(t, fs, statePath) }},
+		{".meta is corrupt", version.V2, func(t *testing.T, fs vfs.FS) { flipByte(t, fs, findFile(fs, metaExtension)) }},
+		{"expects batch 0", version.V1, removeState},
+		{"expects batch 1", version.V1, func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.RemoveAll(testShardDirectory+"/"+rowsName)) }},
+		{"STATE: file does not exist", version.V2, removeState},
+		{".table is missing", version.V2, func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.Remove(findFile(fs, tiers.TableExtension))) }},
+		{"format version 3", version.V2, func(t *testing.T, fs vfs.FS) {
 			data, err := (&state{FormatVersion: formatVersion + 1}).encode()
 			requireNoError(t, errors.Join(err, writeFile(fs, statePath, data)))
-		},
+		}},
 	} {
-		t.Run(expectedText, func(t *testing.T) {
+		t.Run(test.expectedText, func(t *testing.T) {
 			fs := vfs.NewMem()
-			engine, b := openTestBase(t, Options{FS: fs})
+			engine, b := openTestBase(t, Options{FS: fs, Gate: version.NewGate(test.version)})
 			requireNoError(t, errors.Join(commitStep(b, 1), b.Close()))
-			damage(t, fs)
+			test.damage(t, fs)
 			b, err := engine.OpenBase(0)
 			if err == nil {
 				_, _, err = storage.Open(b, storage.Options{})
 			}
-			requireErrorText(t, err, expectedText)
+			requireErrorText(t, err, test.expectedText)
 		})
 	}
 }
@@ -96,13 +106,13 @@ func TestSideFilesAreBounded(t *testing.T) {
 	}
 }
 
-func TestCheckpointWithoutRowsLeavesPebbleUntouched(t *testing.T) {
+func TestCheckpointWithoutRowsWritesNoTable(t *testing.T) {
 	fs := vfs.NewMem()
 	_, b := openTestBase(t, Options{FS: fs})
 	for step := range 3 * compactionRunCount {
 		requireNoError(t, commitChanges(b, kv.Timestamp(step), nil, newLargeMeta("blob", byte(step))))
 	}
-	if tables := listFiles(t, fs, testShardDirectory+"/"+rowsName, ".sst"); len(tables) > 0 {
+	if tables := listFiles(t, fs, testShardDirectory, tiers.TableExtension); len(tables) > 0 {
 		t.Fatalf("checkpoints without rows wrote %v", tables)
 	}
 }
@@ -125,14 +135,21 @@ func TestQueueTombstonesLevelOff(t *testing.T) {
 		requireNoError(t, commitChanges(b, kv.Timestamp(step), changes))
 		waitUntilCompacted(t, engine)
 
-		iterator, err := b.(*base).db.NewIter(nil)
-		requireNoError(t, err)
-		if !iterator.First() || !bytes.Equal(iterator.Key()[1:], changes[rowsPerStep].Key) {
-			t.Fatalf("at step %d the head of the queue is %q, expected %q", step, iterator.Key(), changes[rowsPerStep].Key)
+		opened := openView(t, b)
+		var head []byte
+		requireNoError(t, opened.Scan(kv.Range{}, func(row kv.Row) bool {
+			head = bytes.Clone(row.Key)
+			return false
+		}))
+		if opened.Close(); !bytes.Equal(head, changes[rowsPerStep].Key) {
+			t.Fatalf("at step %d the head of the queue is %q, expected %q", step, head, changes[rowsPerStep].Key)
 		}
-		skippedCount := iterator.Stats().InternalStats.PointCount
-		requireNoError(t, iterator.Close())
-		if limit := uint64(2 * rowsPerStep * (compactionRunCount + 2)); skippedCount > limit {
+		// All entries but the live rows are before the head.
+		skippedCount := int64(-rowsPerStep)
+		for _, info := range b.(*base).state.Load().Tiers.Tables {
+			skippedCount += info.EntryCount
+		}
+		if limit := int64(2 * rowsPerStep * (compactionRunCount + 2)); skippedCount > limit {
 			t.Fatalf("at step %d the head is behind %d entries, expected at most %d", step, skippedCount, limit)
 		}
 	}
@@ -140,8 +157,10 @@ func TestQueueTombstonesLevelOff(t *testing.T) {
 	waitUntil(t, "deleted rows leave the disk", func() bool { return engine.GetStats().TableBytes < limit })
 }
 
-func TestViewsAndBatchesFailAfterClose(t *testing.T) {
-	engine, b := openTestBase(t, Options{FS: vfs.NewMem()})
+func TestViewsAndBatchesFailAfterClose(t *testing.T) { runInBothFormats(t, checkUseAfterClose) }
+
+func checkUseAfterClose(t *testing.T, gate *version.Gate) {
+	engine, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: gate})
 	requireNoError(t, commitStep(b, 1))
 	_, err := engine.OpenBase(0)
 	requireErrorText(t, err, "already in use")

@@ -1,148 +1,96 @@
 package pebblebase
 
 import (
-	"encoding/binary"
 	"errors"
-	"fmt"
-	"strconv"
 
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/jinhai-freight/plimsoll/internal/background"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
-// batch implements storage.Batch. It streams rows to tables beside the database,
-// so its memory does not depend on its size.
+// rowWriter stages the rows of a batch on disk, in one format.
+type rowWriter interface {
+	Add(change storage.Change) error
+	// commit makes at least one row durable, together with the changes that update makes to the state.
+	commit(update func(next *state) error) error
+	// Abort deletes what was not committed.
+	Abort()
+}
+
+// tiersWriter is the rowWriter of format version 2.
+type tiersWriter struct {
+	*tiers.Builder
+	base *base
+}
+
+func (w tiersWriter) Add(change storage.Change) error {
+	if w.HasOpenTable() && !w.IsTableFull() {
+		return w.Builder.Add(change)
+	}
+	return w.base.withUse(func() error { return w.Builder.Add(change) })
+}
+
+func (w tiersWriter) commit(update func(next *state) error) error {
+	edit, err := w.FinishBatch()
+	if err != nil {
+		return err
+	}
+	return w.base.commitEdit(edit, update)
+}
+
+// batch implements storage.Batch. Its memory does not depend on its size.
 type batch struct {
 	base       *base
 	recordKeys bool
 
-	tablePaths []string
-	// table is the last of tablePaths while that is being written.
-	table *sstable.Writer
-	// tableRowBytes is the uncompressed size of table.
-	tableRowBytes int
+	rows    rowWriter
+	hasRows bool
 
 	keyListPath string
 	keyList     *keyListWriter
-
-	rowCount int
-	// shallowSnapshot may be nil. keyHashes are the keys that its filter lacks so far.
-	shallowSnapshot *shallowSnapshot
-	keyHashes       []uint64
-
-	sortedLoad sortedLoad
-
-	// lastKey is the highest row key so far. key and value are buffers.
-	lastKey, key, value []byte
-	yielder             yielder
+	yielder     background.Yielder
 }
 
-func (b *batch) createTemporaryFile() (vfs.File, string, error) {
-	if !b.base.beginUse() {
-		return nil, "", storage.ErrClosed
+func (b *base) NewBatch(recordKeys bool) (storage.Batch, error) {
+	if !b.beginUse() {
+		return nil, storage.ErrClosed
 	}
-	defer b.base.endUse()
-	path := b.base.getPath(strconv.FormatUint(b.base.engine.temporaryCount.Add(1), 10) + temporaryExtension)
-	file, err := b.base.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, "", err
+	defer b.endUse()
+	created := &batch{base: b, recordKeys: recordKeys, rows: &levelsWriter{base: b}}
+	if b.format.beginBatch(created) {
+		created.rows = tiersWriter{b.tree.NewBuilder(tiers.BatchWrites), b}
 	}
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}), path, nil
+	return created, nil
 }
 
 func (b *batch) Append(change storage.Change) error {
-	rowKey := appendRowKey(b.key[:0], change.Key)
-	if err := b.followSortedLoad(change.Kind, rowKey); err != nil {
+	b.yielder.CountRow()
+	if err := b.rows.Add(change); err != nil {
 		return err
 	}
-	b.lastKey, b.key = rowKey, b.lastKey
-	if err := b.prepareFiles(); err != nil {
-		return err
-	}
-	b.yielder.countRow()
-	b.rowCount++
-	b.recordChangedKey(change.Key)
-	if b.recordKeys {
-		if err := b.keyList.add(change.Key); err != nil {
-			return err
-		}
-	}
-	b.tableRowBytes += len(rowKey) + len(change.Value)
-	switch change.Kind {
-	case kv.Put:
-		b.value = append(appendVersion(b.value[:0], change.Version), change.Value...)
-		return b.table.Set(rowKey, b.value)
-	case kv.Add:
-		b.value = appendSum(b.value[:0], change.Version, change.Amount)
-		return b.table.Merge(rowKey, b.value)
-	case kv.Delete:
-		return b.table.Delete(rowKey)
-	default:
-		return fmt.Errorf("change of key %q has the unknown kind %d", change.Key, change.Kind)
-	}
-}
-
-// prepareFiles makes sure that there is a table with room, and a key list.
-func (b *batch) prepareFiles() error {
-	if b.table != nil && b.tableRowBytes < 2*tableBytes {
+	if b.hasRows = true; !b.recordKeys {
 		return nil
 	}
-	if err := b.finishTable(); err != nil {
-		return err
-	}
-	file, path, err := b.createTemporaryFile()
-	if err != nil {
-		return err
-	}
-	b.tablePaths = append(b.tablePaths, path)
-	b.table, b.tableRowBytes = sstable.NewWriter(objstorageprovider.NewFileWritable(file), b.base.writerOptions), 0
-	if b.recordKeys && b.keyList == nil {
-		if file, b.keyListPath, err = b.createTemporaryFile(); err != nil {
+	if b.keyList == nil {
+		file, path, err := b.base.createTemporaryFile()
+		if err != nil {
 			return err
 		}
-		b.keyList = newKeyListWriter(file)
+		b.keyList, b.keyListPath = newKeyListWriter(file), path
 	}
-	return nil
+	return b.keyList.add(change.Key)
 }
 
-// finishTable syncs and closes the open table, if there is one.
-func (b *batch) finishTable() error {
-	table := b.table
-	if table == nil {
-		return nil
-	}
-	b.table = nil
-	return table.Close()
-}
-
-// finishFiles completes the tables and the key list of a batch with rows, and
-// records them in next.
-func (b *batch) finishFiles(next *state) error {
-	isSortedLoad, err := b.hasSortedLoadTable()
-	if err != nil {
-		return err
-	}
-	// With the marker, the last table would overlap all later rows of a load.
-	if isSortedLoad || next.RowsSequence == 0 {
-		if err := b.finishTable(); err != nil {
-			return err
-		}
-		if err := b.prepareFiles(); err != nil {
-			return err
-		}
-	}
-	next.RowsSequence++
-	if err := b.table.Set(markerKey, binary.AppendUvarint(nil, next.RowsSequence)); err != nil {
-		return err
-	}
-	if err := b.finishTable(); err != nil || b.keyList == nil {
-		return err
+// finishKeyList records the keys of the batch in next, or else that its history starts now.
+func (b *batch) finishKeyList(next *state) error {
+	if !b.recordKeys {
+		next.keyLists, next.HistoryStart = nil, next.Timestamp
 	}
 	writer := b.keyList
+	if writer == nil {
+		return nil
+	}
 	b.keyList = nil
 	if err := errors.Join(writer.finish(), writer.file.Close()); err != nil {
 		return err
@@ -158,29 +106,34 @@ func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 		return storage.ErrClosed
 	}
 	defer b.base.endUse()
-	if len(b.tablePaths) > 0 {
-		if err := b.base.waitForCompactions(); err != nil {
-			return err
+	update := func(next *state) error {
+		next.Timestamp = timestamp
+		err := b.finishKeyList(next)
+		for index := 0; index < len(meta) && err == nil; index++ {
+			err = b.base.updateMeta(next, meta[index])
 		}
-	}
-	if err := b.base.commit(b, timestamp, meta); err != nil {
+		next.trimKeyLists(b.base.getKeyListBudget())
 		return err
 	}
-	b.tablePaths, b.keyListPath = nil, ""
-	return nil
+	if !b.hasRows {
+		return b.base.commitWithoutRows(update)
+	}
+	if err := b.base.waitForCompactions(); err != nil {
+		return err
+	}
+	return b.rows.commit(update)
 }
 
 // Abort ignores errors: whatever it leaves behind is deleted when the base is
 // next opened.
 func (b *batch) Abort() {
-	_ = b.finishTable()
+	b.rows.Abort()
 	if b.keyList != nil {
 		_ = b.keyList.file.Close()
 	}
-	for _, path := range append(b.tablePaths, b.keyListPath) {
-		if path != "" {
-			_ = b.base.fs.Remove(path)
-		}
+	if b.keyListPath != "" {
+		_ = b.base.fs.Remove(b.keyListPath)
 	}
-	b.tablePaths, b.keyListPath, b.keyList = nil, "", nil
+	b.keyListPath, b.keyList = "", nil
+	b.base.format.endBatch(b)
 }

@@ -6,14 +6,15 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
 const writeBufferBytes = 256 << 10
 
 var writeBufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, writeBufferBytes) }}
 
-// bufferedFS buffers and paces the writes to tables and key lists. Pebble
-// would make one system call for every 4 KiB.
+// bufferedFS buffers and paces the writes to tables and key lists. They come a block at a time.
 type bufferedFS struct {
 	vfs.FS
 	engine *Engine
@@ -21,16 +22,20 @@ type bufferedFS struct {
 
 func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !hasExtension(name, ".sst") && !hasExtension(name, temporaryExtension) {
+	isPebbleTable := hasExtension(name, ".sst")
+	if err != nil || !isPebbleTable && category != tiers.BatchWrites && category != tiers.CompactionWrites {
 		return file, err
 	}
 	buffer := writeBufferPool.Get().(*bufio.Writer)
-	if hasExtension(name, temporaryExtension) {
+	if category == tiers.BatchWrites {
 		buffer.Reset(pacedWriter{file, fs.engine.admitWrite})
 	} else {
 		buffer.Reset(pacedWriter{file, fs.engine.admitCompactionWrite})
 	}
-	return &bufferedFile{File: file, buffer: buffer}, nil
+	if file = (&bufferedFile{File: file, buffer: buffer}); isPebbleTable {
+		return file, nil // Pebble spreads the writeback itself.
+	}
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}), nil
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }

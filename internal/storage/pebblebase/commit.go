@@ -2,90 +2,89 @@ package pebblebase
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"slices"
 	"strconv"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/fsutil"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
-const stallPollInterval = 50 * time.Millisecond
-
-// waitForCompactions bounds read amplification. While checkpoints wait, the delta
-// grows and admission slows the writes to this shard.
-func (b *base) waitForCompactions() error {
-	for {
-		if b.db.Metrics().Levels[0].Sublevels < stallRunCount {
-			return nil
-		}
-		if b.closing.Load() {
-			return storage.ErrClosed
-		}
-		time.Sleep(stallPollInterval)
-	}
-}
-
-// commit makes written durable. Any error disables the base until it is reopened,
-// because only recovery can tell which state is on disk.
-func (b *base) commit(written *batch, timestamp kv.Timestamp, meta []storage.Meta) error {
+// changeState commits the state that prepare makes of a copy of the current one, and passes to writeNextState.
+// Any error disables the base until it is reopened, because only recovery can tell which state is on disk.
+func (b *base) changeState(prepare func(next *state) error) error {
 	b.commitMutex.Lock()
-	defer b.commitMutex.Unlock()
 	if b.failure != nil {
+		defer b.commitMutex.Unlock()
 		return b.failure
 	}
-	previous := b.state.Load()
+	// The tables that next lacks must stay on disk until it is durable, and for good if that is in doubt.
+	previousTables, previous := b.tree.AcquireVersion(), b.state.Load()
+	defer previousTables.Release()
+	defer b.commitMutex.Unlock()
 	next := previous.clone()
-	next.Timestamp = timestamp
-	if err := b.writeState(written, next, meta); err != nil {
+	err := prepare(next)
+	if err == nil {
+		err = b.renameDurably(nextStateName, stateName)
+	}
+	if err != nil {
+		b.tree.KeepFiles()
 		b.failure = fmt.Errorf("commit to %s: %w", b.directory, err)
 		return b.failure
 	}
-	b.recordBatchForLookups(written)
 	b.state.Store(next)
 	b.deleteObsoleteFiles(previous, next)
-	b.refreshAfterWrite()
+	b.refreshLevels()
+	b.adaptToTables()
 	return nil
 }
 
-// writeState completes next and commits it together with the tables of written.
-func (b *base) writeState(written *batch, next *state, meta []storage.Meta) error {
-	firstNumber, hasRows := next.NextNumber, len(written.tablePaths) > 0
-	if !written.recordKeys {
-		next.keyLists, next.HistoryStart = nil, next.Timestamp
-	}
-	if hasRows {
-		if err := written.finishFiles(next); err != nil {
+// adaptToTables starts the work that the current tables call for.
+func (b *base) adaptToTables() {
+	b.engine.chooseReadMode()
+	b.compactor.client.setBehind(b.tree.GetStats().IsBehind)
+	b.compactor.requestStep()
+}
+
+// commitEdit commits edit together with the changes that update makes to the state.
+func (b *base) commitEdit(edit *tiers.Edit, update func(next *state) error) error {
+	return b.changeState(func(next *state) (err error) {
+		next.FormatVersion = formatVersion
+		if next.Tiers, err = b.tree.Apply(edit); err != nil {
 			return err
 		}
-	}
-	for _, update := range meta {
-		if err := b.updateMeta(next, update); err != nil {
+		if err := update(next); err != nil {
 			return err
 		}
+		return b.writeNextState(next, true)
+	})
+}
+
+func (b *base) commitWithoutRows(update func(next *state) error) error {
+	return b.changeState(func(next *state) error {
+		firstNumber := next.NextNumber
+		if err := update(next); err != nil {
+			return err
+		}
+		return b.writeNextState(next, next.NextNumber > firstNumber)
+	})
+}
+
+// writeNextState also makes the names of the files durable that next is the first to need, if it has any.
+func (b *base) writeNextState(next *state, hasNewFiles bool) error {
+	if err := b.writeState(nextStateName, next); err != nil || !hasNewFiles {
+		return err
 	}
-	next.trimKeyLists(b.getKeyListBudget())
-	data, err := next.encode()
+	return fsutil.SyncDirectory(b.fs, b.directory)
+}
+
+func (b *base) writeState(name string, written *state) error {
+	data, err := written.encode()
 	if err != nil {
 		return err
 	}
-	if err := b.writeSideFile(nextStateName, data); err != nil {
-		return err
-	}
-	if hasRows || next.NextNumber > firstNumber {
-		if err := fsutil.SyncDirectory(b.fs, b.directory); err != nil {
-			return err
-		}
-	}
-	if hasRows {
-		if err := b.db.Ingest(context.Background(), written.tablePaths); err != nil {
-			return err
-		}
-	}
-	return b.promoteNextState()
+	return b.writeSideFile(name, data)
 }
 
 func (b *base) writeSideFile(name string, data []byte) error {
@@ -93,8 +92,8 @@ func (b *base) writeSideFile(name string, data []byte) error {
 	return writeFile(b.fs, b.getPath(name), data)
 }
 
-func (b *base) promoteNextState() error {
-	if err := b.fs.Rename(b.getPath(nextStateName), b.getPath(stateName)); err != nil {
+func (b *base) renameDurably(oldName, newName string) error {
+	if err := b.fs.Rename(b.getPath(oldName), b.getPath(newName)); err != nil {
 		return err
 	}
 	return fsutil.SyncDirectory(b.fs, b.directory)

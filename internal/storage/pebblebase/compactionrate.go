@@ -3,7 +3,6 @@ package pebblebase
 import (
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/time/rate"
 )
 
@@ -14,27 +13,22 @@ import (
 const (
 	// debtPaymentTime is about a third of the time between two compactions of a shard.
 	debtPaymentTime = 60 * time.Second
-	// minCompactionRate is in bytes per second.
-	minCompactionRate = 16 << 20
+	// defaultMinCompactionRate is in bytes per second.
+	defaultMinCompactionRate = 16 << 20
 )
-
-func (b *base) recordCompactionDebt(metrics *pebble.Metrics) {
-	// Pebble estimates no debt while the level below L0 is empty.
-	b.compactionDebtBytes.Store(max(metrics.Compact.EstimatedDebt, uint64(metrics.Levels[0].TablesSize)))
-	b.isCompactionUrgent.Store(metrics.Levels[0].Sublevels >= behindRunCount)
-}
 
 // computeCompactionRate returns the limit on the writes of all compactions.
 func (engine *Engine) computeCompactionRate() rate.Limit {
-	var debtBytes uint64
+	var debtBytes int64
 	for _, b := range engine.listOpenBases() {
-		// Closing a database waits for its compaction.
-		if b.isCompactionUrgent.Load() || b.closing.Load() {
+		baseDebtBytes, isUrgent := b.getCompactionDebt()
+		// Closing a base waits for its compaction.
+		if isUrgent || b.closing.Load() {
 			return rate.Inf
 		}
-		debtBytes += b.compactionDebtBytes.Load()
+		debtBytes += baseDebtBytes
 	}
-	return rate.Limit(max(float64(debtBytes)/debtPaymentTime.Seconds(), minCompactionRate))
+	return rate.Limit(max(float64(debtBytes)/debtPaymentTime.Seconds(), engine.options.MinCompactionRate))
 }
 
 // admitCompactionWrite paces and counts a write of a compaction.
@@ -43,4 +37,5 @@ func (engine *Engine) admitCompactionWrite(byteCount int) {
 	limiter.SetLimit(engine.computeCompactionRate())
 	time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
 	engine.admitWrite(byteCount)
+	engine.compactedBytes.Add(uint64(byteCount))
 }

@@ -1,12 +1,15 @@
 package pebblebase
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 func TestCompactionRateFollowsDebt(t *testing.T) {
@@ -18,7 +21,7 @@ func TestCompactionRateFollowsDebt(t *testing.T) {
 		isClosing                bool
 		expected                 rate.Limit
 	}{
-		{name: "no debt", expected: minCompactionRate},
+		{name: "no debt", expected: defaultMinCompactionRate},
 		{name: "debt", debtBytes: 30 * gibibyte, topLevelBytes: gibibyte, runCount: compactionRunCount, expected: gibibyte},
 		{name: "first compaction", topLevelBytes: 15 * gibibyte, runCount: compactionRunCount, expected: gibibyte / 2},
 		{name: "behind", runCount: behindRunCount, expected: rate.Inf},
@@ -27,13 +30,16 @@ func TestCompactionRateFollowsDebt(t *testing.T) {
 		var metrics pebble.Metrics
 		metrics.Compact.EstimatedDebt = uint64(test.debtBytes)
 		metrics.Levels[0].TablesSize, metrics.Levels[0].Sublevels = test.topLevelBytes, test.runCount
-		engine := &Engine{bases: map[kv.ShardID]*base{0: {}, 1: {}}}
-		for _, b := range engine.bases {
-			b.recordCompactionDebt(&metrics)
+		engine := openTestEngine(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
+		for shard := range kv.ShardID(2) {
+			b, err := engine.OpenBase(shard)
+			requireNoError(t, errors.Join(err, commitStep(b, 1)))
+			b.(*base).levels.Load().metrics.Store(summarizeMetrics(&metrics, 0))
 		}
 		engine.bases[1].closing.Store(test.isClosing)
 		if actual := engine.computeCompactionRate(); actual != test.expected {
 			t.Errorf("%s: rate is %v, expected %v", test.name, actual, test.expected)
 		}
+		requireNoError(t, engine.Close())
 	}
 }

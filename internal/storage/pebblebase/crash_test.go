@@ -2,6 +2,7 @@ package pebblebase
 
 import (
 	"bytes"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -15,7 +16,12 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
+
+// tinySizeDivisor makes a partition of every few blocks.
+const tinySizeDivisor = 1 << 19
 
 // commitStep writes batch number step. Every fourth batch has no rows. The counter
 // shows a batch that is applied twice.
@@ -26,6 +32,7 @@ func commitStep(b storage.Base, step int) error {
 			{Kind: kv.Add, Key: []byte("counter"), Amount: 1},
 			{Kind: kv.Delete, Key: newRowPut(step-2, nil).Key},
 			newRowPut(step, bytes.Repeat([]byte{'v'}, 500)),
+			newRowPut(1000+step*7%11, bytes.Repeat([]byte{byte(step)}, 9000)),
 		}
 	}
 	meta := []storage.Meta{{Key: "state", Value: []byte(strconv.Itoa(step))}}
@@ -49,8 +56,8 @@ func describeSteps(t *testing.T, stepCount int) []string {
 
 // checkRecovery expects the state after acknowledgedStep or after the next step,
 // no leftover files, and that a further commit works.
-func checkRecovery(t *testing.T, fs vfs.FS, acknowledgedStep int, expected []string) {
-	engine := openTestEngine(t, Options{FS: fs})
+func checkRecovery(t *testing.T, fs vfs.FS, gate *version.Gate, acknowledgedStep int, expected []string) {
+	engine := openTestEngine(t, Options{FS: fs, Gate: gate, SizeDivisor: tinySizeDivisor})
 	defer func() { requireNoError(t, engine.Close()) }()
 	b, err := engine.OpenBase(0)
 	requireNoError(t, err)
@@ -61,9 +68,13 @@ func checkRecovery(t *testing.T, fs vfs.FS, acknowledgedStep int, expected []str
 	if actual != expected[step] {
 		t.Fatalf("after step %d, recovered\n%s\nexpected\n%s\nor\n%s", acknowledgedStep, actual, expected[step-1], expected[step])
 	}
+	waitUntilCompacted(t, engine)
 	if leftovers := listFiles(t, fs, testShardDirectory, temporaryExtension); len(leftovers) > 0 {
 		t.Fatalf("recovery left %v", leftovers)
 	}
+	waitUntil(t, "only the tables of the state are left", func() bool {
+		return len(listFiles(t, fs, testShardDirectory, tiers.TableExtension)) == len(b.(*base).state.Load().Tiers.Tables)
+	})
 	requireNoError(t, commitStep(b, step+1))
 	if actual := describeBase(t, b); actual != expected[step+1] {
 		t.Fatalf("after recovery and step %d, the base is\n%s\nexpected\n%s", step+1, actual, expected[step+1])
@@ -73,9 +84,19 @@ func checkRecovery(t *testing.T, fs vfs.FS, acknowledgedStep int, expected []str
 // The disk is captured before every write operation, from creation to past the
 // first compaction, with none, some and all of the unsynced data.
 func TestCommitIsAtomicAcrossCrash(t *testing.T) {
+	for name, firstTiersStep := range map[string]int{"levels": math.MaxInt, "tiers": 1, "migration": compactionRunCount} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkCrashes(t, firstTiersStep)
+		})
+	}
+}
+
+func checkCrashes(t *testing.T, firstTiersStep int) {
 	const stepCount = 2 * compactionRunCount
 	type crash struct {
 		fs               *vfs.MemFS
+		gate             *version.Gate
 		acknowledgedStep int
 	}
 	var (
@@ -83,23 +104,27 @@ func TestCommitIsAtomicAcrossCrash(t *testing.T) {
 		crashes          []crash
 		acknowledgedStep int
 	)
-	disk, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2))
-	engine, b := openTestBase(t, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	disk, random, gate := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), version.NewGate(version.V1)
+	engine, b := openTestBase(t, Options{Gate: gate, SizeDivisor: tinySizeDivisor, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 			config := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: random}
-			crashes = append(crashes, crash{disk.CrashClone(config), acknowledgedStep})
+			crashes = append(crashes, crash{disk.CrashClone(config), version.NewGate(gate.Get()), acknowledgedStep})
 		}
 		return nil
 	}))})
 	for step := 1; step <= stepCount; step++ {
+		if step == firstTiersStep {
+			gate.Raise(version.V2)
+		}
 		requireNoError(t, commitStep(b, step))
 		mutex.Lock()
 		acknowledgedStep = step
 		mutex.Unlock()
 	}
 	waitUntilCompacted(t, engine)
+	requireNoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
 	if runCount := engine.GetStats().MaxReadAmplification; runCount > compactionRunCount {
 		t.Fatalf("the base has %d sorted runs, expected a compaction", runCount)
 	}
@@ -107,18 +132,20 @@ func TestCommitIsAtomicAcrossCrash(t *testing.T) {
 	defer mutex.Unlock()
 	expected := describeSteps(t, stepCount+2)
 	for _, captured := range crashes {
-		checkRecovery(t, captured.fs, captured.acknowledgedStep, expected)
+		checkRecovery(t, captured.fs, captured.gate, captured.acknowledgedStep, expected)
 	}
 }
 
 // Each write operation on a side file fails in turn. Pebble's own files are left
 // out, because it panics when it cannot write its manifest.
-func TestFailedCommitIsReportedAndRecoverable(t *testing.T) {
+func TestFailedCommitIsReportedAndRecoverable(t *testing.T) { runInBothFormats(t, checkFailedCommits) }
+
+func checkFailedCommits(t *testing.T, gate *version.Gate) {
 	expected := describeSteps(t, 4)
 	for failingIndex := int64(1); ; failingIndex++ {
 		var remainingCount atomic.Int64
 		disk := vfs.NewMem()
-		engine := openTestEngine(t, Options{FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		engine := openTestEngine(t, Options{Gate: gate, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			isSideFile := !strings.HasPrefix(operation.Path, testShardDirectory+"/"+rowsName)
 			switch operation.Kind {
 			case errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWrite, errorfs.OpFileSync:
@@ -140,7 +167,7 @@ func TestFailedCommitIsReportedAndRecoverable(t *testing.T) {
 			return
 		}
 		requireErrorText(t, err, "injected error")
-		checkRecovery(t, disk, 1, expected)
+		checkRecovery(t, disk, gate, 1, expected)
 	}
 }
 

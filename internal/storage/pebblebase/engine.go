@@ -1,19 +1,20 @@
-// Package pebblebase implements storage.Base with one Pebble database per shard.
+// Package pebblebase implements storage.Base on disk.
 //
-// Rows reach Pebble only as ingested tables, so it needs neither a WAL nor a
-// memtable. Metadata and changed-key lists are side files that compactions never
-// rewrite. The directory of a shard holds:
+// The rows of a shard are in a tiers.Tree. Until the deployment version allows that, and
+// while they migrate, they are in the levels of a Pebble database. Metadata and changed-key
+// lists are side files that compactions never rewrite. The directory of a shard holds:
 //
-//	rows/             the Pebble database
 //	STATE             checkpoint timestamp, small metadata, names of the other files
 //	STATE.next        the STATE of a commit in progress
+//	N.table           a table of the tiers
+//	NAME.pin          the timestamp and the tables of a pinned view
 //	N.meta            one large metadata value
 //	N-TIMESTAMP.keys  the keys that one batch changed
-//	N.tmp             a table or key list of an uncommitted batch
+//	N.tmp             a file of an uncommitted batch
+//	rows/             the Pebble database
 //
-// A batch with rows commits when its tables are ingested: they include a marker
-// row with the batch's sequence number, and recovery picks the state file that
-// names the same number. A batch without rows commits by renaming STATE.next.
+// A batch or compaction syncs its files and then commits by renaming STATE.next. Only
+// a batch with rows for the levels commits earlier: see levelsWriter.commit.
 package pebblebase
 
 import (
@@ -22,6 +23,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -29,12 +31,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 const (
@@ -46,9 +51,14 @@ const (
 
 // Options configures an Engine. The zero value is usable.
 type Options struct {
-	// CacheBytes is the size of the block cache that all shards share.
+	// Gate decides the format of new rows.
+	Gate *version.Gate
+	// CacheBytes is the memory of all shards for indexes, filters and blocks. Indexes and the
+	// filters that lookups depend on take about 0.3% of the tables' size, even if that is more.
 	CacheBytes int64
-	// MaxOpenTableCount bounds the file descriptors of all shards. Reopening a table costs several disk reads.
+	// PageCacheBytes is the size of all tables above which their reads bypass the page cache. Zero is no limit.
+	PageCacheBytes int64
+	// MaxOpenTableCount bounds the file descriptors of all shards. Further tables are opened for each read.
 	MaxOpenTableCount int
 	// DiffBudgetBytes bounds the changed-key lists. Open shards get equal shares.
 	DiffBudgetBytes int64
@@ -58,7 +68,11 @@ type Options struct {
 	// CompactionConcurrency bounds the compactions of all shards together. The
 	// default is a quarter of GOMAXPROCS, between 1 and 4. It doubles while a shard is behind.
 	CompactionConcurrency int
-	Logger                *slog.Logger
+	// MinCompactionRate is the bytes per second that compactions may write however small their debt is.
+	MinCompactionRate float64
+	// SizeDivisor is that of tiers.Environment, for scale models.
+	SizeDivisor int64
+	Logger      *slog.Logger
 	// OnFailure is called from any goroutine when background work fails or finds
 	// corruption. It must not block; the node should stop.
 	OnFailure func(error)
@@ -70,19 +84,18 @@ type Options struct {
 
 // Engine implements storage.Engine. It is safe for concurrent use.
 type Engine struct {
-	directory string
-	options   Options
-	cache     *pebble.Cache
-	fileCache *pebble.FileCache
-	// directDescriptors and directMemory are the budgets of all directTables.
-	directDescriptors, directMemory *semaphore.Weighted
-	scheduler                       *compactionScheduler
+	directory       string
+	options         Options
+	environment     tiers.Environment
+	levelsCache     *pebble.Cache
+	levelsFileCache *pebble.FileCache
+	scheduler       *compactionScheduler
 	// compactionLimiter has a token for each byte that compactions may write.
 	compactionLimiter *rate.Limiter
-	// writtenBytes counts the bytes of batches and compactions.
-	writtenBytes atomic.Uint64
-	// diskReadCount counts the block reads that missed the page cache.
-	diskReadCount atomic.Uint64
+	// writtenBytes counts the bytes of batches and compactions, and compactedBytes those of compactions.
+	writtenBytes, compactedBytes atomic.Uint64
+	// levelsReadCount counts Pebble's block reads that missed the page cache.
+	levelsReadCount atomic.Uint64
 	// temporaryCount numbers the files of uncommitted batches.
 	temporaryCount atomic.Uint64
 
@@ -97,6 +110,8 @@ func Open(directory string, options Options) (*Engine, error) {
 	options.MaxOpenTableCount = cmp.Or(options.MaxOpenTableCount, defaultOpenTableCount)
 	options.DiffBudgetBytes = cmp.Or(options.DiffBudgetBytes, defaultDiffBudgetBytes)
 	options.CompactionConcurrency = cmp.Or(options.CompactionConcurrency, min(max(runtime.GOMAXPROCS(0)/4, 1), 4))
+	options.MinCompactionRate = cmp.Or(options.MinCompactionRate, defaultMinCompactionRate)
+	options.PageCacheBytes = cmp.Or(options.PageCacheBytes, math.MaxInt64)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.WaitToWrite == nil {
 		options.WaitToWrite = func(int) {}
@@ -107,20 +122,23 @@ func Open(directory string, options Options) (*Engine, error) {
 	if err := prepareEngineDirectory(options.FS, directory); err != nil {
 		return nil, fmt.Errorf("open storage directory %s: %w", directory, err)
 	}
-	directTableCount := options.MaxOpenTableCount / 4
+	// Both formats have tables open only during the migration, when each has a part of the rows.
+	descriptorCount := options.MaxOpenTableCount * 3 / 4
 	engine := &Engine{
 		directory: directory,
 		options:   options,
-		cache:     pebble.NewCache(options.CacheBytes),
-		fileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), options.MaxOpenTableCount-directTableCount),
-		scheduler: newCompactionScheduler(options.CompactionConcurrency),
-		bases:     map[kv.ShardID]*base{},
+		environment: tiers.Environment{
+			Reader: diskread.NewReader(descriptorCount), Cache: table.NewCache(options.CacheBytes),
+			Logger: options.Logger, SizeDivisor: options.SizeDivisor,
+		},
+		levelsCache:     pebble.NewCache(options.CacheBytes),
+		levelsFileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), descriptorCount),
+		scheduler:       newCompactionScheduler(options.CompactionConcurrency),
+		bases:           map[kv.ShardID]*base{},
 
-		directDescriptors: semaphore.NewWeighted(int64(directTableCount)),
-		directMemory:      semaphore.NewWeighted(options.CacheBytes / 2),
-		compactionLimiter: rate.NewLimiter(minCompactionRate, 4*writeBufferBytes),
+		compactionLimiter: rate.NewLimiter(defaultMinCompactionRate, 4*writeBufferBytes),
 	}
-	engine.options.FS = &bufferedFS{yieldingFS{options.FS, &engine.diskReadCount}, engine}
+	engine.environment.FS = &bufferedFS{options.FS, engine}
 	return engine, nil
 }
 
@@ -181,7 +199,6 @@ func (engine *Engine) OpenBase(shard kv.ShardID) (storage.Base, error) {
 		return nil, err
 	}
 	b, err := openBase(engine, shard)
-	engine.setBase(shard, b)
 	if err != nil {
 		return nil, fmt.Errorf("open base %s: %w", engine.getShardDirectory(shard), err)
 	}
@@ -227,9 +244,23 @@ func (engine *Engine) Close() error {
 		err = errors.Join(err, b.Close())
 	}
 	engine.scheduler.stop()
-	engine.fileCache.Unref()
-	engine.cache.Unref()
-	return err
+	engine.levelsFileCache.Unref()
+	engine.levelsCache.Unref()
+	return errors.Join(err, engine.environment.Reader.Close())
+}
+
+// chooseReadMode bypasses the page cache once it cannot hold the tables. A read that misses it costs several times as much CPU as a batched one.
+func (engine *Engine) chooseReadMode() {
+	var totalBytes int64
+	for _, b := range engine.listOpenBases() {
+		totalBytes += b.getTableBytes()
+	}
+	if totalBytes <= engine.options.PageCacheBytes {
+		return
+	}
+	if err := engine.environment.Reader.BypassPageCache(); err != nil {
+		engine.options.Logger.Warn("asynchronous I/O is unavailable, so disk reads take more CPU", "error", err)
+	}
 }
 
 // admitWrite paces and counts a write to a table or key list.
@@ -243,32 +274,4 @@ func (engine *Engine) reportFailure(err error) {
 	if engine.options.OnFailure != nil {
 		engine.options.OnFailure(err)
 	}
-}
-
-// Stats describes the open bases of an Engine.
-type Stats struct {
-	// TableBytes and KeyListBytes are the disk space in use.
-	TableBytes, KeyListBytes uint64
-	// WrittenBytes counts the bytes that batches and compactions wrote since Open.
-	WrittenBytes uint64
-	// DiskReadCount counts the block reads that missed the page cache, except those of compactions.
-	DiskReadCount uint64
-	// CompactionDebtBytes estimates the compaction work that is due.
-	CompactionDebtBytes uint64
-	// PendingCompactionCount is the compactions that run or wait for a slot.
-	PendingCompactionCount int
-	// MaxReadAmplification is the highest number of sorted runs in one shard.
-	MaxReadAmplification   int
-	CacheHits, CacheMisses int64
-}
-
-// GetStats returns current statistics. It may block briefly.
-func (engine *Engine) GetStats() Stats {
-	cache := engine.cache.Metrics()
-	stats := Stats{WrittenBytes: engine.writtenBytes.Load(), CacheHits: cache.Hits, CacheMisses: cache.Misses}
-	stats.DiskReadCount, stats.PendingCompactionCount = engine.diskReadCount.Load(), engine.scheduler.countPending()
-	for _, b := range engine.listOpenBases() {
-		b.addStats(&stats)
-	}
-	return stats
 }

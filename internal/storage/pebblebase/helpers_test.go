@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 const testShardDirectory = "/data/shard-0000"
@@ -28,6 +29,12 @@ func requireErrorText(t *testing.T, err error, expectedText string) {
 	if err == nil || !strings.Contains(err.Error(), expectedText) {
 		t.Fatalf("error is %v, expected one with %q", err, expectedText)
 	}
+}
+
+// runInBothFormats calls test with the gate of each deployment version.
+func runInBothFormats(t *testing.T, test func(t *testing.T, gate *version.Gate)) {
+	t.Run("levels", func(t *testing.T) { test(t, version.NewGate(version.V1)) })
+	t.Run("tiers", func(t *testing.T) { test(t, version.NewGate(version.V2)) })
 }
 
 // openTestEngine returns an engine that the caller must close.

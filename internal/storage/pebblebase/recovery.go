@@ -1,78 +1,92 @@
 package pebblebase
 
 import (
-	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
-
-	"github.com/cockroachdb/pebble/v2"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
+// openBase registers the base of a reserved shard, or releases the shard.
 func openBase(engine *Engine, shard kv.ShardID) (*base, error) {
 	b := &base{
 		engine:    engine,
 		shard:     shard,
-		scheduler: engine.scheduler.newClient(),
-		fs:        engine.options.FS,
+		fs:        engine.environment.FS,
 		directory: engine.getShardDirectory(shard),
+		format:    formatSwitch{gate: engine.options.Gate},
 		views:     map[*view]struct{}{},
 	}
-	if err := fsutil.CreateDirectory(b.fs, b.directory); err != nil {
-		return nil, err
+	b.compactor = newCompactor(engine.scheduler, b.runCompactionStep)
+	if err := b.recoverFiles(); err != nil {
+		return nil, errors.Join(err, b.Close())
 	}
-	// The state is read first, so that Pebble never opens a newer format.
-	current, err := readState(b.fs, b.getPath(stateName))
-	if isNotExist(err) {
-		current, err = &state{FormatVersion: formatVersion}, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	options := engine.newPebbleOptions(shard, b.scheduler)
-	if b.db, err = pebble.Open(b.getPath(rowsName), options); err != nil {
-		return nil, err
-	}
-	b.writerOptions = options.MakeWriterOptions(0, b.db.TableFormat())
-	if current, err = b.recoverState(current); err == nil {
-		err = b.adoptFiles(current)
-	}
-	if err != nil {
-		return nil, errors.Join(err, b.db.Close())
-	}
-	b.state.Store(current)
-	b.readCompaction.ctx, b.readCompaction.cancel = context.WithCancel(context.Background())
-	b.adaptToSize(b.db.Metrics())
+	engine.setBase(shard, b)
+	b.adaptToTables()
+	// Followers do this too, so that none is cold when it becomes the leader.
+	go b.runInBackground("load the indexes of", func() error { return b.tree.Load(b.newPoll()) })
 	return b, nil
 }
 
-// recoverState finishes a commit whose tables were ingested before a crash.
-func (b *base) recoverState(current *state) (*state, error) {
-	sequence, err := b.readMarker()
+func (b *base) recoverFiles() error {
+	if err := fsutil.CreateDirectory(b.fs, b.directory); err != nil {
+		return err
+	}
+	names, err := b.fs.List(b.directory)
+	if err != nil {
+		return err
+	}
+	// The state is read first, so that nothing of a newer format is touched.
+	current, err := readState(b.fs, b.getPath(stateName))
+	isNew := isNotExist(err) && !slices.ContainsFunc(names, func(name string) bool { return hasExtension(name, tiers.TableExtension) })
+	if isNew {
+		current, err = &state{FormatVersion: levelsFormatVersion}, nil
+	} else if err == nil {
+		// The process may have died between a rename and its sync, and the files of the earlier state are about to be deleted.
+		err = fsutil.SyncDirectory(b.fs, b.directory)
+	}
+	if err == nil {
+		current, err = b.recoverLevels(current, slices.Contains(names, rowsName))
+	}
+	// With a state file from the start, its loss cannot be taken for an interrupted first commit.
+	if err == nil && isNew && !current.hasLevels() {
+		if err = b.writeState(nextStateName, current); err == nil {
+			err = b.fs.Rename(b.getPath(nextStateName), b.getPath(stateName))
+		}
+	}
+	if err == nil {
+		err = b.openTree(current, names)
+	}
+	if err != nil {
+		return err
+	}
+	b.format.usesTiers = current.FormatVersion > levelsFormatVersion
+	b.state.Store(current)
+	return b.adoptFiles(current)
+}
+
+// recoverLevels opens the levels if they may have rows, and finishes a commit whose tables they ingested before a crash.
+func (b *base) recoverLevels(current *state, hasDirectory bool) (*state, error) {
+	if !current.hasLevels() && (!hasDirectory || current.FormatVersion > levelsFormatVersion) {
+		return current, b.fs.RemoveAll(b.getPath(rowsName))
+	}
+	source, err := b.ensureLevels()
+	if err != nil {
+		return nil, err
+	}
+	sequence, err := source.readMarker()
 	if err != nil || sequence == current.RowsSequence {
 		return current, err
 	}
 	next, err := readState(b.fs, b.getPath(nextStateName))
-	if err != nil || next.RowsSequence != sequence {
+	if err != nil || next.RowsSequence != sequence || !next.hasLevels() {
 		mismatch := fmt.Errorf("the rows are at batch %d, but %s expects batch %d", sequence, stateName, current.RowsSequence)
 		return nil, errors.Join(mismatch, err)
 	}
-	return next, b.promoteNextState()
-}
-
-func (b *base) readMarker() (uint64, error) {
-	value, closer, err := b.db.Get(markerKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return 0, nil
-	}
-	if err != nil {
-		return 0, err
-	}
-	sequence, _ := binary.Uvarint(value)
-	return sequence, closer.Close()
+	return next, b.renameDurably(nextStateName, stateName)
 }
 
 // adoptFiles finds the key lists of current, and deletes the files that an
@@ -101,7 +115,6 @@ func (b *base) adoptFiles(current *state) error {
 		}
 	}
 	current.adoptKeyLists(lists)
-	// The process may have died between a rename and its sync, and the numbers of
-	// the deleted files will be used again.
+	// The numbers of the deleted files will be used again.
 	return fsutil.SyncDirectory(b.fs, b.directory)
 }

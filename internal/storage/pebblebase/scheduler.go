@@ -3,14 +3,12 @@ package pebblebase
 import (
 	"slices"
 	"sync"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
-// compactionScheduler bounds the compactions of all databases of a node, and
+// compactionScheduler bounds the compactions of all bases of a node, and
 // grants them first come, first served. Shards fill at the same rate, so without
 // it they would all compact at once and take every core from transactions.
-// While a database is behind, it goes first and twice as many compactions may run.
+// While a base is behind, it goes first and twice as many compactions may run.
 type compactionScheduler struct {
 	concurrency int
 
@@ -21,7 +19,7 @@ type compactionScheduler struct {
 	runningCount, behindCount int
 	// waiting holds each client at most once.
 	waiting []*schedulerClient
-	// offered is the client whose database the granting goroutine is calling.
+	// offered is the client that the granting goroutine is calling.
 	offered *schedulerClient
 	stopped bool
 }
@@ -51,9 +49,8 @@ func (scheduler *compactionScheduler) countPending() int {
 
 func (scheduler *compactionScheduler) grantCompactions() {
 	for client := scheduler.takeNextClient(); client != nil; client = scheduler.takeNextClient() {
-		// These calls take the database's mutex, which is ordered before ours.
-		isWaiting, _ := client.db.GetWaitingCompaction()
-		accepted := isWaiting && client.db.Schedule(client)
+		// This may take a database's mutex, which is ordered before ours.
+		accepted := client.tryStart()
 		scheduler.update(func() {
 			if scheduler.offered = nil; !accepted {
 				scheduler.runningCount--
@@ -83,27 +80,33 @@ func (scheduler *compactionScheduler) takeNextClient() *schedulerClient {
 	return nil
 }
 
-// schedulerClient is the pebble.CompactionScheduler of one database, and the
-// pebble.CompactionGrantHandle of its compactions.
+// schedulerClient is one source of compactions.
 type schedulerClient struct {
-	scheduler    *compactionScheduler
-	db           pebble.DBForCompaction
+	scheduler *compactionScheduler
+	// tryStart is offered a slot. If it returns true, releaseSlot must follow.
+	tryStart     func() bool
 	isRegistered bool
 	isBehind     bool
 }
 
-func (scheduler *compactionScheduler) newClient() *schedulerClient {
-	return &schedulerClient{scheduler: scheduler}
+func (scheduler *compactionScheduler) register(tryStart func() bool) *schedulerClient {
+	return &schedulerClient{scheduler: scheduler, tryStart: tryStart, isRegistered: true}
 }
 
-// enqueue requires the scheduler's mutex.
-func (client *schedulerClient) enqueue() {
-	if client.isRegistered && !slices.Contains(client.scheduler.waiting, client) {
-		client.scheduler.waiting = append(client.scheduler.waiting, client)
-	}
+// requestSlot queues client for an offer.
+func (client *schedulerClient) requestSlot() {
+	client.scheduler.update(func() {
+		if client.isRegistered && !slices.Contains(client.scheduler.waiting, client) {
+			client.scheduler.waiting = append(client.scheduler.waiting, client)
+		}
+	})
 }
 
-// setBehind records whether the database approaches the depth that stalls its checkpoints.
+func (client *schedulerClient) releaseSlot() {
+	client.scheduler.update(func() { client.scheduler.runningCount-- })
+}
+
+// setBehind records whether the base approaches the depth that stalls its checkpoints.
 func (client *schedulerClient) setBehind(isBehind bool) {
 	client.scheduler.update(func() {
 		if client.isBehind {
@@ -115,11 +118,7 @@ func (client *schedulerClient) setBehind(isBehind bool) {
 	})
 }
 
-func (client *schedulerClient) Register(_ int, db pebble.DBForCompaction) {
-	client.scheduler.update(func() { client.db, client.isRegistered = db, true })
-}
-
-func (client *schedulerClient) Unregister() {
+func (client *schedulerClient) unregister() {
 	client.setBehind(false)
 	scheduler := client.scheduler
 	scheduler.update(func() {
@@ -130,24 +129,3 @@ func (client *schedulerClient) Unregister() {
 		}
 	})
 }
-
-// TrySchedule always declines, and leaves the grant to the granting goroutine.
-func (client *schedulerClient) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	client.scheduler.update(client.enqueue)
-	return false, nil
-}
-
-// Done queues the database again, because one compaction may make another due.
-func (client *schedulerClient) Done() {
-	client.scheduler.update(func() {
-		client.scheduler.runningCount--
-		client.enqueue()
-	})
-}
-
-// The scheduler counts compactions, not their CPU time or bytes.
-
-func (*schedulerClient) UpdateGetAllowedWithoutPermission()                {}
-func (*schedulerClient) Started()                                          {}
-func (*schedulerClient) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (*schedulerClient) CumulativeStats(pebble.CompactionGrantHandleStats) {}

@@ -24,9 +24,9 @@ func (db waitingDatabase) Schedule(handle pebble.CompactionGrantHandle) bool {
 func TestDatabaseThatIsBehindGetsAnExtraSlotFirst(t *testing.T) {
 	scheduler, grants := newCompactionScheduler(1), make(chan pebble.CompactionGrantHandle, 8)
 	defer scheduler.stop()
-	var clients []*schedulerClient
+	var clients []*pebbleScheduler
 	for range 3 {
-		client := scheduler.newClient()
+		client := &pebbleScheduler{scheduler: scheduler}
 		client.Register(1, waitingDatabase{grants: grants})
 		client.TrySchedule()
 		clients = append(clients, client)
@@ -39,9 +39,9 @@ func TestDatabaseThatIsBehindGetsAnExtraSlotFirst(t *testing.T) {
 		}
 	}
 	requireGrant(0)
-	clients[2].setBehind(true)
+	clients[2].client.setBehind(true)
 	requireGrant(2)
-	clients[2].setBehind(false)
+	clients[2].client.setBehind(false)
 	clients[0].Done()
 	clients[2].Done()
 	requireGrant(1)

@@ -9,18 +9,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
 const (
 	// formatVersion covers every file and the row encoding of a shard directory.
-	formatVersion = 1
+	formatVersion = 2
+	// levelsFormatVersion has no tiers and no pins.
+	levelsFormatVersion = 1
 
 	stateName     = "STATE"
 	nextStateName = "STATE.next"
+	nextPinName   = "pin" + temporaryExtension
 	rowsName      = "rows"
 
 	metaExtension      = ".meta"
 	keyListExtension   = ".keys"
+	pinExtension       = ".pin"
 	temporaryExtension = ".tmp"
 
 	// maxInlineMetaBytes bounds the values that are rewritten with every state file.
@@ -35,8 +40,11 @@ type state struct {
 	Timestamp     kv.Timestamp `json:"timestamp"`
 	// NextNumber is above every number in the name of a committed file.
 	NextNumber uint64 `json:"next_number"`
-	// RowsSequence is the value of the marker row that belongs to this state.
+	// RowsSequence is the value of the marker row that belongs to this state, or zero if it has no rows in the levels.
 	RowsSequence uint64 `json:"rows_sequence"`
+	// LevelsStart is the key below which the rows of the levels have moved to the tiers.
+	LevelsStart []byte         `json:"levels_start,omitempty"`
+	Tiers       tiers.Manifest `json:"tiers,omitzero"`
 	// Meta is ascending by key.
 	Meta []metaEntry `json:"meta"`
 	// The KeyListCount lists with numbers from FirstKeyList cover every change
@@ -46,7 +54,11 @@ type state struct {
 	KeyListCount int          `json:"key_list_count"`
 
 	keyLists []keyListFile
+	// migrationStepCount starts at zero when the base is opened.
+	migrationStepCount int
 }
+
+func (s *state) hasLevels() bool { return s.RowsSequence > 0 }
 
 // metaEntry holds a small value, or names the file of a large one.
 type metaEntry struct {

@@ -1,38 +1,39 @@
 package pebblebase
 
 import (
-	"errors"
+	"bytes"
+	"cmp"
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
-// view implements storage.View.
+// view implements storage.View. Its rows are the changes in tables, applied to the rows of levels from state.LevelsStart on.
 type view struct {
-	base  *base
-	state *state
+	base   *base
+	state  *state
+	tables *tiers.Version
+	// levels is nil unless state has levels.
+	levels *levelsSnapshot
 
-	// releaseMutex is held for reading during a lookup.
+	// releaseMutex is held for reading during a read of rows.
 	releaseMutex sync.RWMutex
-	// snapshot is nil once the view is released.
-	snapshot *pebble.Snapshot
-	// iterators is cleared by every commit.
-	iterators iteratorPool
-}
-
-func newView(b *base) *view {
-	snapshot := b.db.NewSnapshot()
-	openIterator := func() (*pebble.Iterator, error) { return snapshot.NewIter(b.getIteratorOptions()) }
-	return &view{base: b, state: b.state.Load(), snapshot: snapshot, iterators: iteratorPool{open: openIterator}}
+	isReleased   bool
 }
 
 func (v *view) Timestamp() kv.Timestamp { return v.state.Timestamp }
 
-func (v *view) EstimateBytes() int64 { return v.base.tableBytes.Load() }
+func (v *view) EstimateBytes() int64 {
+	stats := v.tables.GetStats()
+	if v.levels != nil {
+		stats.BottomBytes += v.base.levels.Load().getMetrics().diskBytes
+	}
+	return stats.BottomBytes + stats.UpperBytes
+}
 
 func (v *view) ReadMeta() ([]storage.Meta, error) {
 	if !v.base.beginUse() {
@@ -56,117 +57,117 @@ func (v *view) ReadMeta() ([]storage.Meta, error) {
 	return meta, nil
 }
 
-// withSnapshot calls read while neither the base nor the view can close.
-func (v *view) withSnapshot(read func() error) error {
-	if !v.base.beginUse() {
-		return storage.ErrClosed
-	}
-	defer v.base.endUse()
-	v.releaseMutex.RLock()
-	defer v.releaseMutex.RUnlock()
-	if v.snapshot == nil {
-		return storage.ErrClosed
-	}
-	return read()
-}
-
-func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
-	v.base.lookups.keyCount.Add(int64(len(keys)))
-	return v.withSnapshot(func() error {
-		if shallow := v.base.lookups.snapshot.Load(); shallow != nil && shallow.rowsSequence <= v.state.RowsSequence {
-			err := shallow.iterators.withIterator(func(iterator *pebble.Iterator) error {
-				return v.seekKeys(iterator, shallow, keys, visit)
-			})
-			// A batch may have dropped the shallow snapshot in the meantime.
-			if !errors.Is(err, storage.ErrClosed) {
-				return err
-			}
+// withRows calls read while neither the base nor the view can close.
+func (v *view) withRows(read func() error) error {
+	return v.base.withUse(func() error {
+		v.releaseMutex.RLock()
+		defer v.releaseMutex.RUnlock()
+		if v.isReleased {
+			return storage.ErrClosed
 		}
-		return v.iterators.withIterator(func(iterator *pebble.Iterator) error { return v.seekKeys(iterator, nil, keys, visit) })
+		return read()
 	})
 }
 
-// seekKeys reads keys with an iterator of shallow, or of the view if shallow is nil.
-func (v *view) seekKeys(iterator *pebble.Iterator, shallow *shallowSnapshot, keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
-	rowKey := make([]byte, 0, 64)
-	for keyIndex, key := range keys {
-		var err error
-		rowKey = appendRowKey(rowKey[:0], key)
-		visitRow := func(row kv.Row) { visit(keyIndex, row) }
-		switch {
-		case shallow != nil && shallow.changedKeys.MayContain(key):
-			err = v.readNewestRow(rowKey, visitRow)
-		case shallow != nil && v.base.lookUpDirectly(shallow, rowKey, visitRow):
-		case iterator.SeekPrefixGE(rowKey):
-			var row kv.Row
-			if row, err = readRow(iterator); err == nil {
-				visitRow(row)
-			}
-		default:
-			err = iterator.Error()
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+func (v *view) isInLevels(key []byte) bool {
+	return v.levels != nil && bytes.Compare(key, v.state.LevelsStart) >= 0
+}
+
+func (v *view) MayContain(key []byte) bool { return v.isInLevels(key) || v.tables.MayContain(key) }
+
+func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+	return v.getRows(keys, table.RandomAccess, (*levelsSnapshot).get, visit)
 }
 
 func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
-	return v.withSnapshot(func() error { return v.readNewestRow(appendRowKey(make([]byte, 0, 1+len(key)), key), visit) })
+	return v.getRows([][]byte{key}, table.ClusteredAccess, (*levelsSnapshot).getRecent, func(_ int, row kv.Row) { visit(row) })
 }
 
-// readNewestRow stops at the newest table that has rowKey. An iterator would also read a
-// block of the last level, which for a large base is a random disk read per changed row.
-func (v *view) readNewestRow(rowKey []byte, visit func(row kv.Row)) error {
-	stored, closer, err := v.snapshot.Get(rowKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil
-	}
-	if err != nil {
-		return err
-	}
-	row, err := decodeRow(rowKey[1:], stored)
-	if err == nil {
-		visit(row)
-	}
-	return errors.Join(err, closer.Close())
-}
+type levelsLookup func(snapshot *levelsSnapshot, key []byte, visit func(row kv.Row)) error
 
-func readRow(iterator *pebble.Iterator) (kv.Row, error) {
-	stored, err := iterator.ValueAndErr()
-	if err != nil {
-		return kv.Row{}, err
-	}
-	return decodeRow(iterator.Key()[1:], stored)
+func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsLookup, visit func(keyIndex int, row kv.Row)) error {
+	return v.withRows(func() error {
+		return v.tables.Get(keys, access, func(keyIndex int, change storage.Change) error {
+			if !tiers.IsFinal(change) && v.isInLevels(change.Key) {
+				isFound := false
+				err := getFromLevels(v.levels, change.Key, func(row kv.Row) {
+					if isFound = true; change.Kind == kv.Add {
+						row, _ = change.ApplyTo(row.Value)
+					}
+					visit(keyIndex, row)
+				})
+				if isFound || err != nil {
+					return err
+				}
+			}
+			if row, exists := change.ApplyTo(nil); exists && change.Kind != 0 {
+				visit(keyIndex, row)
+			}
+			return nil
+		})
+	})
 }
 
 func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
-	start, end := appendRowKey(nil, r.Start), markerKey
-	if len(r.End) > 0 {
-		end = appendRowKey(nil, r.End)
-	}
-	v.base.recordScan()
-	if !v.base.beginUse() {
-		return storage.ErrClosed
-	}
-	defer v.base.endUse()
-	return v.iterators.withIterator(func(iterator *pebble.Iterator) error {
-		// The upper bound stops the iterator from skipping tombstones beyond r.
-		iterator.SetBounds(nil, end)
-		defer iterator.SetBounds(nil, nil)
-		var yielder yielder
-		for valid := iterator.SeekGE(start); valid; valid = iterator.Next() {
-			yielder.countRow()
-			if v.base.closing.Load() {
-				return storage.ErrClosed
+	return v.withRows(func() (err error) {
+		s := scanner{changes: v.tables.NewIterator(r), poll: v.base.newPoll(), visit: visit}
+		defer s.changes.Close()
+		s.change, s.hasChange = s.changes.Next()
+		if v.levels != nil {
+			if !v.isInLevels(r.Start) {
+				r.Start = v.state.LevelsStart
 			}
-			if row, err := readRow(iterator); err != nil || !visit(row) {
-				return err
+			if r.Contains(r.Start) {
+				err = v.levels.scan(r, s.visitLevelsRow)
 			}
 		}
-		return iterator.Error()
+		for err == nil && !s.isStopped && s.hasChange {
+			s.visitChange(nil)
+		}
+		if s.changes.NeedsCompaction() {
+			v.base.compactor.requestStep()
+		}
+		return cmp.Or(err, s.pollErr, s.changes.Err())
 	})
+}
+
+// scanner merges the changes of the tiers with the rows of the levels.
+type scanner struct {
+	changes *tiers.Iterator
+	poll    func() error
+	visit   func(row kv.Row) bool
+
+	// change is the lowest that has not been visited, if hasChange is set.
+	change    storage.Change
+	hasChange bool
+	isStopped bool
+	pollErr   error
+}
+
+func (s *scanner) visitRow(row kv.Row, exists bool) {
+	s.pollErr = s.poll()
+	s.isStopped = s.pollErr != nil || s.changes.Err() != nil || exists && !s.visit(row)
+}
+
+// visitChange applies the pending change to the previous value of its key.
+func (s *scanner) visitChange(previous []byte) {
+	if s.visitRow(s.change.ApplyTo(previous)); !s.isStopped {
+		s.change, s.hasChange = s.changes.Next()
+	}
+}
+
+func (s *scanner) visitLevelsRow(row kv.Row) bool {
+	for !s.isStopped && s.hasChange && bytes.Compare(s.change.Key, row.Key) < 0 {
+		s.visitChange(nil)
+	}
+	switch {
+	case s.isStopped:
+	case s.hasChange && bytes.Equal(s.change.Key, row.Key):
+		s.visitChange(row.Value)
+	default:
+		s.visitRow(row, true)
+	}
+	return !s.isStopped
 }
 
 func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
@@ -182,32 +183,25 @@ func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
 	return lists, nil
 }
 
-// Close is asynchronous because closing a Pebble snapshot can wait for a manifest
-// fsync, and the caller may be an event loop.
-func (v *view) Close() {
-	go func() {
-		// A base that is closing releases its views itself.
-		if !v.base.beginUse() {
-			return
-		}
-		defer v.base.endUse()
-		if err := v.release(); err != nil {
-			v.base.engine.reportFailure(err)
-		}
-	}()
-}
+// Close is asynchronous because it may delete files, and the caller may be an
+// event loop. A base that is closing releases its views itself.
+func (v *view) Close() { go v.base.runInBackground("close a view of", v.release) }
 
-func (v *view) release() error {
+func (v *view) release() (err error) {
 	v.releaseMutex.Lock()
 	defer v.releaseMutex.Unlock()
-	snapshot := v.snapshot
-	v.snapshot = nil
-	if snapshot == nil {
+	if v.isReleased {
 		return nil
 	}
-	v.iterators.close()
+	v.isReleased = true
+	v.tables.Release()
+	if v.levels != nil {
+		err = v.levels.close()
+		// The migration may be waiting for this view.
+		defer v.base.compactor.requestStep()
+	}
 	v.base.viewMutex.Lock()
 	delete(v.base.views, v)
 	v.base.viewMutex.Unlock()
-	return snapshot.Close()
+	return err
 }

@@ -57,7 +57,7 @@ func (builder *Builder) Add(change storage.Change) (err error) {
 			return err
 		}
 	}
-	if builder.output == nil {
+	if !builder.HasOpenTable() {
 		tree := builder.edit.tree
 		builder.info = TableInfo{Number: tree.environment.lastNumber.Add(1)}
 		output, err := tree.environment.FS.Create(tree.getPath(builder.info.Number), builder.category)
@@ -72,18 +72,21 @@ func (builder *Builder) Add(change storage.Change) (err error) {
 	return builder.writer.Add(change)
 }
 
+// HasOpenTable reports whether a table is being written.
+func (builder *Builder) HasOpenTable() bool { return builder.output != nil }
+
 // IsTableFull reports whether the next Add would start another table, and so another partition.
 func (builder *Builder) IsTableFull() bool {
-	return builder.hasTableOf(builder.targetBytes) || builder.output != nil && builder.info.EntryCount >= maxTableEntryCount
+	return builder.hasTableOf(builder.targetBytes) || builder.HasOpenTable() && builder.info.EntryCount >= maxTableEntryCount
 }
 
 func (builder *Builder) hasTableOf(minBytes int64) bool {
-	return builder.output != nil && builder.writer.GetWrittenBytes() >= minBytes
+	return builder.HasOpenTable() && builder.writer.GetWrittenBytes() >= minBytes
 }
 
 // finishTable syncs the open table, if there is one, and reads its index back.
 func (builder *Builder) finishTable() error {
-	if builder.output == nil {
+	if !builder.HasOpenTable() {
 		return nil
 	}
 	filterBits := smallFilterBitsPerKey
@@ -144,7 +147,7 @@ func (builder *Builder) FinishOldest(end []byte) (*Edit, error) {
 
 // Abort deletes the tables, unless they have been applied.
 func (builder *Builder) Abort() {
-	if builder.output != nil {
+	if builder.HasOpenTable() {
 		_ = builder.output.Close() // The content does not matter.
 		builder.edit.tree.deleteTable(builder.info.Number)
 		builder.output = nil

@@ -99,7 +99,7 @@ func (m *merger) next() (storage.Change, bool) {
 	}
 	change := m.heap[0].GetChange()
 	m.key, m.isKeyCurrent = append(m.key[:0], change.Key...), true
-	for change.Key = m.key; !isFinal(change); change = foldChanges(change, m.heap[0].GetChange()) {
+	for change.Key = m.key; !IsFinal(change); change = foldChanges(change, m.heap[0].GetChange()) {
 		if m.skipEntry(); !m.isKeyCurrent {
 			break
 		}

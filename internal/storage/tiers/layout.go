@@ -49,7 +49,7 @@ func measureRun(f *file, keys kv.Range) (run, error) {
 type partition struct {
 	kv.Range
 	runs []run
-	// seekCount counts the seeks of scans in upper runs since the last merge. Versions share it.
+	// seekCount counts the seeks of scans in upper runs since the last full merge. Versions share it.
 	seekCount *atomic.Int64
 }
 

@@ -15,8 +15,8 @@ const (
 	maxGroupBytes    = 1 << 20
 )
 
-// isFinal reports whether change makes older entries of its key irrelevant. A zero Kind stands for no entry.
-func isFinal(change storage.Change) bool { return change.Kind == kv.Put || change.Kind == kv.Delete }
+// IsFinal reports whether change makes older entries of its key irrelevant. A zero Kind stands for no entry.
+func IsFinal(change storage.Change) bool { return change.Kind == kv.Put || change.Kind == kv.Delete }
 
 // foldChanges returns the effect of older followed by newer, which is not final.
 func foldChanges(newer, older storage.Change) storage.Change {
@@ -106,7 +106,7 @@ func (group *lookupGroup) runRounds(access table.Access) error {
 		isPending = false
 		for index := range group.lookups {
 			l := &group.lookups[index]
-			if l.iterator == nil || isFinal(l.change) {
+			if l.iterator == nil || IsFinal(l.change) {
 				continue
 			}
 			if l.iterator.Find(l.key) {
@@ -114,7 +114,7 @@ func (group *lookupGroup) runRounds(access table.Access) error {
 			} else if err := l.iterator.Err(); err != nil {
 				return err
 			}
-			if !isFinal(l.change) {
+			if !IsFinal(l.change) {
 				l.selectNextTable(&group.batch, access)
 				isPending = true
 			}

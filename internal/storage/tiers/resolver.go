@@ -45,7 +45,7 @@ func (r *resolver) resolve(change storage.Change) (_ storage.Change, isNeeded bo
 	hash := table.HashKey(change.Key)
 	// previous is the net change of the runs so far.
 	var previous storage.Change
-	for index := 0; index < len(r.runs) && !isFinal(previous); index++ {
+	for index := 0; index < len(r.runs) && !IsFinal(previous); index++ {
 		if r.readBudget <= 0 {
 			return change, true, nil
 		}
@@ -65,7 +65,7 @@ func (r *resolver) resolve(change storage.Change) (_ storage.Change, isNeeded bo
 			return change, true, err
 		}
 	}
-	if !isFinal(previous) {
+	if !IsFinal(previous) {
 		if !r.isComplete {
 			return change, true, nil
 		}

@@ -98,6 +98,7 @@ func (tree *Tree) reconcileDirectory(expected map[uint64]*file) error {
 	if err != nil {
 		return err
 	}
+	var obsoleteNumbers []uint64
 	for _, name := range names {
 		stem, isTable := strings.CutSuffix(name, TableExtension)
 		number, err := strconv.ParseUint(stem, 10, 64)
@@ -106,12 +107,15 @@ func (tree *Tree) reconcileDirectory(expected map[uint64]*file) error {
 		}
 		tree.environment.reserveNumber(number)
 		if expected[number] == nil {
-			tree.deleteTable(number)
+			obsoleteNumbers = append(obsoleteNumbers, number)
 		}
 		delete(expected, number)
 	}
 	for number := range expected {
 		return fmt.Errorf("%s is missing", tree.getPath(number))
+	}
+	for _, number := range obsoleteNumbers {
+		tree.deleteTable(number)
 	}
 	return nil
 }
@@ -159,35 +163,29 @@ func (tree *Tree) Load(poll func() error) error {
 	return version.adjustFilters()
 }
 
-// Apply makes the result of edit current, once persist has made it durable. It
-// takes over the tables of edit. After an error, the Tree must not be changed again.
-func (tree *Tree) Apply(edit *Edit, persist func(Manifest) error) error {
-	previous := tree.AcquireVersion()
-	defer previous.Release()
+// Apply makes the result of edit current, and takes over its tables. The caller must hold the
+// previous Version until the returned Manifest is durable, or call KeepFiles.
+func (tree *Tree) Apply(edit *Edit) (Manifest, error) {
 	defer edit.Discard()
-	draft := &layout{sequence: previous.sequence, partitions: previous.clonePartitions()}
-	if err := edit.applyTo(draft); err != nil {
-		return err
+	previous := tree.current
+	draft := layout{sequence: previous.sequence, partitions: previous.clonePartitions()}
+	if err := edit.applyTo(&draft); err != nil {
+		return Manifest{}, err
 	}
-	next := tree.newVersion(*draft)
+	next := tree.newVersion(draft)
 	err := next.adjustFilters()
-	if err == nil {
-		err = persist(next.GetManifest())
-	}
-	if err != nil {
-		tree.keepsFiles.Store(true)
-		next.Release()
-		return err
-	}
 	tree.mutex.Lock()
 	tree.current = next
 	tree.mutex.Unlock()
 	previous.Release()
-	return nil
+	return next.GetManifest(), err
 }
 
-// Close releases the current Version. From then on, releasing a Version deletes no file.
+// KeepFiles stops the deletion of tables for good.
+func (tree *Tree) KeepFiles() { tree.keepsFiles.Store(true) }
+
+// Close calls KeepFiles and releases the current Version.
 func (tree *Tree) Close() {
-	tree.keepsFiles.Store(true)
+	tree.KeepFiles()
 	tree.current.Release()
 }

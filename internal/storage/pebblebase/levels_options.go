@@ -46,9 +46,9 @@ const (
 
 func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.CompactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:        engine.options.FS,
-		Cache:     engine.cache,
-		FileCache: engine.fileCache,
+		FS:        yieldingFS{engine.environment.FS, &engine.levelsReadCount},
+		Cache:     engine.levelsCache,
+		FileCache: engine.levelsFileCache,
 		Logger:    pebbleLogger{engine.options.Logger.With("shard", shard), engine},
 		Merger:    sumMerger,
 		// This format has row tables. The columnar writer passes every block to another

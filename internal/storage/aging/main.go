@@ -1,0 +1,155 @@
+// Command aging measures one replica of a large shard in accelerated time.
+//
+// It loads freight rows, applies the checkpoints of the shard's share of 150,000
+// transactions per second, and prints what they cost in each period. It then times reads.
+package main
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"math"
+	"os"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/version"
+)
+
+var (
+	parentDirectory = flag.String("directory", "", "where to create the replica, which is deleted at the end")
+	startGigabytes  = flag.Float64("from", 3, "size of the initial rows, in GB")
+	endGigabytes    = flag.Float64("to", 6, "size at which aging ends, in GB")
+	periodCount     = flag.Int("periods", 4, "number of periods to report")
+	sizeDivisor     = flag.Int64("divisor", 1, "divides all sizes and rates; the output is scaled back")
+	shardNumber     = flag.Uint("shard", 3, "shard number, which sets the fan-in of merges; 3 has the median")
+	formatVersion   = flag.Uint("format", uint(version.Latest), "1 for Pebble's levels, 2 for partitioned tiers")
+	cacheDivisor    = flag.Float64("cache-divisor", 300, "final size divided by the memory for indexes, filters and blocks")
+	writeRate       = flag.Float64("write-rate", math.MaxFloat32, "limit on writes in MB/s, to add compaction load to another benchmark")
+	probeDuration   = flag.Duration("probe", 2*time.Second, "duration of each read measurement; 0 skips them")
+)
+
+// replica is the base under test and its workload.
+type replica struct {
+	directory string
+	engine    *pebblebase.Engine
+	base      storage.Base
+	workload  *workload
+	// rowFileBytes counts the bytes written to tables and key lists.
+	rowFileBytes atomic.Int64
+}
+
+func (r *replica) open() (err error) {
+	limiter := rate.NewLimiter(rate.Limit(*writeRate*1e6), 8<<20)
+	r.engine, err = pebblebase.Open(r.directory, pebblebase.Options{
+		Gate: version.NewGate(version.Deployment(*formatVersion)), SizeDivisor: *sizeDivisor, PageCacheBytes: 1, MinCompactionRate: math.MaxFloat32,
+		CacheBytes: int64(*endGigabytes*1e9 / *cacheDivisor) / *sizeDivisor, DiffBudgetBytes: 32 << 20 / *sizeDivisor,
+		CompactionConcurrency: 1, MaxOpenTableCount: 8192,
+		OnFailure: func(err error) { log.Fatal(err) },
+		WaitToWrite: func(byteCount int) {
+			r.rowFileBytes.Add(int64(byteCount))
+			time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay())
+		},
+	})
+	if err == nil {
+		r.base, err = r.engine.OpenBase(kv.ShardID(*shardNumber))
+	}
+	return err
+}
+
+// waitForCompactions stands for the real time between two checkpoints, which is ample for them.
+func (r *replica) waitForCompactions() pebblebase.Stats {
+	for {
+		if stats := r.engine.GetStats(); stats.PendingCompactionCount == 0 {
+			return stats
+		}
+		time.Sleep(time.Millisecond)
+	}
+}
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// ageUntil applies checkpoints until the live rows take endBytes, and prints a line. One shipment and its other rows take shipmentBytes.
+func (r *replica) ageUntil(endBytes, shipmentBytes float64) error {
+	divisor := float64(*sizeDivisor)
+	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getCPUTime()
+	var (
+		end                                                         pebblebase.Stats
+		checkpointCount, liveBytes, maxSpaceAmplification, runCount float64
+		checkpointCPUTime                                           time.Duration
+	)
+	for ; liveBytes < endBytes; checkpointCount++ {
+		checkpointCPUTime -= getCPUTime()
+		if err := r.workload.writeCheckpoint(r.base); err != nil {
+			return err
+		}
+		checkpointCPUTime += getCPUTime()
+		end, liveBytes = r.waitForCompactions(), float64(r.workload.shipmentCount)*shipmentBytes
+		maxSpaceAmplification = max(maxSpaceAmplification, float64(end.TableBytes)/liveBytes)
+		runCount += float64(end.MaxReadAmplification)
+	}
+	commitCount := checkpointCount * float64(r.workload.commitsPerCheckpoint)
+	rowFileBytes, compactedBytes := float64(r.rowFileBytes.Load()-startRowFileBytes), float64(end.CompactedBytes-start.CompactedBytes)
+	// A model's state files are as large as those of the real replica.
+	writtenBytes := rowFileBytes + (float64(end.WrittenBytes-start.WrittenBytes)-rowFileBytes)/divisor
+	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %8.3f\n",
+		liveBytes*divisor/1e9, writtenBytes/(rowFileBytes-compactedBytes), maxSpaceAmplification, writtenBytes/commitCount, compactedBytes/commitCount,
+		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
+		runCount/checkpointCount, float64(end.CompactionDebtBytes)*divisor/1e6, 100*float64(end.UpperRunBytes)/liveBytes,
+		float64(end.IndexBytes+end.FilterBytes)/float64(r.workload.rowCount))
+	return nil
+}
+
+func (r *replica) age() error {
+	divisor := float64(*sizeDivisor)
+	r.workload = newWorkload(int(*startGigabytes*1e9/divisor/nominalShipmentBytes), commitsPerCheckpoint/int(*sizeDivisor))
+	startTime := time.Now()
+	if err := r.workload.loadRows(r.base, loadBatchBytes/int(*sizeDivisor)); err != nil {
+		return err
+	}
+	loaded := r.waitForCompactions()
+	fmt.Printf("loaded %.2f GB in %.0f s with write amplification %.2f\n",
+		float64(loaded.TableBytes)/1e9, time.Since(startTime).Seconds(), float64(r.rowFileBytes.Load())/float64(loaded.TableBytes))
+	fmt.Println("                            ------ per commit on the replica -\nlive-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% memory-B/key")
+	shipmentBytes := float64(loaded.TableBytes) / float64(r.workload.shipmentCount)
+	for period := range *periodCount {
+		gigabytes := *startGigabytes + (*endGigabytes-*startGigabytes)*float64(period+1)/float64(*periodCount)
+		if err := r.ageUntil(gigabytes*1e9/divisor, shipmentBytes); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func run() (err error) {
+	r := new(replica)
+	if r.directory, err = os.MkdirTemp(*parentDirectory, "aging"); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
+	if err := r.open(); err != nil {
+		return err
+	}
+	if err = r.age(); err == nil && *probeDuration > 0 {
+		err = r.measureReads()
+	}
+	return errors.Join(err, r.engine.Close())
+}
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
