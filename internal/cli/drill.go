@@ -68,7 +68,7 @@ promise was broken or the scenario did not finish. Missed speed targets are only
 func registerDrillFlags(flags *pflag.FlagSet, options *drill.Options) {
 	flags.SortFlags = false
 	flags.Float64Var(&options.Rate, "rate", 1000, "freight transactions per second")
-	flags.Float64Var(&options.Scale, "scale", 0.05, "data size; 1 is 5,000,000 shipments")
+	flags.Float64Var(&options.Scale, "scale", drill.DefaultScale, "data size; 1 is 5,000,000 shipments")
 	flags.DurationVar(&options.FaultDuration, "duration", 5*time.Second, "how long a fault lasts")
 	flags.DurationVar(&options.WarmUp, "warm-up", 4*time.Second, "healthy load before and after the faults")
 	flags.DurationVar(&options.SettleTime, "settle", 0, "idle time after loading; with 20s, a restarted node does not replay the load")

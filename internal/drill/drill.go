@@ -21,6 +21,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
+// DefaultScale is the Options.Scale at which the stress of a scenario has its full size.
+const DefaultScale = 0.05
+
 // Options configures Run. All fields but SettleTime, ProbeTimeout, Cluster, DataParent and KeepData are required.
 type Options struct {
 	// Rate is the offered freight load in commits per second, and Scale its data size.
@@ -60,7 +63,7 @@ type Scenario struct {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, standbyScenarios, failoverScenarios, randomScenarios)
+	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios)
 }
 
 // FindScenario returns the scenario called name.

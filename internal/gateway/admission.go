@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -84,8 +85,9 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v",
 			a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit)
 	}
+	transactionBytes := measureMutations(prepares)
 	for index := range prepares {
-		if failure := routes[prepares[index].Shard].predictRefusal(&prepares[index]); failure != wire.Failure_FAILURE_NONE {
+		if failure := routes[prepares[index].Shard].predictRefusal(&prepares[index], transactionBytes); failure != wire.Failure_FAILURE_NONE {
 			a.stats.OverloadRefusalCount.Add(1)
 			return convertFailure(failure, nil)
 		}
@@ -102,11 +104,22 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 
 // predictRefusal returns the failure that the leader has announced for prepare. The
 // leader's own refusal would take memory and log space, which are what it lacks.
-func (r *route) predictRefusal(prepare *wire.Prepare) wire.Failure {
-	if len(prepare.Mutations) > 0 {
-		return r.writeFailure
+func (r *route) predictRefusal(prepare *wire.Prepare, transactionBytes int) wire.Failure {
+	switch announced := r.announcement; {
+	case len(prepare.Mutations) == 0 || announced.GetAcceptsDeletes() && kv.Mutations(prepare.Mutations).AreAllDeletes():
+		return announced.GetValidationFailure()
+	case announced.GetMaxWriteBytes() > 0 && transactionBytes > int(announced.MaxWriteBytes):
+		return cmp.Or(announced.WriteFailure, wire.Failure_FAILURE_OVERLOADED)
+	default:
+		return announced.GetWriteFailure()
 	}
-	return r.validationFailure
+}
+
+func measureMutations(prepares []wire.Prepare) (byteCount int) {
+	for index := range prepares {
+		byteCount += len(prepares[index].Mutations)
+	}
+	return byteCount
 }
 
 func (a *admissionControl) tick() {

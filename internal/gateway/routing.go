@@ -50,8 +50,8 @@ type route struct {
 	announcementTime time.Duration
 	// isActive is false once leader is dead or has denied being the leader.
 	isActive bool
-	// writeFailure and validationFailure are those of the latest announcement.
-	writeFailure, validationFailure wire.Failure
+	// announcement is the latest, or nil.
+	announcement *wire.Leaders
 	// exchanges is ordered by retransmission deadline.
 	exchanges list[exchange]
 	// waiters are commits that send no prepare while the route is inactive or window is full.
@@ -147,7 +147,7 @@ func (r *router) receiveLeaders(from kv.NodeID, leaders *wire.Leaders) {
 		}
 		isNew := route.leader != from || route.term != term || !route.isActive
 		route.leader, route.term, route.announcementTime = from, term, now
-		route.writeFailure, route.validationFailure = leaders.WriteFailure, leaders.ValidationFailure
+		route.announcement = leaders
 		if isNew {
 			r.activateRoute(kv.ShardID(shard))
 		}

@@ -62,6 +62,16 @@ func (list Mutations) All() iter.Seq[Mutation] {
 	}
 }
 
+// AreAllDeletes reports whether list, which must be well-formed, has no Put and no Add.
+func (list Mutations) AreAllDeletes() bool {
+	for mutation := range list.All() {
+		if mutation.Kind != Delete {
+			return false
+		}
+	}
+	return true
+}
+
 // Validate returns ErrMalformedMutations unless all of list decodes.
 func (list Mutations) Validate() error {
 	for len(list) > 0 {

@@ -20,15 +20,13 @@ type reportingState struct {
 	// isDue makes the next Flush look for changes.
 	isDue            bool
 	nextAnnouncement time.Duration
-	// writeFailure and validationFailure are the fields of wire.Leaders.
-	writeFailure, validationFailure wire.Failure
+	capacity         capacity
 }
 
 // reportCapacity announces at once that the worker has run out of capacity, or regained it.
 func (w *Worker) reportCapacity() {
-	state, write, validation := &w.reporting, w.budgets.checkCapacity(true), w.budgets.checkCapacity(false)
-	if write != state.writeFailure || validation != state.validationFailure {
-		*state = reportingState{isDue: true, writeFailure: write, validationFailure: validation}
+	if current := w.budgets.getCapacity(); current != w.reporting.capacity {
+		w.reporting = reportingState{isDue: true, capacity: current}
 	}
 }
 
@@ -57,7 +55,8 @@ func (w *Worker) sendReports() {
 }
 
 func (w *Worker) announceLeaders(nodes []kv.NodeID) {
-	leaders := &wire.Leaders{WriteFailure: w.reporting.writeFailure, ValidationFailure: w.reporting.validationFailure}
+	c := w.reporting.capacity
+	leaders := &wire.Leaders{WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes}
 	for _, r := range w.replicas {
 		if r.leader != nil {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())

@@ -135,7 +135,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 	case l.entry.Len() >= maxUnproposedBytes || l.waiterCount+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
 	}
-	return l.replica.worker.budgets.checkCapacity(len(t.claim.Mutations) > 0)
+	return l.replica.worker.budgets.checkMutations(t.request.Mutations)
 }
 
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {

@@ -1497,8 +1497,12 @@ type Leaders struct {
 	// Every refusal of a shard is recorded, so gateways refuse in their place.
 	WriteFailure      Failure `protobuf:"varint,3,opt,name=write_failure,json=writeFailure,proto3,enum=plimsoll.wire.Failure" json:"write_failure,omitempty"`
 	ValidationFailure Failure `protobuf:"varint,4,opt,name=validation_failure,json=validationFailure,proto3,enum=plimsoll.wire.Failure" json:"validation_failure,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// write_failure does not apply to a prepare whose mutations are all deletes.
+	AcceptsDeletes bool `protobuf:"varint,5,opt,name=accepts_deletes,json=acceptsDeletes,proto3" json:"accepts_deletes,omitempty"`
+	// If not zero, gateways refuse a transaction that writes more bytes, on all its shards together.
+	MaxWriteBytes uint32 `protobuf:"varint,6,opt,name=max_write_bytes,json=maxWriteBytes,proto3" json:"max_write_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Leaders) Reset() {
@@ -1557,6 +1561,20 @@ func (x *Leaders) GetValidationFailure() Failure {
 		return x.ValidationFailure
 	}
 	return Failure_FAILURE_NONE
+}
+
+func (x *Leaders) GetAcceptsDeletes() bool {
+	if x != nil {
+		return x.AcceptsDeletes
+	}
+	return false
+}
+
+func (x *Leaders) GetMaxWriteBytes() uint32 {
+	if x != nil {
+		return x.MaxWriteBytes
+	}
+	return 0
 }
 
 // FreshEpochRequest asks the local gateway for an epoch from a fetch sent after
@@ -1839,12 +1857,14 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\fparticipants\x18\x03 \x01(\fR\fparticipants\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x129\n" +
 	"\x19age_with_live_coordinator\x18\x05 \x01(\x03R\x16ageWithLiveCoordinator\x12 \n" +
-	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\xbb\x01\n" +
+	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\"\x8c\x02\n" +
 	"\aLeaders\x12\x16\n" +
 	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x14\n" +
 	"\x05terms\x18\x02 \x03(\x04R\x05terms\x12;\n" +
 	"\rwrite_failure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\fwriteFailure\x12E\n" +
-	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\"f\n" +
+	"\x12validation_failure\x18\x04 \x01(\x0e2\x16.plimsoll.wire.FailureR\x11validationFailure\x12'\n" +
+	"\x0faccepts_deletes\x18\x05 \x01(\bR\x0eacceptsDeletes\x12&\n" +
+	"\x0fmax_write_bytes\x18\x06 \x01(\rR\rmaxWriteBytes\"f\n" +
 	"\x11FreshEpochRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\rR\x06worker\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1d\n" +

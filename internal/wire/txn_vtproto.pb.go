@@ -450,6 +450,8 @@ func (m *Leaders) CloneVT() *Leaders {
 	r := new(Leaders)
 	r.WriteFailure = m.WriteFailure
 	r.ValidationFailure = m.ValidationFailure
+	r.AcceptsDeletes = m.AcceptsDeletes
+	r.MaxWriteBytes = m.MaxWriteBytes
 	if rhs := m.Shards; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1686,6 +1688,21 @@ func (m *Leaders) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MaxWriteBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWriteBytes))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.AcceptsDeletes {
+		i--
+		if m.AcceptsDeletes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ValidationFailure != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ValidationFailure))
 		i--
@@ -2366,6 +2383,12 @@ func (m *Leaders) SizeVT() (n int) {
 	}
 	if m.ValidationFailure != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ValidationFailure))
+	}
+	if m.AcceptsDeletes {
+		n += 2
+	}
+	if m.MaxWriteBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxWriteBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5297,6 +5320,45 @@ func (m *Leaders) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValidationFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDeletes = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWriteBytes", wireType)
+			}
+			m.MaxWriteBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWriteBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8414,6 +8476,45 @@ func (m *Leaders) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ValidationFailure |= Failure(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsDeletes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsDeletes = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWriteBytes", wireType)
+			}
+			m.MaxWriteBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWriteBytes |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"math/bits"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+const (
+	// A write of up to maxSmallWriteBytes may fill the deltas' budget. A larger one must stay within largeWritePercent of it.
+	maxSmallWriteBytes = 16 << 10
+	largeWritePercent  = 75
+	// concurrentLargeWriteCount is the number of writes that gateways may admit before they hear of the first one's effect.
+	concurrentLargeWriteCount = 8
+)
+
+// capacity is what a worker's leaders accept. Its fields are those of wire.Leaders.
+type capacity struct {
+	writeFailure, validationFailure wire.Failure
+	acceptsDeletes                  bool
+	maxWriteBytes                   uint32
+}
+
+func (b *budgets) getCapacity() capacity {
+	return capacity{b.checkCapacity(true), b.checkCapacity(false), b.acceptsOnlyDeletes(), b.getMaxWriteBytes()}
+}
+
+// acceptsOnlyDeletes lets an operator free the disk space whose lack refuses other writes.
+func (b *budgets) acceptsOnlyDeletes() bool { return b.isDiskSpaceLow && !b.isDeltaFull() }
+
+// getMaxWriteBytes falls as the deltas grow, so that large writes are refused before small ones.
+// It is a power of two, which keeps announcements rare, or zero for no limit.
+func (b *budgets) getMaxWriteBytes() uint32 {
+	limit := max((b.deltaBytes/100*largeWritePercent-b.usedDeltaBytes)/concurrentLargeWriteCount, maxSmallWriteBytes)
+	// Even with a small budget, the largest transaction must be accepted at some point.
+	if limit >= kv.MaxTransactionBytes || b.usedDeltaBytes <= b.deltaBytes/4 {
+		return 0
+	}
+	return 1 << bits.Len(uint(limit-1))
+}
+
+// checkMutations returns why a transaction with mutations cannot be accepted, or FAILURE_NONE.
+func (b *budgets) checkMutations(mutations kv.Mutations) wire.Failure {
+	return b.checkCapacity(len(mutations) > 0 && (!b.acceptsOnlyDeletes() || !mutations.AreAllDeletes()))
+}
