@@ -23,6 +23,9 @@ type Config struct {
 	DeploymentID string
 	// TLS enables TLS. It may hold a client certificate.
 	TLS *tls.Config
+	// CAFile and CertificateFile also enable TLS. They name ca.crt and a file with a client certificate and
+	// its key. Both are read for each connection, so the Client follows a renewal or a new authority.
+	CAFile, CertificateFile string
 	// Token is sent as "authorization: Bearer TOKEN".
 	Token string
 	// MaxAttempts bounds the attempts of one transaction or read. Zero means no
@@ -48,6 +51,9 @@ func (config Config) validate() error {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return newError(ErrInvalidArgument, "endpoint %q is not host:port", endpoint)
 		}
+	}
+	if _, err := config.LoadTLS(); err != nil {
+		return newError(ErrInvalidArgument, "%v", err)
 	}
 	if config.MaxAttempts < 0 || config.RetryTimeout < 0 {
 		return newError(ErrInvalidArgument, "Config.MaxAttempts (%d) and Config.RetryTimeout (%s) must not be negative",

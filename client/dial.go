@@ -28,6 +28,10 @@ const (
 
 // dial opens a connection with one Batch stream. It ends when ctx does.
 func dial(ctx context.Context, address string, config Config) (*connection, error) {
+	var err error
+	if config.TLS, err = config.LoadTLS(); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	conn := newConnection(ctx, address, cancel)
 	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, &conn.socketReadCount)...)

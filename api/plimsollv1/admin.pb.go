@@ -93,6 +93,8 @@ type SiteStatus struct {
 	PendingLostTransactionCount uint64 `protobuf:"varint,40,opt,name=pending_lost_transaction_count,json=pendingLostTransactionCount,proto3" json:"pending_lost_transaction_count,omitempty"`
 	// The control leader has not heard from the other site for seconds, or the other site has not heard from it.
 	LinkSilent bool `protobuf:"varint,41,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
+	// Why the site cannot move replicas by itself, although that is due. Empty otherwise.
+	RereplicationObstacle string `protobuf:"bytes,70,opt,name=rereplication_obstacle,json=rereplicationObstacle,proto3" json:"rereplication_obstacle,omitempty"`
 	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
 	DeploymentVersion uint32 `protobuf:"varint,30,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// The nodes of both sites that refuse connections from the node that answered.
@@ -280,6 +282,13 @@ func (x *SiteStatus) GetLinkSilent() bool {
 		return x.LinkSilent
 	}
 	return false
+}
+
+func (x *SiteStatus) GetRereplicationObstacle() string {
+	if x != nil {
+		return x.RereplicationObstacle
+	}
+	return ""
 }
 
 func (x *SiteStatus) GetDeploymentVersion() uint32 {
@@ -1077,7 +1086,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xda\b\n" +
+	"\x10GetStatusRequest\"\x91\t\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1103,7 +1112,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12C\n" +
 	"\x1epending_lost_transaction_count\x18( \x01(\x04R\x1bpendingLostTransactionCount\x12\x1f\n" +
 	"\vlink_silent\x18) \x01(\bR\n" +
-	"linkSilent\x12-\n" +
+	"linkSilent\x125\n" +
+	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x12-\n" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
 	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
 	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +

@@ -59,6 +59,7 @@ func (m *SiteStatus) CloneVT() *SiteStatus {
 	r.OtherSite = m.OtherSite
 	r.PendingLostTransactionCount = m.PendingLostTransactionCount
 	r.LinkSilent = m.LinkSilent
+	r.RereplicationObstacle = m.RereplicationObstacle
 	r.DeploymentVersion = m.DeploymentVersion
 	r.IgnoredReplicaCount = m.IgnoredReplicaCount
 	r.OtherSiteConflict = m.OtherSiteConflict
@@ -407,6 +408,15 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.RereplicationObstacle) > 0 {
+		i -= len(m.RereplicationObstacle)
+		copy(dAtA[i:], m.RereplicationObstacle)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RereplicationObstacle)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.LinkSilent {
 		i--
@@ -1468,6 +1478,10 @@ func (m *SiteStatus) SizeVT() (n int) {
 	}
 	if m.LinkSilent {
 		n += 3
+	}
+	l = len(m.RereplicationObstacle)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2534,6 +2548,38 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereplicationObstacle", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RereplicationObstacle = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5224,6 +5270,42 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LinkSilent = bool(v != 0)
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RereplicationObstacle", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.RereplicationObstacle = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

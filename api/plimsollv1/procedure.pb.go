@@ -40,6 +40,8 @@ const (
 	ProcedureKind_ADD_NODES         ProcedureKind = 7
 	ProcedureKind_REMOVE_NODES      ProcedureKind = 8
 	ProcedureKind_SET_REPLICA_COUNT ProcedureKind = 9
+	// Started by the site itself: move replicas off a dead node, back onto it, or across failure domains.
+	ProcedureKind_REREPLICATE ProcedureKind = 30
 	// On the primary: raise the deployment version to the highest that all nodes support.
 	ProcedureKind_FINALIZE_UPGRADE ProcedureKind = 10
 )
@@ -57,6 +59,7 @@ var (
 		7:  "ADD_NODES",
 		8:  "REMOVE_NODES",
 		9:  "SET_REPLICA_COUNT",
+		30: "REREPLICATE",
 		10: "FINALIZE_UPGRADE",
 	}
 	ProcedureKind_value = map[string]int32{
@@ -70,6 +73,7 @@ var (
 		"ADD_NODES":                  7,
 		"REMOVE_NODES":               8,
 		"SET_REPLICA_COUNT":          9,
+		"REREPLICATE":                30,
 		"FINALIZE_UPGRADE":           10,
 	}
 )
@@ -224,6 +228,7 @@ type NodeDescription struct {
 	// The peer address as dialed from the other site.
 	CrossSitePeerAddress string `protobuf:"bytes,4,opt,name=cross_site_peer_address,json=crossSitePeerAddress,proto3" json:"cross_site_peer_address,omitempty"`
 	ClientAddress        string `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	FailureDomain        string `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -289,6 +294,13 @@ func (x *NodeDescription) GetCrossSitePeerAddress() string {
 func (x *NodeDescription) GetClientAddress() string {
 	if x != nil {
 		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *NodeDescription) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
 	}
 	return ""
 }
@@ -566,13 +578,14 @@ var File_api_plimsollv1_procedure_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/plimsollv1/procedure.proto\x12\vplimsoll.v1\"\xb6\x01\n" +
+	"\x1eapi/plimsollv1/procedure.proto\x12\vplimsoll.v1\"\xdd\x01\n" +
 	"\x0fNodeDescription\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x125\n" +
 	"\x17cross_site_peer_address\x18\x04 \x01(\tR\x14crossSitePeerAddress\x12%\n" +
-	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"\xe9\x01\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"\xe9\x01\n" +
 	"\x10ProcedureRequest\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.plimsoll.v1.ProcedureKindR\x04kind\x12\x1d\n" +
 	"\n" +
@@ -611,7 +624,7 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x05FENCE\x10\x02\x12\r\n" +
 	"\tLAG_LIMIT\x10\x03\x12\x0e\n" +
 	"\n" +
-	"OPEN_ENDED\x10\x04*\xe3\x01\n" +
+	"OPEN_ENDED\x10\x04*\xf4\x01\n" +
 	"\rProcedureKind\x12\x1e\n" +
 	"\x1aPROCEDURE_KIND_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSUSPEND_STANDBY\x10\x01\x12\x12\n" +
@@ -624,7 +637,8 @@ const file_api_plimsollv1_procedure_proto_rawDesc = "" +
 	"\x06REJOIN\x10\x06\x12\r\n" +
 	"\tADD_NODES\x10\a\x12\x10\n" +
 	"\fREMOVE_NODES\x10\b\x12\x15\n" +
-	"\x11SET_REPLICA_COUNT\x10\t\x12\x14\n" +
+	"\x11SET_REPLICA_COUNT\x10\t\x12\x0f\n" +
+	"\vREREPLICATE\x10\x1e\x12\x14\n" +
 	"\x10FINALIZE_UPGRADE\x10\n" +
 	"B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 

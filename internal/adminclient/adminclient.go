@@ -35,9 +35,13 @@ type Connection struct {
 
 // Dial returns a connection to endpoint with the credentials in config. It does no I/O.
 func Dial(config client.Config, endpoint string) (*Connection, error) {
+	tlsConfig, err := config.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
 	transport := insecure.NewCredentials()
-	if config.TLS != nil {
-		transport = credentials.NewTLS(config.TLS)
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
 	}
 	options := []grpc.DialOption{
 		grpc.WithTransportCredentials(transport),

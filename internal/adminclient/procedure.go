@@ -28,7 +28,7 @@ func DescribeNodes(nodes []config.Node) []*plimsollv1.NodeDescription {
 	var descriptions []*plimsollv1.NodeDescription
 	for _, node := range nodes {
 		descriptions = append(descriptions, &plimsollv1.NodeDescription{
-			Id: uint32(node.ID), Site: node.Site, PeerAddress: node.PeerAddress,
+			Id: uint32(node.ID), Site: node.Site, FailureDomain: node.FailureDomain, PeerAddress: node.PeerAddress,
 			CrossSitePeerAddress: node.PeerAddressFrom(""), ClientAddress: node.ClientAddress,
 		})
 	}

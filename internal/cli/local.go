@@ -77,6 +77,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.StandbyReplicaCount, "standby-replicas", config.DefaultStandbyReplicaCount, "replicas per shard in the standby site")
 	flags.BoolVar(&options.OmitStandby, "no-standby", false, "run only the primary site")
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "number of shards")
+	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
 	flags.DurationVar(&options.LagLimit, "lag-limit", config.DefaultLagLimit, "standby lag before which writes are refused")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")

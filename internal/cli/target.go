@@ -93,6 +93,7 @@ func (a *app) loadClientConfig() (client.Config, error) {
 		result.Token = strings.TrimSpace(string(token))
 	}
 	var err error
+	result.CAFile = flags.caPath
 	result.TLS, err = security.LoadClientConfig(flags.caPath, flags.certPath)
 	return result, err
 }

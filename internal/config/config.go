@@ -29,6 +29,7 @@ const (
 const (
 	DefaultShardCount          = 64
 	DefaultLagLimit            = 10 * time.Second
+	DefaultRereplicationDelay  = 15 * time.Minute
 	DefaultPrimaryReplicaCount = 3
 	DefaultStandbyReplicaCount = 1
 )
@@ -51,6 +52,8 @@ type Config struct {
 	LogLevel      slog.Level `toml:"log_level"`
 	Security      Security   `toml:"security"`
 	Debug         Debug      `toml:"debug"`
+	// RereplicationDelay is how long a node must be dead until its replicas are rebuilt on others. Zero means never.
+	RereplicationDelay Duration `toml:"rereplication_delay"`
 	// Budgets applies to every node that does not set its own. See BudgetsOf.
 	Budgets Budgets `toml:"budgets"`
 	// Sites has one primary and at most one standby.
@@ -92,6 +95,8 @@ type Site struct {
 type Node struct {
 	ID   kv.NodeID `toml:"id"`
 	Site string    `toml:"site"`
+	// FailureDomain names what the node may fail together with, such as a rack. It is optional.
+	FailureDomain string `toml:"failure_domain"`
 
 	// The host:port addresses that others dial.
 	PeerAddress   string `toml:"peer_address"`
@@ -118,6 +123,8 @@ func New() *Config {
 		DeploymentID:  NewDeploymentID(),
 		ShardCount:    DefaultShardCount,
 		LagLimit:      Duration{DefaultLagLimit},
+
+		RereplicationDelay: Duration{DefaultRereplicationDelay},
 	}
 }
 
@@ -180,6 +187,11 @@ func (c *Config) BudgetsOf(node Node) Budgets {
 		MinFreeDisk:  cmp.Or(node.Budgets.MinFreeDisk, c.Budgets.MinFreeDisk),
 		WorkerCount:  cmp.Or(node.Budgets.WorkerCount, c.Budgets.WorkerCount),
 	}
+}
+
+// HasDefaultRereplicationDelay lets a written file omit the field, which the first release refuses.
+func (c *Config) HasDefaultRereplicationDelay() bool {
+	return c.RereplicationDelay.Duration == DefaultRereplicationDelay
 }
 
 // UsesTLS reports whether connections are encrypted and authenticated.

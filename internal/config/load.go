@@ -64,7 +64,7 @@ func Parse(text []byte, baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 
-	c := &Config{ShardCount: DefaultShardCount, LagLimit: Duration{DefaultLagLimit}}
+	c := &Config{ShardCount: DefaultShardCount, LagLimit: Duration{DefaultLagLimit}, RereplicationDelay: Duration{DefaultRereplicationDelay}}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, describeDecodeError(err, text)
 	}

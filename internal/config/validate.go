@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -58,6 +59,9 @@ func (c *Config) Validate() error {
 	v.checkName("deployment_id", c.DeploymentID)
 	if c.ShardCount < 1 || c.ShardCount > kv.MaxShardCount {
 		v.reject("shard_count", "%d is outside 1 to %d", c.ShardCount, kv.MaxShardCount)
+	}
+	if delay := c.RereplicationDelay; delay.Duration != 0 && delay.Duration < time.Second {
+		v.reject("rereplication_delay", "%v is below the minimum of 1s; \"0s\" turns re-replication off", delay)
 	}
 	if c.LagLimit.Duration < MinLagLimit {
 		v.reject("lag_limit", "%v is below the minimum of %v", c.LagLimit, MinLagLimit)
@@ -136,6 +140,11 @@ func (v *validator) checkNode(c *Config, prefix string, node Node) {
 	}
 	if _, err := c.FindSite(node.Site); err != nil {
 		v.reject(prefix+"site", "%v", err)
+	}
+	if node.FailureDomain != "" {
+		v.checkName(prefix+"failure_domain", node.FailureDomain)
+	} else if slices.ContainsFunc(c.NodesOf(node.Site), func(other Node) bool { return other.FailureDomain != "" }) {
+		v.reject(prefix+"failure_domain", "missing, although other nodes of site %q have one", node.Site)
 	}
 	v.checkEndpoint(c, node.Site, prefix+"peer", node.PeerAddress, node.PeerListenAddress)
 	v.checkEndpoint(c, node.Site, prefix+"client", node.ClientAddress, node.ClientListenAddress)

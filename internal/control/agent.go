@@ -38,6 +38,8 @@ type Config struct {
 	LagLimit time.Duration
 	// BinaryVersion is the highest deployment version that the node announces. Zero means version.Latest.
 	BinaryVersion version.Deployment
+	// RereplicationDelay is rereplication_delay in the configuration file. Zero turns automatic moves off.
+	RereplicationDelay time.Duration
 	// Build is the version of the binary, for the status.
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.
@@ -55,6 +57,8 @@ type Agent struct {
 	env    actor.Env
 	log    wal.Log
 	config Config
+	// diskUsage is nil before SetDiskUsage.
+	diskUsage *wire.DiskUsage
 	// settings is what the node announces about itself.
 	settings *wire.NodeSettings
 	host     *multiraft.Host

@@ -37,9 +37,9 @@ func NewInitialState(deployment *config.Config, site string) *wire.SiteState {
 	} else if state.Mode.Role == wire.Role_ROLE_PRIMARY {
 		state.LimitState = wire.LimitState_LIMIT_AWAITING_STANDBY
 	}
-	nodes := state.ListLocalNodes()
-	state.Shards = placement.PlaceShards(deployment.ShardCount, nodes, int(state.ReplicaCount))
-	state.Control = placement.PlaceControlGroup(nil, nodes)
+	nodes, domains := state.ListLocalNodes(), getFailureDomains(state)
+	state.Shards = placement.PlaceShards(deployment.ShardCount, nodes, domains, int(state.ReplicaCount))
+	state.Control = placement.PlaceControlGroup(nil, nodes, domains)
 	return state
 }
 
@@ -51,6 +51,7 @@ func NewMember(node config.Node) *wire.Member {
 		PeerAddress:       node.PeerAddress,
 		RemotePeerAddress: node.PeerAddressFrom(""),
 		ClientAddress:     node.ClientAddress,
+		FailureDomain:     node.FailureDomain,
 	}
 }
 

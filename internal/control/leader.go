@@ -50,6 +50,8 @@ type leader struct {
 	mergeProgress   *wire.MergeProgress
 	nextLostSources time.Duration
 
+	rereplicator rereplicator
+
 	updates updateSchedule
 	beacons beaconSchedule
 }
@@ -82,6 +84,7 @@ func (l *leader) tick() {
 		l.advanceMembership()
 	}
 	l.maybeUpdateMembers()
+	l.maybeRereplicate()
 	l.maybeRaiseStateVersion()
 	l.sendStatus()
 	l.sendLostSources()

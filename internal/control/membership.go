@@ -19,7 +19,7 @@ const (
 
 // startMembershipChange plans the placement that request leads to. It replaces
 // the target of a running change, so that an operator can get past a node that failed meanwhile.
-func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest) (*wire.SiteState, *pb.Procedure, error) {
+func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, deadNodes []uint32) (*wire.SiteState, *pb.Procedure, error) {
 	next := state.CloneSuccessor()
 	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.GetLeaving()}
 	var err error
@@ -42,16 +42,31 @@ func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest) 
 		return nil, nil, fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first",
 			state.Site, len(nodes), next.ReplicaCount)
 	}
+	// A dead member whose replicas have been moved away must not hold up the change.
+	replicaCounts := countReplicas(state.Shards)
+	usable := slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool {
+		isNamed := slices.ContainsFunc(request.Nodes, func(named *pb.NodeDescription) bool { return named.Id == uint32(node) })
+		return slices.Contains(deadNodes, uint32(node)) && replicaCounts[node] == 0 && !isNamed
+	})
+	if len(usable) >= max(int(next.ReplicaCount), len(state.Control.Nodes)) {
+		nodes = usable
+	}
+	setMembershipTarget(state, next, target, nodes, request)
+	return next, next.MembershipProcedure, nil
+}
+
+// setMembershipTarget completes target with a placement on nodes, and starts its procedure in next, the successor of state.
+func setMembershipTarget(state, next *wire.SiteState, target *wire.MembershipTarget, nodes []kv.NodeID, request *pb.ProcedureRequest) {
+	domains := getFailureDomains(next)
 	target.EffectiveReplicaCount = min(state.GetEffectiveReplicaCount(), next.ReplicaCount)
-	target.Shards = placement.Rebalance(state.Shards, nodes, int(next.ReplicaCount))
-	target.Control = placement.PlaceControlGroup(state.Control, nodes)
+	target.Shards = placement.Rebalance(state.Shards, nodes, domains, int(next.ReplicaCount))
+	target.Control = placement.PlaceControlGroup(state.Control, nodes, domains)
 	next.MembershipTarget = target
 	next.MembershipProcedure = &pb.Procedure{
 		Id: next.Version, Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_RUNNING,
 		Message: fmt.Sprintf("site %q copies %d replicas, to have %d per shard on nodes %v",
 			state.Site, placement.CountCopies(state.Shards, target.Shards), next.ReplicaCount, nodes),
 	}
-	return next, next.MembershipProcedure, nil
 }
 
 func addMembers(state *wire.SiteState, target *wire.MembershipTarget, nodes []*pb.NodeDescription) error {
@@ -68,6 +83,7 @@ func addMembers(state *wire.SiteState, target *wire.MembershipTarget, nodes []*p
 			state.Members = append(state.Members, member)
 		} else {
 			existing.PeerAddress, existing.RemotePeerAddress, existing.ClientAddress = member.PeerAddress, member.RemotePeerAddress, member.ClientAddress
+			existing.FailureDomain = member.FailureDomain
 		}
 		target.Leaving = slices.DeleteFunc(target.Leaving, func(node uint32) bool { return node == member.Id })
 	}

@@ -153,7 +153,7 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	}
 	switch request.Kind {
 	case pb.ProcedureKind_ADD_NODES, pb.ProcedureKind_REMOVE_NODES, pb.ProcedureKind_SET_REPLICA_COUNT:
-		return startMembershipChange(l.state, request)
+		return startMembershipChange(l.state, request, l.detector.liveness.Dead)
 	default:
 		l.aggregateShards()
 		l.updateProgress()

@@ -16,7 +16,7 @@ import (
 func newNodeSettings(config Config) *wire.NodeSettings {
 	return &wire.NodeSettings{
 		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
-		LagLimitMs: uint64(config.LagLimit.Milliseconds()),
+		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
 	}
 }
 

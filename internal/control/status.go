@@ -129,6 +129,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
+	status.RereplicationObstacle = l.rereplicator.obstacle
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.table {
 		entry := &l.table[shard]

@@ -186,6 +186,7 @@ func runFullDisk(t *trial) {
 	// Reads go on, and the reserved space lets the prepared transactions finish.
 	t.measureResolution(start, nodes[0])
 	t.waitForRefusal("disk")
+	t.waitUntil("a delete", func(ctx context.Context) error { return t.database.Delete(ctx, probeKey) })
 	t.measureResolution(t.getTime(), nodes[0])
 	t.report.Details["commits_per_second_while_full"] = t.measureCommitRate(t.options.FaultDuration)
 	t.setFaults(faults.Set{}, nodes...)

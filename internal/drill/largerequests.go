@@ -34,6 +34,7 @@ var limitScenarios = []Scenario{
 			options.UseTLS = true
 		},
 	},
+	rereplicationScenario,
 }
 
 // scaleCount shrinks a count of rows or callers for a trial with less than the default data size.

@@ -63,7 +63,7 @@ func (c *coordinator) startCommit(t *transaction, prepares []wire.Prepare, lateF
 		prepare.IdHigh, prepare.IdLow, prepare.Fingerprint = t.id.High, t.id.Low, uint64(t.fingerprint)
 		prepare.Timeline, prepare.Participants = t.timeline, participants
 		c.router.routes[p.shard].window.pendingCount++
-		p.message, p.isInWindow = prepare, true
+		p.message, p.isInWindow, p.isLarge = prepare, true, len(prepare.Mutations) > minLargePrepareBytes
 		if t.phase == phasePreparing || !p.isLate {
 			c.router.startExchange(&p.exchange, prepare)
 		}

@@ -71,6 +71,7 @@ type Gateway struct {
 	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
 	progress, latestProgress *wire.SiteProgress
 	deadNodes                []uint32
+	isMember                 bool
 	isCutOff, isWithdrawn    bool
 	nextActivityReport       time.Duration
 

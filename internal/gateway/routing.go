@@ -19,6 +19,7 @@ const (
 	maxRetransmitBackoff = 8
 	// minLargeTimeoutCount delays the first repeat of an exchange whose message or answer is large.
 	minLargeTimeoutCount = 8
+	minLargePrepareBytes = 512 << 10
 	// announcementLifetime is how long a leader's term excludes lower ones. Terms
 	// start again when a group is re-formed.
 	announcementLifetime = 3 * time.Second

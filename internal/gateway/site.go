@@ -31,6 +31,9 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 	if g.getTimeline() != previousTimeline || g.getRole().IsPrimary() != wasPrimary {
 		g.leaveTimeline()
 	}
+	if g.isMember = site.FindMember(uint32(g.config.NodeID)) != nil; !g.isMember {
+		g.abandonCalls(g.newNonMemberError())
+	}
 	// A client that gets an epoch must also get its timeline.
 	g.publishTopology()
 	g.applyProgress()
@@ -124,10 +127,17 @@ func (g *Gateway) newWithdrawnError() *pb.Error {
 	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach all of the nodes that serve its site; it has lost %v", g.config.NodeID, g.deadNodes)
 }
 
+func (g *Gateway) newNonMemberError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d is not a member of site %q: it has been removed, or not added yet", g.config.NodeID, g.site.Site)
+}
+
 // checkSite returns an error unless this site's role and timeline can serve call.
 func (g *Gateway) checkSite(call *Call) *pb.Error {
 	if g.site == nil {
 		return newError(pb.Error_UNAVAILABLE, "node %d is starting", g.config.NodeID)
+	}
+	if !g.isMember {
+		return g.newNonMemberError()
 	}
 	expectedRole := wire.Role_ROLE_PRIMARY
 	if call.readPoint.GetStandby() {

@@ -35,6 +35,10 @@ func (g *Gateway) publishTopology() {
 		Role:         g.getRole().ToSiteRole(),
 		ShardLeaders: make([]uint32, g.config.ShardCount),
 	}
+	if !g.isMember {
+		// Clients send requests only to a node that has a role.
+		topology.Role = pb.SiteRole_SITE_ROLE_UNSPECIFIED
+	}
 	for _, timeline := range g.site.GetTimelines() {
 		topology.Timelines = append(topology.Timelines, timeline.Id)
 	}

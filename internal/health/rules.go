@@ -16,6 +16,7 @@ var siteRules = []siteRule{
 	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},
 	{Kind{"low_disk_space", Problem}, checkDiskSpace},
 	{Kind{"dead_nodes", Problem}, checkDeadNodes},
+	{Kind{"rereplication_blocked", Warning}, checkRereplication},
 	{Kind{"no_control_leader", Problem}, checkControlLeader},
 	{Kind{"leaderless_shards", Problem}, checkShardLeaders},
 	{Kind{"unavailable", Problem}, checkAvailability},

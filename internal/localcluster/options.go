@@ -48,6 +48,10 @@ type Options struct {
 	OmitStandby                              bool
 	ShardCount                               int
 	LagLimit                                 time.Duration
+	// RereplicationDelay is rereplication_delay. Nil selects the default.
+	RereplicationDelay *time.Duration
+	// FailureDomainCount, unless it is zero, divides the nodes of each site among that many racks.
+	FailureDomainCount int
 	// Link defaults to DefaultLink.
 	Link *Link
 
@@ -97,13 +101,20 @@ func (o Options) buildConfig(directory string, layouts []siteLayout, ports portR
 	cfg.ShardCount = cmp.Or(o.ShardCount, cfg.ShardCount)
 	cfg.LagLimit.Duration = cmp.Or(o.LagLimit, cfg.LagLimit.Duration)
 	cfg.LogLevel, cfg.Debug = o.LogLevel, o.Debug
+	if o.RereplicationDelay != nil {
+		cfg.RereplicationDelay.Duration = *o.RereplicationDelay
+	}
 	if o.UseTLS {
 		cfg.Security.TLSDirectory = filepath.Join(directory, "tls")
 	}
 	for _, layout := range layouts {
 		cfg.Sites = append(cfg.Sites, layout.Site)
-		for range layout.nodeCount {
-			cfg.Nodes = append(cfg.Nodes, buildNode(directory, kv.NodeID(len(cfg.Nodes)+1), layout.Name, ports))
+		for index := range layout.nodeCount {
+			node := buildNode(directory, kv.NodeID(len(cfg.Nodes)+1), layout.Name, ports)
+			if o.FailureDomainCount > 0 {
+				node.FailureDomain = fmt.Sprint("rack-", index*o.FailureDomainCount/layout.nodeCount+1)
+			}
+			cfg.Nodes = append(cfg.Nodes, node)
 		}
 	}
 	var err error

@@ -71,7 +71,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectBackground(background.GetStats())
 	s.addCounter("held_commits_total", "Prepared commits that fault injection has left undecided.", float64(c.sources.GetHeldCommitCount()))
 	if getExpiry := c.sources.GetCertificateExpiry; getExpiry != nil {
-		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(getExpiry().Unix()))
+		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate, or one that it depends on, expires.", float64(getExpiry().Unix()))
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
 	defer cancel()

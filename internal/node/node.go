@@ -41,6 +41,8 @@ type Config struct {
 	GetWorkerMemoryLimit func() int64
 	// RequestBytes is gateway.Config.MaxInFlightBytes.
 	RequestBytes int
+	// RereplicationDelay is that of control.Config.
+	RereplicationDelay time.Duration
 	// AreClientsBehind is that of gateway.Config.
 	AreClientsBehind func() bool
 	// ShardStats, which may be nil, receives the statistics of the workers.
@@ -105,7 +107,7 @@ func New(config Config, host Host) (*Node, error) {
 func (n *Node) createAgent(config Config, host Host) (err error) {
 	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
-		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion,
+		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

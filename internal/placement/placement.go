@@ -23,35 +23,31 @@ const (
 // PlaceShards returns the initial placement of every shard. Leaders go round-robin,
 // and each round puts the followers on other neighbors in the ring of nodes, so
 // that the leaderships of a failed node spread over all its neighbors.
-func PlaceShards(shardCount int, nodes []kv.NodeID, replicaCount int) []*wire.Placement {
-	shards := make([]*wire.Placement, shardCount)
-	peerCount := min(max(replicationPeerCount, replicaCount-1), len(nodes)-1)
+func PlaceShards(shardCount int, nodes []kv.NodeID, domains Domains, replicaCount int) []*wire.Placement {
+	rule, shards := newDomainRule(nodes, domains, replicaCount), make([]*wire.Placement, shardCount)
+	ordered, _ := rule.interleave(nodes)
+	ring := toWireIDs(ordered)
 	for shard := range shards {
-		leader, round := shard%len(nodes), shard/len(nodes)
-		replicas := []uint32{uint32(nodes[leader])}
-		for follower := range replicaCount - 1 {
-			offset := 1 + (round+follower)%peerCount
-			if offset > peerCount/2 {
-				// The second half of the neighbors precedes the leader.
-				offset += len(nodes) - 1 - peerCount
-			}
-			replicas = append(replicas, uint32(nodes[(leader+offset)%len(nodes)]))
-		}
-		shards[shard] = &wire.Placement{Nodes: replicas}
+		position, round := shard%len(ring), shard/len(ring)
+		leader := ring[position : position+1]
+		others := slices.DeleteFunc(slices.Concat(ring[position+1:], ring[:position]), func(node uint32) bool { return !rule.allows(leader, node, 0) })
+		peerCount := min(max(replicationPeerCount, replicaCount-1), len(others))
+		// The second half of the neighbors precedes the leader.
+		neighbors, first := slices.Concat(others[:peerCount/2], others[len(others)-(peerCount+1)/2:]), round%max(peerCount, 1)
+		shards[shard] = &wire.Placement{Nodes: rule.selectAllowed(slices.Concat(leader, neighbors[first:], neighbors[:first], others), replicaCount)}
 	}
-	return shards
+	// Without domains, the result must equal that of the first release, with which a site may have been initialized.
+	if len(domains) == 0 {
+		return shards
+	}
+	return Rebalance(shards, nodes, domains, replicaCount)
 }
 
 // PlaceControlGroup returns a placement on nodes that keeps as much of current,
 // which may be nil, as possible.
-func PlaceControlGroup(current *wire.Placement, nodes []kv.NodeID) *wire.Placement {
-	replicas := keepNodes(current, nodes)
-	for _, node := range nodes {
-		if len(replicas) < controlReplicaCount && !slices.Contains(replicas, uint32(node)) {
-			replicas = append(replicas, uint32(node))
-		}
-	}
-	return &wire.Placement{Nodes: replicas}
+func PlaceControlGroup(current *wire.Placement, nodes []kv.NodeID, domains Domains) *wire.Placement {
+	rule := newDomainRule(nodes, domains, controlReplicaCount)
+	return &wire.Placement{Nodes: rule.selectAllowed(append(keepNodes(current, nodes), toWireIDs(nodes)...), controlReplicaCount)}
 }
 
 // keepNodes returns the replicas of current that are on nodes, in a new slice.

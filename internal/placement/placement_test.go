@@ -55,7 +55,7 @@ func listReplicationPeers(shards []*wire.Placement, node kv.NodeID) []kv.NodeID 
 func TestLeadershipsOfFailedNodeSpreadEvenlyOverFewPeers(t *testing.T) {
 	for _, size := range []struct{ shardCount, nodeCount int }{{64, 3}, {64, 6}, {288, 36}, {1024, 100}} {
 		nodes := listNodes(size.nodeCount)
-		shards := PlaceShards(size.shardCount, nodes, 3)
+		shards := PlaceShards(size.shardCount, nodes, nil, 3)
 		if spread := getSpread(shards, nodes, selectLeader); spread > 1 {
 			t.Errorf("%+v: leader counts differ by %d", size, spread)
 		}
@@ -78,14 +78,14 @@ func TestLeadershipsOfFailedNodeSpreadEvenlyOverFewPeers(t *testing.T) {
 }
 
 func TestRebalanceCopiesOnlyWhatItMust(t *testing.T) {
-	initial := Rebalance(PlaceShards(64, listNodes(6), 3), listNodes(6), 3)
+	initial := Rebalance(PlaceShards(64, listNodes(6), nil, 3), listNodes(6), nil, 3)
 	for name, test := range map[string]struct{ nodeCount, replicaCount, expectedCopies int }{
 		"no change":     {6, 3, 0},
 		"added node":    {7, 3, 64 * 3 / 7},
 		"removed node":  {5, 3, 64 * 3 / 6},
 		"more replicas": {6, 5, 64 * 2},
 	} {
-		target := Rebalance(initial, listNodes(test.nodeCount), test.replicaCount)
+		target := Rebalance(initial, listNodes(test.nodeCount), nil, test.replicaCount)
 		if copies := CountCopies(initial, target); copies != test.expectedCopies {
 			t.Errorf("%s: %d copies, expected %d", name, copies, test.expectedCopies)
 		}
@@ -96,9 +96,9 @@ func TestRebalanceCopiesOnlyWhatItMust(t *testing.T) {
 }
 
 func TestGrowingSiteKeepsFewReplicationPeers(t *testing.T) {
-	shards := PlaceShards(288, listNodes(6), 3)
+	shards := PlaceShards(288, listNodes(6), nil, 3)
 	for _, nodeCount := range []int{12, 24, 36} {
-		shards = Rebalance(shards, listNodes(nodeCount), 3)
+		shards = Rebalance(shards, listNodes(nodeCount), nil, 3)
 	}
 	for _, node := range listNodes(36) {
 		if peers := listReplicationPeers(shards, node); len(peers) > 3*replicationPeerCount {
@@ -118,8 +118,8 @@ func TestStepsReachBalancedTargetOneReplicaAtATime(t *testing.T) {
 		}
 		oldNodes, oldCount := drawSite()
 		nodes, replicaCount := drawSite()
-		shards := PlaceShards(rapid.IntRange(1, 100).Draw(t, "shardCount"), oldNodes, oldCount)
-		target := Rebalance(shards, nodes, replicaCount)
+		shards := PlaceShards(rapid.IntRange(1, 100).Draw(t, "shardCount"), oldNodes, nil, oldCount)
+		target := Rebalance(shards, nodes, nil, replicaCount)
 		if spread := getSpread(target, nodes, selectAll); spread > 1 {
 			t.Fatalf("replica counts differ by %d", spread)
 		}

@@ -16,18 +16,17 @@ type balancer struct {
 	// replicaCounts counts the replicas in shards. It is indexed by node ID, since
 	// Rebalance runs on the sequencer's loop and a map is several times slower.
 	replicaCounts []int
+	rule          domainRule
 }
 
 // Rebalance returns a placement with replicaCount replicas per shard on nodes,
-// in which the nodes' replica counts differ by at most one. It moves a replica of
-// current only if its node is gone or has too many. replicaCount must not exceed len(nodes).
-func Rebalance(current []*wire.Placement, nodes []kv.NodeID, replicaCount int) []*wire.Placement {
-	b := &balancer{replicaCounts: make([]int, int(slices.Max(nodes))+1)}
-	for _, node := range nodes {
-		b.nodes = append(b.nodes, uint32(node))
-	}
+// spread over domains. As far as that permits, the nodes' replica counts differ by at most
+// one. It moves a replica of current only if its node is gone, or if that node or its
+// domain has too many. replicaCount must not exceed len(nodes).
+func Rebalance(current []*wire.Placement, nodes []kv.NodeID, domains Domains, replicaCount int) []*wire.Placement {
+	b := &balancer{nodes: toWireIDs(nodes), replicaCounts: make([]int, int(slices.Max(nodes))+1), rule: newDomainRule(nodes, domains, replicaCount)}
 	for _, placement := range current {
-		replicas := keepNodes(placement, nodes)
+		replicas := b.rule.selectAllowed(keepNodes(placement, nodes), len(nodes))
 		for _, node := range replicas {
 			b.replicaCounts[node]++
 		}
@@ -36,7 +35,10 @@ func Rebalance(current []*wire.Placement, nodes []kv.NodeID, replicaCount int) [
 	for shard := range b.shards {
 		b.resizeShard(shard, replicaCount)
 	}
-	for b.moveReplica(current) {
+	for targets := b.nodes; len(targets) > 0; {
+		if idlest := slices.MinFunc(targets, b.compareLoad); !b.moveReplica(current, idlest) {
+			targets = remove(targets, idlest)
+		}
 	}
 	b.balanceLeaders()
 	b.spreadSuccessors()
@@ -58,27 +60,24 @@ func (b *balancer) resizeShard(shard, replicaCount int) {
 		b.replicaCounts[busiest]--
 	}
 	for len(b.shards[shard]) < replicaCount {
-		idlest := slices.MinFunc(Subtract(b.nodes, b.shards[shard]), b.compareLoad)
+		allowed := slices.DeleteFunc(slices.Clone(b.nodes), func(node uint32) bool { return !b.rule.allows(b.shards[shard], node, 0) })
+		idlest := slices.MinFunc(allowed, b.compareLoad)
 		b.shards[shard] = append(b.shards[shard], idlest)
 		b.replicaCounts[idlest]++
 	}
 }
 
-// moveReplica moves one replica to the idlest node from a node with the most
-// replicas, unless they are balanced. It prefers a replica that is not in current,
+// moveReplica moves one replica to idlest from the busiest node that can give it
+// one, unless they are balanced. It prefers a replica that is not in current,
 // which costs no extra copy, then a shard that has not changed yet, and then one
 // that gives the idlest node the fewest new peers.
-func (b *balancer) moveReplica(current []*wire.Placement) bool {
-	highestCount, idlest := b.replicaCounts[slices.MaxFunc(b.nodes, b.compareLoad)], slices.MinFunc(b.nodes, b.compareLoad)
-	if highestCount-b.replicaCounts[idlest] <= 1 {
-		return false
-	}
-	isPeer := b.findPeers(idlest)
+func (b *balancer) moveReplica(current []*wire.Placement, idlest uint32) bool {
+	highestCount, isPeer := b.replicaCounts[idlest]+2, b.findPeers(idlest)
 	var best *uint32
 	bestCost := math.MaxInt
 	for shard, replicas := range b.shards {
 		for index, node := range replicas {
-			if b.replicaCounts[node] < highestCount || slices.Contains(replicas, idlest) {
+			if b.replicaCounts[node] < highestCount || !b.rule.allows(replicas, idlest, node) {
 				continue
 			}
 			cost := 0
@@ -92,12 +91,14 @@ func (b *balancer) moveReplica(current []*wire.Placement) bool {
 					cost++
 				}
 			}
-			if cost < bestCost {
-				best, bestCost = &replicas[index], cost
+			if cost < bestCost || b.replicaCounts[node] > highestCount {
+				best, bestCost, highestCount = &replicas[index], cost, b.replicaCounts[node]
 			}
 		}
 	}
-	// The busiest node has more shards than idlest, so one of them is not on idlest.
+	if best == nil {
+		return false
+	}
 	b.replicaCounts[*best]--
 	b.replicaCounts[idlest]++
 	*best = idlest

@@ -153,25 +153,46 @@ func (a *Authority) replaceSigner(previousBundle []byte) error {
 	template := newTemplate(fmt.Sprintf("Plimsoll CA %s %.8s", a.deploymentID, rand.Text()), authorityValidity)
 	template.KeyUsage = x509.KeyUsageCertSign
 	template.IsCA = true
-	template.MaxPathLenZero = true
 	certificate, key, err := createKeyPair(template, nil)
+	if err != nil {
+		return err
+	}
+	crossCertificate, err := a.crossSign(certificate)
 	if err != nil {
 		return err
 	}
 	if err := renameio.WriteFile(a.directory.CABundlePath(), slices.Concat(certificate, previousBundle), 0o644); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(a.directory.AuthorityPath(), slices.Concat(certificate, key), 0o600); err != nil {
+	if err := renameio.WriteFile(a.directory.AuthorityPath(), slices.Concat(certificate, crossCertificate, key), 0o600); err != nil {
 		return err
 	}
 	a.signer, err = readKeyPair(a.directory.AuthorityPath())
 	return err
 }
 
+// crossSign returns the next authority's certificate as signed by the current one, or nil if that cannot
+// sign authorities. Issued certificates include it, so a client that trusts only the current one accepts them.
+func (a *Authority) crossSign(nextPEM []byte) ([]byte, error) {
+	if a.signer == nil || a.signer.Leaf.MaxPathLenZero {
+		return nil, nil
+	}
+	block, _ := pem.Decode(nextPEM)
+	next, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil, err
+	}
+	signed, err := x509.CreateCertificate(rand.Reader, next, a.signer.Leaf, next.PublicKey, a.signer.PrivateKey)
+	return encodeCertificate(signed), err
+}
+
 func (a *Authority) issue(template *x509.Certificate, path string) error {
 	certificate, key, err := createKeyPair(template, a.signer)
 	if err != nil {
 		return err
+	}
+	for _, intermediate := range a.signer.Certificate[1:] {
+		certificate = append(certificate, encodeCertificate(intermediate)...)
 	}
 	return renameio.WriteFile(path, slices.Concat(certificate, key), 0o600)
 }

@@ -66,8 +66,35 @@ func (c *Credentials) verifyOwnCertificate() error {
 	return err
 }
 
-// CertificateExpiry returns when the node's current certificate expires.
-func (c *Credentials) CertificateExpiry() time.Time { return c.keyPair.get().Leaf.NotAfter }
+// CertificateExpiry returns when the node's certificate stops being valid: the earliest
+// expiry in its longest-lived chain, which includes intermediates and the authority.
+func (c *Credentials) CertificateExpiry() time.Time {
+	expiry := time.Unix(0, 0)
+	presented, err := x509.ParseCertificates(slices.Concat(c.keyPair.get().Certificate...))
+	if err != nil {
+		return expiry
+	}
+	options := c.newVerifyOptions(presented, x509.ExtKeyUsageServerAuth)
+	// A chain that has expired is found only as of an earlier time.
+	for _, options.CurrentTime = range []time.Time{time.Now(), presented[0].NotBefore} {
+		chains, _ := presented[0].Verify(options) // A certificate without a chain counts as long expired.
+		for _, chain := range chains {
+			earliest := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+			if earliest.NotAfter.After(expiry) {
+				expiry = earliest.NotAfter
+			}
+		}
+	}
+	return expiry
+}
+
+func (c *Credentials) newVerifyOptions(chain []*x509.Certificate, usage x509.ExtKeyUsage) x509.VerifyOptions {
+	options := x509.VerifyOptions{Roots: c.authorities.get(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return options
+}
 
 // PeerServerConfig is for the peer listener. It admits only nodes of this
 // deployment; IdentifyPeer then says which.
@@ -152,11 +179,7 @@ func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUs
 	if err != nil {
 		return Identity{}, err
 	}
-	options := x509.VerifyOptions{Roots: c.authorities.get(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
-	for _, intermediate := range chain[1:] {
-		options.Intermediates.AddCert(intermediate)
-	}
-	if _, err := chain[0].Verify(options); err != nil {
+	if _, err := chain[0].Verify(c.newVerifyOptions(chain, usage)); err != nil {
 		return Identity{}, fmt.Errorf("certificate of %q: %w", identity.Name, err)
 	}
 	return identity, nil

@@ -222,3 +222,22 @@ func TestNewerTokenFormatIsRefused(t *testing.T) {
 	_, err := d.CreateToken("dashboard", RoleRead)
 	expectError(t, err, "format_version 2")
 }
+
+func TestClientThatTrustsOnlyThePreviousAuthoritySurvivesRotation(t *testing.T) {
+	d := newDeployment(t, "a")
+	node, client := d.loadNode(t, 1), d.loadClient(t, "")
+	requireNoError(t, errors.Join(d.authority.Rotate(), d.authority.RenewAll(d.config.Nodes, time.Hour), d.authority.RetirePrevious()))
+	_, err := performHandshake(node.ClientServerConfig(), client)
+	requireNoError(t, err)
+}
+
+func TestCertificateExpiryCoversTheWholeChain(t *testing.T) {
+	d := newDeployment(t, "a")
+	node := d.loadNode(t, 1)
+	for _, validity := range []time.Duration{-time.Hour, time.Hour, 2 * authorityValidity} {
+		requireNoError(t, d.authority.IssueNodeCertificate(d.config.Nodes[0], validity))
+		if remaining := time.Until(node.CertificateExpiry()).Round(time.Hour); remaining != min(validity, authorityValidity) {
+			t.Errorf("a certificate for %v expires in %v, and its authority in %v", validity, remaining, authorityValidity)
+		}
+	}
+}

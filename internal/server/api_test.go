@@ -26,6 +26,7 @@ func TestAPI(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *endpoint){
 		"unary calls": testUnaryCalls, "health and reflection": testHealthAndReflection,
 		"half-closed stream": testHalfClosedStream, "slow reader": testSlowReader,
+		"decoding limits": testDecodingLimits, "reservations": testReservationsAreReleased, "anonymous limits": testAnonymousLimits,
 		"JSON": testJSON, "raw keys": testRawKeys, "closed by default": testClosedByDefault,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connect(t, cluster, "")) })

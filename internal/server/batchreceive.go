@@ -1,14 +1,19 @@
 package server
 
 import (
+	"time"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 const (
 	maxCallsPerPost = 1024
 	maxBytesPerPost = 1 << 20
+	// A large request learns of THROTTLED late, so that its retries take at most this bandwidth.
+	refusedBytesPerSecond = 16 << 20
 
 	batchRequestsField = 1
 	requestIDField     = 1
@@ -118,6 +123,13 @@ type releasingSink struct {
 
 // Reply implements gateway.Sink.
 func (s *releasingSink) Reply(response *pb.Response) {
+	delay := time.Duration(min(s.reservation.encodedBytes, kv.MaxTransactionBytes)) * time.Second / refusedBytesPerSecond
 	s.stream.frontend.requests.release(&s.reservation)
-	s.stream.Reply(response)
+	if response.Error.GetCode() != pb.Error_THROTTLED {
+		s.stream.Reply(response)
+		return
+	}
+	// The copy does not retain the request.
+	refusal := measureResponse(&pb.Response{Id: response.Id, Error: response.Error.CloneVT()})
+	time.AfterFunc(delay, func() { s.stream.publish([]sizedResponse{refusal}) })
 }

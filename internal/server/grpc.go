@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/health"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -23,7 +22,6 @@ const (
 	connectionWindowBytes = 16 << 20
 	maxConcurrentStreams  = 4096
 	socketBufferBytes     = 128 << 10
-	healthCheckInterval   = 250 * time.Millisecond
 )
 
 // grpcService is a service that is served over gRPC and as JSON.
@@ -66,28 +64,4 @@ func (s *server) serveGRPC() {
 		return ctx.Err()
 	})
 	s.serveInBackground(grpc.ErrServerStopped, func() error { return grpcServer.Serve(s.clientListener) })
-}
-
-// startHealthService reports the node as a whole, and the KeyValue service, as
-// serving while the site is available through it.
-func (s *server) startHealthService() *health.Server {
-	service := health.NewServer()
-	setStatus := func(servingStatus healthpb.HealthCheckResponse_ServingStatus) {
-		service.SetServingStatus("", servingStatus)
-		service.SetServingStatus(pb.KeyValue_ServiceDesc.ServiceName, servingStatus)
-	}
-	setStatus(healthpb.HealthCheckResponse_NOT_SERVING)
-	go runPeriodically(s.runtime.Context(), healthCheckInterval, func() {
-		if s.isReady(s.runtime.Context()) {
-			setStatus(healthpb.HealthCheckResponse_SERVING)
-		} else {
-			setStatus(healthpb.HealthCheckResponse_NOT_SERVING)
-		}
-	})
-	return service
-}
-
-func (s *server) isReady(ctx context.Context) bool {
-	siteStatus, err := s.getSiteStatus(ctx)
-	return err == nil && siteStatus.Available
 }

@@ -37,15 +37,20 @@ func getExchange(request *http.Request) *httpExchange {
 // readBody reserves memory for a large body before it reads it. One of unknown length counts as maxBytes.
 func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64) ([]byte, error) {
 	exchange, length := getExchange(request), request.ContentLength
+	// A client whose upload is cut short reports a broken connection instead of the refusal.
+	refuse := func(cause error) ([]byte, error) {
+		_, _ = io.CopyN(io.Discard, request.Body, maxBytes)
+		return nil, cause
+	}
 	if length > maxBytes {
-		return nil, newBodyLimitError(maxBytes)
+		return refuse(newBodyLimitError(maxBytes))
 	} else if length < 0 {
 		length = maxBytes
 	}
 	body, err := io.ReadAll(io.LimitReader(request.Body, maxSmallMessageBytes+1))
 	if err == nil && len(body) > maxSmallMessageBytes {
 		if exchange.reservation, err = exchange.requests.reserve(request.Context(), length); err != nil {
-			return nil, err
+			return refuse(err)
 		}
 		body, err = readRemainingBody(writer, io.LimitReader(request.Body, length), slices.Grow(body, int(max(request.ContentLength, 0))))
 	}

@@ -15,7 +15,7 @@ import (
 // addMonitoringRoutes adds the health checks, the metrics and the status page.
 func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", s.serveReadiness)
+	s.addReadinessRoutes(mux)
 
 	sources := metrics.Sources{
 		Gateway: s.node.Gateway.GetStats(), Shards: s.node.ShardStats, Log: s.log, Engine: s.engine,
@@ -35,14 +35,6 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 			findings.Record(time.Now(), health.CheckSite(status))
 		}
 	})
-}
-
-func (s *server) serveReadiness(writer http.ResponseWriter, request *http.Request) {
-	if !s.isReady(request.Context()) {
-		http.Error(writer, "not ready", http.StatusServiceUnavailable)
-		return
-	}
-	fmt.Fprintln(writer, "ready")
 }
 
 func (s *server) newStatusPage() *statuspage.Page {

@@ -24,11 +24,20 @@ type initialSettings struct {
 	Role         config.Role `json:"role"`
 	ReplicaCount int         `json:"replica_count"`
 	Members      []kv.NodeID `json:"members"`
+	// DomainHash covers the members' failure domains. It is zero without any.
+	DomainHash uint64 `json:"failure_domain_hash,omitempty"`
 }
 
 func newInitialSettings(deployment *config.Config, self config.Node) *initialSettings {
 	site, _ := deployment.FindSite(self.Site) // A valid configuration has every node's site.
-	return &initialSettings{site.Role, site.ReplicaCount, config.NodeIDs(deployment.InitialMembersOf(self.Site))}
+	members := deployment.InitialMembersOf(self.Site)
+	settings := &initialSettings{Role: site.Role, ReplicaCount: site.ReplicaCount, Members: config.NodeIDs(members)}
+	for _, member := range members {
+		if member.FailureDomain != "" {
+			settings.DomainHash = xxhash.Sum64String(fmt.Sprint(settings.DomainHash, " ", member.FailureDomain))
+		}
+	}
+	return settings
 }
 
 // listFixedSettings returns what the peers must agree with.
@@ -44,6 +53,7 @@ func (i identity) listFixedSettings() []transport.FixedSetting {
 	return append(settings,
 		transport.FixedSetting{Name: "the initial sites.role", Value: string(i.Initial.Role), IsPerSite: true},
 		transport.FixedSetting{Name: "the initial sites.replica_count", Value: strconv.Itoa(i.Initial.ReplicaCount), IsPerSite: true},
+		transport.FixedSetting{Name: "the hash of the initial nodes.failure_domain", Value: strconv.FormatUint(i.Initial.DomainHash, 16), IsPerSite: true},
 		transport.FixedSetting{Name: "the set of nodes without joins_later", Value: members, IsPerSite: true})
 }
 

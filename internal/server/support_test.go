@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/security"
@@ -53,7 +54,7 @@ func createToken(t *testing.T, cluster *localcluster.Cluster, role security.Role
 	return token
 }
 
-// endpoint calls node 1 over gRPC and HTTP.
+// endpoint calls a node over gRPC and HTTP.
 type endpoint struct {
 	*adminclient.Connection
 	pb.KeyValueClient
@@ -61,8 +62,13 @@ type endpoint struct {
 	baseURL, token string
 }
 
-// connect uses no client certificate. token may be empty.
+// connect reaches node 1, and uses no client certificate. token may be empty.
 func connect(t *testing.T, cluster *localcluster.Cluster, token string) *endpoint {
+	t.Helper()
+	return connectToNode(t, cluster, cluster.Config().Nodes[0], token)
+}
+
+func connectToNode(t *testing.T, cluster *localcluster.Cluster, node config.Node, token string) *endpoint {
 	t.Helper()
 	settings, err := cluster.LoadClientConfig()
 	requireSuccess(t, err)
@@ -70,7 +76,6 @@ func connect(t *testing.T, cluster *localcluster.Cluster, token string) *endpoin
 	if settings.TLS != nil {
 		settings.TLS.Certificates, settings.TLS.GetClientCertificate = nil, nil
 	}
-	node := cluster.Config().Nodes[0]
 	connection, err := adminclient.Dial(settings, node.ClientAddress)
 	requireSuccess(t, err)
 	t.Cleanup(func() { connection.Close() })

@@ -27,7 +27,8 @@ type read struct {
 	at               kv.Timestamp
 	hasExtendedLimit bool
 	// isSlow means that the read has been added to Worker.slowReads.
-	isSlow bool
+	isSlow         bool
+	hasMetLargeRow bool
 
 	from      kv.NodeID
 	request   *wire.Read

@@ -24,6 +24,8 @@ type replica struct {
 	leader *leader
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
+	// hasLargeRows describes the rows that the last scans have met.
+	hasLargeRows bool
 
 	loads       loadQueue
 	scans       []pendingScan

@@ -3,6 +3,7 @@ package shard
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -23,6 +24,23 @@ const (
 type pendingScan struct {
 	read *read
 	job  *storage.Scan
+	// isExclusive means that the worker's largeRowScans wait for this one.
+	isExclusive bool
+}
+
+// largeRowScans runs a worker's scans of replicas with large rows one at a time. Even one that
+// returns no row decodes megabytes, so together they would take the node's memory and cores.
+type largeRowScans struct {
+	isRunning bool
+	waiting   []*read
+}
+
+func (queue *largeRowScans) startNext() {
+	for queue.isRunning = false; !queue.isRunning && len(queue.waiting) > 0; {
+		next := queue.waiting[0]
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+		next.run()
+	}
 }
 
 func (rd *read) scan() {
@@ -34,8 +52,13 @@ func (rd *read) scan() {
 			return
 		}
 	}
-	if r.jobCount >= maxJobCount {
+	queue := &r.worker.largeRowScans
+	if r.jobCount >= maxJobCount || r.hasLargeRows && len(queue.waiting) >= maxJobCount {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
+		return
+	}
+	if r.hasLargeRows && queue.isRunning {
+		queue.waiting = append(queue.waiting, rd)
 		return
 	}
 	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.getByteLimit())
@@ -43,7 +66,8 @@ func (rd *read) scan() {
 		rd.fail(wire.Failure_FAILURE_EXPIRED)
 		return
 	}
-	r.scans = append(r.scans, pendingScan{rd, scan})
+	r.scans = append(r.scans, pendingScan{rd, scan, r.hasLargeRows})
+	queue.isRunning = queue.isRunning || r.hasLargeRows
 	if limit := rd.request.RowLimit; limit == 0 || limit > maxShortScanRowCount || len(r.scans) >= maxBatchScanCount {
 		r.startScans()
 	} else {
@@ -63,8 +87,11 @@ func (r *replica) startScans() {
 		}
 		return err
 	}, func() {
+		r.hasLargeRows = slices.ContainsFunc(scans, func(pending pendingScan) bool { return pending.read.hasMetLargeRow })
 		for _, pending := range scans {
-			pending.read.finish()
+			if pending.read.finish(); pending.isExclusive {
+				r.worker.largeRowScans.startNext()
+			}
 		}
 	})
 }
@@ -72,6 +99,7 @@ func (r *replica) startScans() {
 func (rd *read) setRows(rows []kv.Row, nextKey []byte, err error) error {
 	for i, row := range rows {
 		rowBytes := len(row.Key) + len(row.Value)
+		rd.hasMetLargeRow = rd.hasMetLargeRow || rowBytes > maxAlwaysLoadedBytes
 		if rd.excludeIfTooLarge(rowBytes) {
 			// The key shares its memory with the value.
 			rows, nextKey = rows[:i], bytes.Clone(row.Key)

@@ -92,6 +92,8 @@ type Worker struct {
 	digests   []pendingDigest
 	slowReads slowReads
 	sizeHints sizeHints
+
+	largeRowScans largeRowScans
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
 	nextCheckpoint time.Duration
 	maintenance    time.Duration // when it is next due

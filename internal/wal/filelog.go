@@ -216,7 +216,7 @@ func (l *FileLog) GetStats() Stats {
 	stats := Stats{
 		Position: l.position.Load(), SyncCount: l.syncCount.Load(), BytesWritten: l.bytesWritten.Load(),
 		DiskBytes: space.diskBytes, FreeBytes: space.freeBytes, PinningGroups: space.pinningGroups,
-		LowSpace: space.isLow || l.isWriterBlocked.Load(),
+		LowSpace: space.isLow || l.isWriterBlocked.Load(), SpareBytes: space.freeBytes - min(space.freeBytes, l.options.MinFreeBytes),
 	}
 	if start := l.writeStart.Load(); start != 0 {
 		stats.SyncStall = time.Since(l.openTime) - time.Duration(start)

@@ -85,6 +85,8 @@ type Stats struct {
 	SyncStall time.Duration
 	// FreeBytes is the latest sample of the file system's available space.
 	FreeBytes uint64
+	// SpareBytes is the part of FreeBytes above the minimum.
+	SpareBytes uint64
 	// LowSpace reports that the node should refuse new writes.
 	LowSpace bool
 	// PinningGroups lists the groups whose unreleased entries keep the log over

@@ -310,7 +310,8 @@ type Heartbeat struct {
 	// The sender has recently had a beacon directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
-	SlowDisk bool `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	DiskUsage *DiskUsage `protobuf:"bytes,16,opt,name=disk_usage,json=diskUsage,proto3" json:"disk_usage,omitempty"`
 	// The sender has had no request, fault or procedure for a while.
 	Idle bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	// How much later than usual the next heartbeat may come.
@@ -434,6 +435,13 @@ func (x *Heartbeat) GetSlowDisk() bool {
 	return false
 }
 
+func (x *Heartbeat) GetDiskUsage() *DiskUsage {
+	if x != nil {
+		return x.DiskUsage
+	}
+	return nil
+}
+
 func (x *Heartbeat) GetIdle() bool {
 	if x != nil {
 		return x.Idle
@@ -490,8 +498,10 @@ type NodeSettings struct {
 	// The highest version.Deployment that the binary supports.
 	BinaryVersion uint32 `protobuf:"varint,2,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
 	LagLimitMs    uint64 `protobuf:"varint,3,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Zero turns automatic moves of replicas off.
+	RereplicationDelayMs uint64 `protobuf:"varint,10,opt,name=rereplication_delay_ms,json=rereplicationDelayMs,proto3" json:"rereplication_delay_ms,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeSettings) Reset() {
@@ -545,6 +555,67 @@ func (x *NodeSettings) GetLagLimitMs() uint64 {
 	return 0
 }
 
+func (x *NodeSettings) GetRereplicationDelayMs() uint64 {
+	if x != nil {
+		return x.RereplicationDelayMs
+	}
+	return 0
+}
+
+type DiskUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the node's replicas.
+	DataBytes uint64 `protobuf:"varint,1,opt,name=data_bytes,json=dataBytes,proto3" json:"data_bytes,omitempty"`
+	// The free space above min_free_disk.
+	SpareBytes    uint64 `protobuf:"varint,2,opt,name=spare_bytes,json=spareBytes,proto3" json:"spare_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskUsage) Reset() {
+	*x = DiskUsage{}
+	mi := &file_internal_wire_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskUsage) ProtoMessage() {}
+
+func (x *DiskUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskUsage.ProtoReflect.Descriptor instead.
+func (*DiskUsage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *DiskUsage) GetDataBytes() uint64 {
+	if x != nil {
+		return x.DataBytes
+	}
+	return 0
+}
+
+func (x *DiskUsage) GetSpareBytes() uint64 {
+	if x != nil {
+		return x.SpareBytes
+	}
+	return 0
+}
+
 // NodeReports forwards a node's shard reports to the control leader.
 type NodeReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -555,7 +626,7 @@ type NodeReports struct {
 
 func (x *NodeReports) Reset() {
 	*x = NodeReports{}
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -567,7 +638,7 @@ func (x *NodeReports) String() string {
 func (*NodeReports) ProtoMessage() {}
 
 func (x *NodeReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[5]
+	mi := &file_internal_wire_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -580,7 +651,7 @@ func (x *NodeReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReports.ProtoReflect.Descriptor instead.
 func (*NodeReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeReports) GetReports() []*ShardReport {
@@ -608,7 +679,7 @@ type SiteUpdate struct {
 
 func (x *SiteUpdate) Reset() {
 	*x = SiteUpdate{}
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +691,7 @@ func (x *SiteUpdate) String() string {
 func (*SiteUpdate) ProtoMessage() {}
 
 func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[6]
+	mi := &file_internal_wire_control_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +704,7 @@ func (x *SiteUpdate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteUpdate.ProtoReflect.Descriptor instead.
 func (*SiteUpdate) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SiteUpdate) GetTerm() uint64 {
@@ -704,7 +775,7 @@ type Beacon struct {
 
 func (x *Beacon) Reset() {
 	*x = Beacon{}
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +787,7 @@ func (x *Beacon) String() string {
 func (*Beacon) ProtoMessage() {}
 
 func (x *Beacon) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[7]
+	mi := &file_internal_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +800,7 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
 func (*Beacon) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Beacon) GetSite() string {
@@ -818,7 +889,7 @@ type BeaconDetails struct {
 
 func (x *BeaconDetails) Reset() {
 	*x = BeaconDetails{}
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +901,7 @@ func (x *BeaconDetails) String() string {
 func (*BeaconDetails) ProtoMessage() {}
 
 func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[8]
+	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +914,7 @@ func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeaconDetails.ProtoReflect.Descriptor instead.
 func (*BeaconDetails) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeaconDetails) GetMembers() []*Member {
@@ -886,7 +957,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +969,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[9]
+	mi := &file_internal_wire_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +982,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -950,7 +1021,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1033,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1046,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1027,7 +1098,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1110,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1123,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1092,7 +1163,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1175,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1188,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1168,7 +1239,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1251,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1264,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1266,7 +1337,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1349,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1362,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1326,7 +1397,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1409,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1422,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1387,7 +1458,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xd3\x05\n" +
+	"\x16ControlSnapshotRequest\"\x8c\x06\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1400,19 +1471,28 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +
 	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
-	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x12\x12\n" +
+	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
+	"\n" +
+	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12\x12\n" +
 	"\x04idle\x18\x14 \x01(\bR\x04idle\x12*\n" +
 	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\x127\n" +
 	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x14\n" +
 	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
 	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\x12:\n" +
 	"\tadmission\x18( \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
-	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"k\n" +
+	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"\xa1\x01\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
 	"\flag_limit_ms\x18\x03 \x01(\x04R\n" +
-	"lagLimitMs\"C\n" +
+	"lagLimitMs\x124\n" +
+	"\x16rereplication_delay_ms\x18\n" +
+	" \x01(\x04R\x14rereplicationDelayMs\"K\n" +
+	"\tDiskUsage\x12\x1d\n" +
+	"\n" +
+	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1f\n" +
+	"\vspare_bytes\x18\x02 \x01(\x04R\n" +
+	"spareBytes\"C\n" +
 	"\vNodeReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports\"\xe9\x01\n" +
 	"\n" +
@@ -1501,7 +1581,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                  // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),               // 1: plimsoll.wire.ControlRecord
@@ -1509,57 +1589,59 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*ControlSnapshotRequest)(nil),      // 3: plimsoll.wire.ControlSnapshotRequest
 	(*Heartbeat)(nil),                   // 4: plimsoll.wire.Heartbeat
 	(*NodeSettings)(nil),                // 5: plimsoll.wire.NodeSettings
-	(*NodeReports)(nil),                 // 6: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                  // 7: plimsoll.wire.SiteUpdate
-	(*Beacon)(nil),                      // 8: plimsoll.wire.Beacon
-	(*BeaconDetails)(nil),               // 9: plimsoll.wire.BeaconDetails
-	(*CutPin)(nil),                      // 10: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 11: plimsoll.wire.LostSource
-	(*LostSources)(nil),                 // 12: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),               // 13: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                   // 14: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),               // 15: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 16: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 17: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 18: plimsoll.wire.LogPosition
-	(*Member)(nil),                      // 19: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),  // 20: plimsoll.v1.AdmissionStatus
-	(*ShardReport)(nil),                 // 21: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 22: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 23: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),        // 24: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil), // 25: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 26: plimsoll.v1.Procedure
+	(*DiskUsage)(nil),                   // 6: plimsoll.wire.DiskUsage
+	(*NodeReports)(nil),                 // 7: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                  // 8: plimsoll.wire.SiteUpdate
+	(*Beacon)(nil),                      // 9: plimsoll.wire.Beacon
+	(*BeaconDetails)(nil),               // 10: plimsoll.wire.BeaconDetails
+	(*CutPin)(nil),                      // 11: plimsoll.wire.CutPin
+	(*LostSource)(nil),                  // 12: plimsoll.wire.LostSource
+	(*LostSources)(nil),                 // 13: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),               // 14: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                   // 15: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),               // 16: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 17: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 18: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 19: plimsoll.wire.LogPosition
+	(*Member)(nil),                      // 20: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),  // 21: plimsoll.v1.AdmissionStatus
+	(*ShardReport)(nil),                 // 22: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 23: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 24: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),        // 25: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil), // 26: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 27: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	17, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	18, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	17, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	18, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	19, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	18, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
-	5,  // 4: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	19, // 5: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	20, // 6: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	21, // 7: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	22, // 8: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	17, // 9: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	23, // 10: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	22, // 11: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	9,  // 12: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	19, // 13: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	10, // 14: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	11, // 15: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 16: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	11, // 17: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	24, // 18: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	11, // 19: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	24, // 20: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	25, // 21: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	26, // 22: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	6,  // 4: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
+	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
+	20, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	21, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	22, // 8: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	23, // 9: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	18, // 10: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	24, // 11: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	23, // 12: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	10, // 13: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
+	20, // 14: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	11, // 15: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	12, // 16: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 17: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	12, // 18: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	25, // 19: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	12, // 20: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	25, // 21: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	26, // 22: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	27, // 23: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_control_proto_init() }
@@ -1575,7 +1657,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

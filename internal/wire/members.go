@@ -58,7 +58,7 @@ func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
 			}
 		}
 		members = append(members, &Member{
-			Id: node.Id, Site: node.Site,
+			Id: node.Id, Site: node.Site, FailureDomain: node.FailureDomain,
 			PeerAddress: node.PeerAddress, RemotePeerAddress: node.CrossSitePeerAddress, ClientAddress: node.ClientAddress,
 		})
 	}

@@ -472,6 +472,7 @@ type Member struct {
 	// The peer address as dialed from the other site.
 	RemotePeerAddress string `protobuf:"bytes,4,opt,name=remote_peer_address,json=remotePeerAddress,proto3" json:"remote_peer_address,omitempty"`
 	ClientAddress     string `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
+	FailureDomain     string `protobuf:"bytes,6,opt,name=failure_domain,json=failureDomain,proto3" json:"failure_domain,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -537,6 +538,13 @@ func (x *Member) GetRemotePeerAddress() string {
 func (x *Member) GetClientAddress() string {
 	if x != nil {
 		return x.ClientAddress
+	}
+	return ""
+}
+
+func (x *Member) GetFailureDomain() string {
+	if x != nil {
+		return x.FailureDomain
 	}
 	return ""
 }
@@ -2094,13 +2102,14 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
-	"\tRECORDING\x10\x02\"\xa6\x01\n" +
+	"\tRECORDING\x10\x02\"\xcd\x01\n" +
 	"\x06Member\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12!\n" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12.\n" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
-	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\"!\n" +
+	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"!\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xa7\t\n" +
 	"\tSiteState\x12\x18\n" +
