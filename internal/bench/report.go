@@ -74,6 +74,8 @@ type Report struct {
 	StandbyCPUUsPerCommit *float64 `json:"standby_cpu_us_per_commit"`
 	LinkCPUUsPerCommit    *float64 `json:"link_cpu_us_per_commit"`
 	DiskBytesPerCommit    *float64 `json:"disk_bytes_per_commit"`
+	LogBytesPerCommit     *float64 `json:"log_bytes_per_commit"`
+	DebtBytesPerCommit    *float64 `json:"compaction_debt_bytes_per_commit"`
 
 	PrimaryAuditCount      uint64   `json:"primary_audit_count"`
 	StandbyAuditCount      uint64   `json:"standby_audit_count"`
@@ -165,6 +167,8 @@ func (r *Report) setUsage(usage Usage, commitCount float64) {
 	r.StandbyCPUUsPerCommit = perCommit(usage.StandbyCPU)
 	r.LinkCPUUsPerCommit = perCommit(usage.LinkCPU)
 	r.DiskBytesPerCommit = new(math.Round(float64(usage.DiskBytes) / commitCount))
+	r.LogBytesPerCommit = new(math.Round(float64(usage.LogBytes) / commitCount))
+	r.DebtBytesPerCommit = new(math.Round(float64(usage.CompactionDebtBytes) / commitCount))
 }
 
 // computeRate returns count per second of the window.
@@ -202,6 +206,7 @@ func (r Report) String() string {
 	if r.CPUUsPerCommit != nil {
 		addLine("per commit", "%.1f µs of CPU (client %.1f, primary %.1f, standby %.1f, link %.1f), %.0f bytes to disk", *r.CPUUsPerCommit,
 			*r.ClientCPUUsPerCommit, *r.PrimaryCPUUsPerCommit, *r.StandbyCPUUsPerCommit, *r.LinkCPUUsPerCommit, *r.DiskBytesPerCommit)
+		addLine("  disk", "%.0f bytes to logs, and %+.0f bytes of compaction debt", *r.LogBytesPerCommit, *r.DebtBytesPerCommit)
 	}
 	addLine("within limits", "%t (p99 at most %v, lag at most %v)", r.WithinLimits, latencyLimit, lagLimit)
 	addLine("verified", "%t (%d rows, %d primary and %d standby audits, %d violations)",

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"context"
+	"sync"
 	"syscall"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
@@ -13,15 +15,29 @@ type Usage struct {
 	ClientCPU, PrimaryCPU, StandbyCPU, LinkCPU time.Duration
 	// DiskBytes counts what the nodes of both sites wrote to storage.
 	DiskBytes int64
+	// LogBytes is the logs' part of that. CompactionDebtBytes is the compaction work that is due.
+	LogBytes, CompactionDebtBytes int64
 }
 
 // NewLocalUsageReader returns an Options.ReadClusterUsage for cluster, in which primarySite is the primary.
 func NewLocalUsageReader(cluster *localcluster.Cluster, primarySite string) func() Usage {
+	var mutex sync.Mutex
+	lastMetrics := map[kv.NodeID]Usage{}
 	return func() Usage {
+		mutex.Lock()
+		defer mutex.Unlock()
 		var usage Usage
 		for _, node := range cluster.Config().Nodes {
 			nodeUsage := cluster.GetNodeUsage(node.ID)
 			usage.DiskBytes += nodeUsage.DiskBytesWritten
+			// A node that is down has no metrics.
+			logBytes, _ := cluster.FetchMetric(node.ID, "log_written_bytes_total")
+			debtBytes, _ := cluster.FetchMetric(node.ID, "base_compaction_debt_bytes")
+			if logBytes > 0 {
+				lastMetrics[node.ID] = Usage{LogBytes: int64(logBytes), CompactionDebtBytes: int64(debtBytes)}
+			}
+			usage.LogBytes += lastMetrics[node.ID].LogBytes
+			usage.CompactionDebtBytes += lastMetrics[node.ID].CompactionDebtBytes
 			if node.Site == primarySite {
 				usage.PrimaryCPU += nodeUsage.CPUTime
 			} else {
@@ -53,5 +69,8 @@ func measureUsage(ctx context.Context, readClusterUsage func() Usage) Usage {
 		StandbyCPU: last.StandbyCPU - first.StandbyCPU,
 		LinkCPU:    last.LinkCPU - first.LinkCPU,
 		DiskBytes:  last.DiskBytes - first.DiskBytes,
+		LogBytes:   max(last.LogBytes-first.LogBytes, 0),
+
+		CompactionDebtBytes: last.CompactionDebtBytes - first.CompactionDebtBytes,
 	}
 }
