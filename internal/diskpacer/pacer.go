@@ -3,11 +3,13 @@
 // Every commit waits for the log, but nothing waits for a checkpoint or a
 // compaction until memory runs short. So while log writes are slow, a Pacer
 // lowers the rate of the other writes, and afterwards raises it again. It never
-// starves them: it stops pacing when the caller reports urgency, and when the log
-// stays slow regardless. The measurements are in journal/disk-priority.md.
+// starves them: their lowest rate rises as memory fills, and when the log stays slow
+// regardless. It rises gradually, because a burst on a slow disk stalls the log.
+// The measurements are in journal/disk-priority.md.
 package diskpacer
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -27,15 +29,16 @@ const (
 	rateIncrease     = 2 << 20
 	rateGrowthFactor = 1.05
 
-	// maxCongestionTime is how much congestion it takes to conclude that pacing does not
-	// help. Time without congestion offsets it at 1/recoveryDivisor of the rate.
-	maxCongestionTime = 12 * time.Second
-	recoveryDivisor   = 3
+	// The lowest rate grows exponentially from minRate to maxRate between these shares of the deltas' budget,
+	minPressure, maxPressure = 0.5, 0.9
+	// and between these times of congestion. Time without congestion offsets that at 1/recoveryDivisor of the rate.
+	minCongestionTime, maxCongestionTime = 20 * time.Second, 50 * time.Second
+	recoveryDivisor                      = 3
 )
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
-	isUrgent func() bool
+	getPressure func() float64
 	// queue is held by the one background writer that waits for nextWrite.
 	queue sync.Mutex
 
@@ -50,12 +53,11 @@ type Pacer struct {
 	rate           float64
 	nextWrite      time.Time
 	congestionTime time.Duration
-	isSuspended    bool
 }
 
-// New returns a Pacer that delays nothing while isUrgent returns true.
-func New(isUrgent func() bool) *Pacer {
-	return &Pacer{isUrgent: isUrgent, fastestWrite: time.Hour, intervalStart: time.Now(), rate: maxRate}
+// New returns a Pacer. getPressure returns the share of their budget that the deltas use.
+func New(getPressure func() float64) *Pacer {
+	return &Pacer{getPressure: getPressure, fastestWrite: time.Hour, intervalStart: time.Now(), rate: maxRate}
 }
 
 // RecordLogWrite reports that the log took duration to make byteCount bytes durable.
@@ -79,7 +81,7 @@ func (p *Pacer) WaitToWrite(byteCount int) {
 
 // reserveBytes charges byteCount and returns zero, or returns how long to wait first.
 func (p *Pacer) reserveBytes(byteCount int) time.Duration {
-	isUrgent := p.isUrgent()
+	pressure := p.getPressure()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	now := time.Now()
@@ -87,7 +89,9 @@ func (p *Pacer) reserveBytes(byteCount int) time.Duration {
 	if now.Sub(p.intervalStart) > 10*adjustmentInterval {
 		p.adjustRate(now)
 	}
-	if isUrgent || p.isSuspended {
+	urgency := max((pressure-minPressure)/(maxPressure-minPressure), float64(p.congestionTime-minCongestionTime)/float64(maxCongestionTime-minCongestionTime))
+	rate := max(p.rate, minRate*math.Pow(maxRate/minRate, urgency))
+	if urgency >= 1 {
 		p.nextWrite = now
 	} else if delay := p.nextWrite.Sub(now); delay > 0 {
 		return delay
@@ -96,7 +100,7 @@ func (p *Pacer) reserveBytes(byteCount int) time.Duration {
 	if earliest := now.Add(-time.Millisecond); p.nextWrite.Before(earliest) {
 		p.nextWrite = earliest
 	}
-	p.nextWrite = p.nextWrite.Add(computeTransferTime(byteCount, p.rate))
+	p.nextWrite = p.nextWrite.Add(computeTransferTime(byteCount, rate))
 	p.byteCount += byteCount
 	return 0
 }
@@ -117,11 +121,6 @@ func (p *Pacer) adjustRate(now time.Time) {
 			p.rate = min(p.rate*rateGrowthFactor+rateIncrease, maxRate)
 		}
 		p.congestionTime = max(p.congestionTime-elapsed/recoveryDivisor, 0)
-	}
-	if p.congestionTime == maxCongestionTime {
-		p.isSuspended = true
-	} else if p.congestionTime < maxCongestionTime/2 {
-		p.isSuspended = false
 	}
 	p.intervalStart, p.excess, p.byteCount = now, 0, 0
 }

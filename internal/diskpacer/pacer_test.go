@@ -17,14 +17,13 @@ const (
 
 // simulatedDisk has a log that writes without pause, and a background writer that tries 250 MiB/s.
 type simulatedDisk struct {
-	logLatency, backgroundBytes atomic.Int64
-	isUrgent                    atomic.Bool
+	logLatency, backgroundBytes, pressurePercent atomic.Int64
 }
 
 func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
 	disk := &simulatedDisk{}
 	disk.logLatency.Store(int64(logLatency))
-	pacer := New(disk.isUrgent.Load)
+	pacer := New(func() float64 { return float64(disk.pressurePercent.Load()) / 100 })
 	go func() {
 		for ctx.Err() == nil {
 			latency := time.Duration(disk.logLatency.Load())
@@ -44,32 +43,34 @@ func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
 
 func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 	type step struct {
-		name       string
-		logLatency time.Duration
-		isUrgent   bool
+		name            string
+		logLatency      time.Duration
+		pressurePercent int64
 		// The rate is measured for a second, after settlingTime.
 		settlingTime    time.Duration
 		lowMiB, highMiB int64
 	}
 	for name, steps := range map[string][]step{
 		"temporary congestion": {
-			{"before", fastWrite, false, time.Second, 249, 251},
-			{"during", slowWrite, false, 500 * time.Millisecond, 3, 5},
-			{"just after", fastWrite, false, 0, 20, 100},
-			{"after", fastWrite, false, time.Second, 249, 251},
+			{"before", fastWrite, 30, time.Second, 249, 251},
+			{"during", slowWrite, 30, 500 * time.Millisecond, 3, 5},
+			{"just after", fastWrite, 30, 0, 20, 100},
+			{"after", fastWrite, 30, time.Second, 249, 251},
 		},
 		"urgent checkpoints": {
-			{"before", fastWrite, false, time.Second, 249, 251},
-			{"urgent", slowWrite, true, time.Second, 249, 251},
-			{"no longer urgent", slowWrite, false, time.Second, 3, 5},
+			{"before", fastWrite, 30, time.Second, 249, 251},
+			{"filling", slowWrite, 70, time.Second, 60, 68},
+			{"urgent", slowWrite, 90, time.Second, 249, 251},
+			{"no longer urgent", slowWrite, 30, time.Second, 3, 5},
 		},
 		"lasting congestion": {
-			{"before", fastWrite, false, time.Second, 249, 251},
-			{"suspended", slowWrite, false, maxCongestionTime + time.Second, 249, 251},
-			{"recovered", fastWrite, false, recoveryDivisor * maxCongestionTime, 249, 251},
-			{"paced again", slowWrite, false, time.Second, 3, 5},
+			{"before", fastWrite, 30, time.Second, 249, 251},
+			{"rising", slowWrite, 30, (minCongestionTime + maxCongestionTime) / 2, 60, 80},
+			{"suspended", slowWrite, 30, maxCongestionTime + time.Second, 249, 251},
+			{"recovered", fastWrite, 30, recoveryDivisor * maxCongestionTime, 249, 251},
+			{"paced again", slowWrite, 30, time.Second, 3, 5},
 		},
-		"disk that is always slow": {{"from the start", slowWrite, false, time.Second, 249, 251}},
+		"disk that is always slow": {{"from the start", slowWrite, 30, time.Second, 249, 251}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -77,7 +78,7 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 				disk := startDisk(ctx, steps[0].logLatency)
 				for _, step := range steps {
 					disk.logLatency.Store(int64(step.logLatency))
-					disk.isUrgent.Store(step.isUrgent)
+					disk.pressurePercent.Store(step.pressurePercent)
 					time.Sleep(step.settlingTime)
 					disk.backgroundBytes.Store(0)
 					time.Sleep(time.Second)

@@ -79,3 +79,11 @@ func runPeriodically(ctx context.Context, interval time.Duration, task func()) {
 		}
 	}
 }
+
+// getCheckpointPressure returns how close delayed checkpoints are to causing refusals. At 1 they must not wait.
+func (s *server) getCheckpointPressure() float64 {
+	if s.areCheckpointsUrgent() {
+		return 1
+	}
+	return float64(s.shardStats.DeltaBytes.Load()) / float64(max(s.shardStats.DeltaLimitBytes.Load(), 1))
+}

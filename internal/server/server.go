@@ -214,7 +214,7 @@ func (s *server) addMemberAddresses(state *wire.SiteState) {
 }
 
 func (s *server) openStorage(options Options) error {
-	pacer := diskpacer.New(s.areCheckpointsUrgent)
+	pacer := diskpacer.New(s.getCheckpointPressure)
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
 		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups, OnWrite: pacer.RecordLogWrite,

@@ -10,6 +10,8 @@ type Stats struct {
 	ReplicaCount, LeaderCount, InDoubtCount, DeltaBytes, BacklogBytes, RetainedBytes, OutcomeBytes, RowCacheBytes atomic.Int64
 	// SuccessorCount counts the followers that would lead next. SuccessorCacheBytes is their part of RowCacheBytes.
 	SuccessorCount, SuccessorCacheBytes atomic.Int64
+	// DeltaLimitBytes is the sum of the workers' bounds on DeltaBytes.
+	DeltaLimitBytes atomic.Int64
 	// IndexedCount counts the replicas whose delta has an index.
 	IndexedCount atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
@@ -26,12 +28,12 @@ type publishedStats struct {
 	electionCount, shedCount                                                         uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
 	outcomeBytes, rowCacheBytes, urgentCount                                         int
-	successorCount, successorCacheBytes, indexedCount                                int
+	successorCount, successorCacheBytes, indexedCount, deltaLimitBytes               int
 }
 
 func (w *Worker) publishStats() {
 	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas)}
-	current.shedCount = w.host.ShedCount()
+	current.shedCount, current.deltaLimitBytes = w.host.ShedCount(), w.budgets.deltaBytes
 	for _, r := range w.retired {
 		current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
 	}
@@ -70,6 +72,7 @@ func (w *Worker) publishStats() {
 	stats.SuccessorCount.Add(int64(current.successorCount - previous.successorCount))
 	stats.SuccessorCacheBytes.Add(int64(current.successorCacheBytes - previous.successorCacheBytes))
 	stats.IndexedCount.Add(int64(current.indexedCount - previous.indexedCount))
+	stats.DeltaLimitBytes.Add(int64(current.deltaLimitBytes - previous.deltaLimitBytes))
 	stats.UrgentWorkerCount.Add(int64(current.urgentCount - previous.urgentCount))
 	w.published = current
 }
