@@ -95,6 +95,10 @@ type SiteStatus struct {
 	LinkSilent bool `protobuf:"varint,41,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// Why the site cannot move replicas by itself, although that is due. Empty otherwise.
 	RereplicationObstacle string `protobuf:"bytes,70,opt,name=rereplication_obstacle,json=rereplicationObstacle,proto3" json:"rereplication_obstacle,omitempty"`
+	// The shards in which the standby has commits that the primary lacks.
+	DivergedShards []uint32 `protobuf:"varint,100,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
+	// The primary has lost commits that the standby has, and is fenced until one site is promoted.
+	PrimaryLostHistory bool `protobuf:"varint,101,opt,name=primary_lost_history,json=primaryLostHistory,proto3" json:"primary_lost_history,omitempty"`
 	// Decides the formats and features in use. Zero from a node of the first release, which has version 1.
 	DeploymentVersion uint32 `protobuf:"varint,30,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// The nodes of both sites that refuse connections from the node that answered.
@@ -289,6 +293,20 @@ func (x *SiteStatus) GetRereplicationObstacle() string {
 		return x.RereplicationObstacle
 	}
 	return ""
+}
+
+func (x *SiteStatus) GetDivergedShards() []uint32 {
+	if x != nil {
+		return x.DivergedShards
+	}
+	return nil
+}
+
+func (x *SiteStatus) GetPrimaryLostHistory() bool {
+	if x != nil {
+		return x.PrimaryLostHistory
+	}
+	return false
 }
 
 func (x *SiteStatus) GetDeploymentVersion() uint32 {
@@ -1086,7 +1104,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\x91\t\n" +
+	"\x10GetStatusRequest\"\xec\t\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1113,7 +1131,9 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x1epending_lost_transaction_count\x18( \x01(\x04R\x1bpendingLostTransactionCount\x12\x1f\n" +
 	"\vlink_silent\x18) \x01(\bR\n" +
 	"linkSilent\x125\n" +
-	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x12-\n" +
+	"\x16rereplication_obstacle\x18F \x01(\tR\x15rereplicationObstacle\x12'\n" +
+	"\x0fdiverged_shards\x18d \x03(\rR\x0edivergedShards\x120\n" +
+	"\x14primary_lost_history\x18e \x01(\bR\x12primaryLostHistory\x12-\n" +
 	"\x12deployment_version\x18\x1e \x01(\rR\x11deploymentVersion\x12=\n" +
 	"\rpeer_refusals\x18\x1f \x03(\v2\x18.plimsoll.v1.PeerRefusalR\fpeerRefusals\x122\n" +
 	"\x15ignored_replica_count\x18  \x01(\rR\x13ignoredReplicaCount\x12.\n" +

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -65,6 +66,9 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 			return nil, err
 		}
 		defer connection.Close()
+		if isDiverged := connection.Status.PrimaryLostHistory || len(connection.Status.DivergedShards) > 0; isDiverged && len(sites) > 1 {
+			return nil, errors.New("the sites have different histories: see `plimsoll status`")
+		}
 		connections[index] = connection
 	}
 	first, store := connections[0].Status, plimsollv1.NewKeyValueClient(connections[0].ClientConn)

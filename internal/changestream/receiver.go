@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -37,7 +38,9 @@ type Receiver struct {
 	timeline uint64
 
 	// accepted is the end of the gap-free run of batches handed to the log.
-	accepted    kv.Timestamp
+	accepted kv.Timestamp
+	// history is that of the last accepted batch, or the one from which the receiver started.
+	history     *wire.History
 	isTruncated bool
 	source      kv.NodeID
 	streamID    uint64
@@ -55,9 +58,9 @@ type Receiver struct {
 	lastIdle time.Duration
 }
 
-// NewReceiver returns a receiver that continues after received.
-func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp) *Receiver {
-	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received}
+// NewReceiver returns a receiver that continues history after received.
+func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp, history *wire.History) *Receiver {
+	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received, history: history}
 	r.restart()
 	return r
 }
@@ -109,10 +112,12 @@ func (r *Receiver) advance(batch *wire.ChangeBatch) bool {
 	if batch.Truncated && kv.Timestamp(batch.After) == r.accepted {
 		r.isTruncated = true
 	}
-	if kv.Timestamp(batch.UpTo) <= r.accepted {
+	// A new leader of the primary resumes from an old acknowledgment, so it has not checked what has been accepted since.
+	isOtherHistory := incarnation.Compare(r.history, batch.History) == incarnation.Diverged
+	if kv.Timestamp(batch.UpTo) <= r.accepted || isOtherHistory {
 		return false
 	}
-	r.accepted, r.isTruncated = kv.Timestamp(batch.UpTo), false
+	r.accepted, r.history, r.isTruncated = kv.Timestamp(batch.UpTo), batch.History, false
 	return true
 }
 
@@ -128,9 +133,16 @@ func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestam
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
-// Tick acknowledges received, the end of the batches that are committed in the
-// log. freeBytes is what remains of the backlog's budget.
-func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
+// Log is the part of the standby replica's state that is committed.
+type Log interface {
+	// Complete returns the received timestamp.
+	Complete() kv.Timestamp
+	// DescribeHistory is as in Source.
+	DescribeHistory(first, last kv.Timestamp) *wire.History
+}
+
+// Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
+func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
 	now := r.env.Now()
 	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
 		r.restart()
@@ -142,7 +154,7 @@ func (r *Receiver) Tick(received kv.Timestamp, freeBytes int, primaryNodes []kv.
 		return
 	}
 	ack := &wire.StreamAck{
-		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(received),
+		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.Complete()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
 	}
 	searchTime := time.Duration(len(primaryNodes)) * searchTimePerNode

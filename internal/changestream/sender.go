@@ -5,6 +5,8 @@
 // timestamp to resume from and grant a window. The sender keeps nothing that a
 // new leader could not rebuild from one acknowledgment, and duplicate batches
 // are harmless, so either side may fail at any moment.
+//
+// Acknowledgments and batches carry their history, and each end checks that of the other.
 package changestream
 
 import (
@@ -36,6 +38,8 @@ type Source interface {
 	GetEarliestWallTime(timestamp kv.Timestamp) int64
 	// CheckpointTimestamp returns the timestamp above which commits are retained.
 	CheckpointTimestamp() kv.Timestamp
+	// DescribeHistory returns the proof for the timestamps from first to last.
+	DescribeHistory(first, last kv.Timestamp) *wire.History
 	// ListCommits returns the retained commits in (after, upTo] in commit order.
 	ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit]
 }
@@ -137,7 +141,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 	}
 	batch := &wire.ChangeBatch{
 		Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo),
-		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo),
+		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo),
 	}
 	if len(s.buffer) > 0 {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)

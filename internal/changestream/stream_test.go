@@ -30,6 +30,10 @@ func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint
 func (*fakeSource) GetWallTime(kv.Timestamp) int64         { return 0 }
 func (*fakeSource) GetEarliestWallTime(kv.Timestamp) int64 { return 0 }
 
+func (s *fakeSource) DescribeHistory(_, last kv.Timestamp) *wire.History {
+	return &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}}, End: uint64(min(last, s.resolved))}
+}
+
 func (s *fakeSource) ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
 	return slices.Values(slices.DeleteFunc(slices.Clone(s.commits), func(commit kv.Commit) bool {
 		return commit.Timestamp <= after || commit.Timestamp > upTo
@@ -57,7 +61,7 @@ type stream struct {
 func newStream(seed uint64) *stream {
 	s := &stream{env: actortest.NewEnv(seed), source: &fakeSource{}}
 	s.replaceSender()
-	s.receiver = NewReceiver(s.env, 0, testTimeline, 0)
+	s.receiver = NewReceiver(s.env, 0, testTimeline, 0, nil)
 	return s
 }
 
@@ -108,7 +112,7 @@ func (s *stream) injectFaults(random *rand.Rand) {
 	case 0:
 		s.replaceSender()
 	case 1:
-		s.receiver = NewReceiver(s.env, 0, testTimeline, s.receiver.GetAccepted())
+		s.receiver = NewReceiver(s.env, 0, testTimeline, s.receiver.GetAccepted(), nil)
 	}
 }
 
@@ -120,7 +124,7 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 		for tick := range faultyTickCount + healedTickCount {
 			s.env.Clock += actor.TickInterval
 			s.sender.Tick()
-			s.receiver.Tick(s.receiver.GetAccepted(), maxWindowBytes, []kv.NodeID{primaryNode}, false)
+			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
 			if tick < faultyTickCount {
 				s.source.resolveNext(random.IntN(3), 10)
 				s.injectFaults(random)
@@ -151,7 +155,7 @@ func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	}
 	getStreamIDAfter := func(duration time.Duration) uint64 {
 		s.env.Clock += duration
-		s.receiver.Tick(s.receiver.GetAccepted(), maxWindowBytes, []kv.NodeID{primaryNode}, false)
+		s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
 		return actortest.Take[*wire.StreamAck](s.env)[0].Message.StreamId
 	}
 	streamID := getStreamIDAfter(time.Second)
@@ -241,16 +245,16 @@ func TestNewLeaderResumesFromRecentCopy(t *testing.T) {
 	leader.Record(standbyNode, newAck(0, maxWindowBytes), 0)
 	follower.Record(primaryNode, leader.TakeCopy(0), 0)
 
-	follower.Resume(s.sender, subscriptionTimeout)
+	follower.Resume(s.sender.ReceiveAck, subscriptionTimeout)
 	s.requireBatchEnds(t)
-	follower.Resume(s.sender, subscriptionTimeout-1)
+	follower.Resume(s.sender.ReceiveAck, subscriptionTimeout-1)
 	s.requireBatchEnds(t, 1)
 }
 
 func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
 	s := newStream(1)
 	s.source.resolveNext(1, 10)
-	s.receiver.Tick(0, 0, []kv.NodeID{primaryNode}, false)
+	s.receiver.Tick(&fakeSource{}, 0, []kv.NodeID{primaryNode}, false)
 	s.sender.ReceiveAck(standbyNode, actortest.Take[*wire.StreamAck](s.env)[0].Message)
 	if batch := s.requireBatchEnds(t, 0)[0]; s.receiver.Accept(primaryNode, batch) != nil || s.receiver.GetSource() != primaryNode {
 		t.Errorf("after the batch {%v} the source is node %d, expected node %d and nothing to log", batch, s.receiver.GetSource(), primaryNode)

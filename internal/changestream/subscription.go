@@ -50,9 +50,9 @@ func (s *Subscription) MaybeSendProbe(env actor.Env) {
 	}
 }
 
-// Resume starts sender from the recorded acknowledgment, if that is recent.
-func (s *Subscription) Resume(sender *Sender, now time.Duration) {
+// Resume passes the recorded acknowledgment to receiveAck, if it is recent.
+func (s *Subscription) Resume(receiveAck func(kv.NodeID, *wire.StreamAck), now time.Duration) {
 	if s.ack != nil && now-s.receivedAt < subscriptionTimeout {
-		sender.ReceiveAck(s.subscriber, s.ack)
+		receiveAck(s.subscriber, s.ack)
 	}
 }

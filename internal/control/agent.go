@@ -288,13 +288,13 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
-		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
+		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
-		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp,
+		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

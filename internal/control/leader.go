@@ -130,16 +130,13 @@ func (l *leader) updateProgress() {
 		progress.Cut = l.group.machine.Cut
 		cut := kv.Timestamp(progress.Cut)
 		applied := min(l.shards.Applied, cut)
-		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) {
+		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
 			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.shards.AppliedWallTime
 		}
 		l.planRefills(progress)
 	} else {
 		progress.Watermark = uint64(l.shards.Complete)
-		if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil {
-			progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
-			progress.Backlogs = remote.Backlogs
-		}
+		l.adoptStandbyProgress(progress)
 	}
 	if l.adoptProgress(progress) {
 		l.updates.hasUnsentChanges, l.beacons.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
@@ -155,6 +152,7 @@ func (l *leader) observe() failover.Observation {
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
 		Shards: l.shards, Redundancy: l.redundancy, Cut: kv.Timestamp(l.progress.Cut),
+		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.beacon.GetEmpty(),
@@ -172,7 +170,7 @@ func (l *leader) proposeState(next *wire.SiteState) {
 		return
 	}
 	failover.StampSummary(l.state, next)
-	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getPromotionTerm(next)})
+	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
 }
 
 // completeProposal is called after each record is applied. All of them are this leader's own.

@@ -180,7 +180,7 @@ func (l *leader) maybeSendBeacon() {
 		beacon.UnreadyGroupCount = uint32(max(l.shards.PendingCount+l.redundancy.DeficientGroupCount, len(l.shards.Leaderless)))
 		beacon.Empty = l.shards.PendingCount == 0 && !l.shards.HasData
 	} else {
-		beacon.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark}
+		beacon.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.listDivergedShards()}
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.

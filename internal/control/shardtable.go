@@ -75,8 +75,10 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			if shards.PendingCount++; shards.PendingCount == 1 {
 				shards.FirstPending = shard
 			}
+			shards.Histories.PendingCount++
 			continue
 		}
+		shards.Histories.AddVerdict(entry.Shard, entry.HistoryCheck)
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
 		shards.HasData = shards.HasData || entry.CompleteTimestamp != 0 || entry.LastCommitTimestamp != 0

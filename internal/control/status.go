@@ -22,6 +22,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
 	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(), a.link.describeConflict(state, a.env.Now())
 	status.DeploymentVersion = uint32(wire.ToDeploymentVersion(state.DeploymentVersion))
+	status.PrimaryLostHistory = hasPrimaryLostHistory(state)
 	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
 	if remote := state.ListMembers(false); len(remote) > 0 {
@@ -130,6 +131,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
 	status.RereplicationObstacle = l.rereplicator.obstacle
+	status.DivergedShards = l.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
 	for shard := range l.table {
 		entry := &l.table[shard]
@@ -168,6 +170,9 @@ func (l *leader) findPin() *wire.CutPin {
 	}
 	if timelines := l.link.beacon.Summary.Timelines; timelines[len(timelines)-1].Id != l.state.Mode.Timeline {
 		return &wire.CutPin{Cause: fmt.Sprintf("site %q is on another timeline", l.link.beacon.Site)}
+	}
+	if shards := l.listDivergedShards(); len(shards) > 0 {
+		return &wire.CutPin{Shard: shards[0], Cause: fmt.Sprintf("shard %d has a different history in each site", shards[0])}
 	}
 	primaryPin, standbyPin := l.findShardPin(), l.link.details.GetPin()
 	if l.state.Mode.Role.IsStandby() {

@@ -15,7 +15,9 @@
 //   - A primary that has offered a handover accepts writes on its timeline again
 //     only after the standby has replicated that it declines.
 //   - A new primary accepts no write before each group has had the redundancy that P1 requires.
-//   - A primary that learns of a descendant or sibling timeline fences itself.
+//   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
+//     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
+//   - A handover is offered only while every shard has accepted its standby's history.
 //   - A newly initialized primary serves nothing until its standby has reported
 //     that it is empty, or an operator has suspended the standby.
 package failover
@@ -48,6 +50,8 @@ type Shards struct {
 	Leaderless     []kv.ShardID
 	InDoubtCount   int
 	LostBatchCount int
+	// Histories is set on a primary.
+	Histories HistoryChecks
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
 	// CompleteUnlessStaged is Complete among the shards without a staged diff.
@@ -88,6 +92,10 @@ type Observation struct {
 	Redundancy Redundancy
 	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
 	Cut kv.Timestamp
+	// RemoteCut is the cut that a standby of this timeline reports, even if its history is another.
+	RemoteCut kv.Timestamp
+	// DivergedShards are the primary's HistoryChecks.DivergedShards, on either site.
+	DivergedShards []uint32
 	// IsInstallingRefills means that a standby is moving from one cut to the next.
 	IsInstallingRefills bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
@@ -135,6 +143,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	t.advanceVersion()
 	t.recordDrainedFence()
 	t.recordRedundancy()
+	t.fenceForLostHistory()
 	if t.state.Remote != nil {
 		t.reactToRemote()
 	}

@@ -21,6 +21,7 @@ func (t *transition) recordDrainedFence() {
 	if t.state.Fence != nil && !t.state.Fence.Drained && t.isDrained() && len(t.state.DestroyedShards) == 0 {
 		fence := t.edit().Fence
 		fence.Drained, fence.LastCommitTimestamp, fence.WallTime = true, uint64(t.Shards.LastCommit), t.WallTime.UnixNano()
+		fence.IsHistoryUnchecked = t.Cut == 0 && !t.Shards.Histories.IsCommon()
 	}
 }
 
@@ -55,9 +56,6 @@ func (t *transition) reactToStandby() {
 		if !t.isRunning(pb.ProcedureKind_REJOIN) && !t.isRunning(pb.ProcedureKind_PROMOTE) {
 			t.setRole(wire.Role_ROLE_PRIMARY)
 		}
-	case t.NextEpoch != 0 && t.Cut.Epoch() >= t.NextEpoch, t.state.IsAwaitingStandby() && t.Cut != 0:
-		// The standby holds epochs that this site never used: it has lost its disks.
-		t.supersede(wire.Fence_SUPERSEDED)
 	case t.state.IsAwaitingStandby() && fence == nil && t.Remote.GetRole() == wire.Role_ROLE_STANDBY && t.IsStandbyEmpty:
 		t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
 	}
@@ -114,6 +112,8 @@ func DescribeFence(state *wire.SiteState) string {
 		return "the other site is being promoted"
 	case wire.Fence_SUPERSEDED:
 		return "the other site has a later history; run `plimsoll rejoin` to become its standby"
+	case wire.Fence_LOST_HISTORY:
+		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	case wire.Fence_SIBLING:
 		return "both sites started a timeline; run `plimsoll rejoin` on the site whose recent commits should go to the reconciliation log"
 	default:

@@ -61,7 +61,7 @@ func (s *testSite) observe() Observation {
 		Shards: Shards{Complete: s.complete, Applied: s.complete, EarliestWallTime: int64(time.Hour), CompleteWallTime: int64(time.Hour), LastCommit: s.lastCommit,
 			InDoubtCount: s.inDoubtCount},
 		Redundancy: Redundancy{DeficientGroupCount: s.deficientGroupCount},
-		Cut:        s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
+		Cut:        s.cut, RemoteCut: s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
 		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second),
 		Random:   func() uint64 { s.timelineCount++; return s.firstTimelineID + s.timelineCount },
 	}

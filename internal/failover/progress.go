@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -43,6 +44,8 @@ func (t *transition) describeStep() string {
 	case t.state.AwaitsRedundancy:
 		return fmt.Sprintf("serving reads, and refusing writes until the replicas of %d groups on nodes %v have caught up; "+
 			"if nodes are gone, run `plimsoll node remove` or `plimsoll site set-replicas`", t.Redundancy.DeficientGroupCount, t.Redundancy.AwaitedNodes)
+	case len(t.DivergedShards) > 0 && !t.state.Allows(version.V2):
+		return fmt.Sprintf("%d shards must roll back commits that the primary lacks, which needs `plimsoll upgrade finalize`", len(t.DivergedShards))
 	case t.Shards.FetchingCount > 0:
 		return fmt.Sprintf("%d of %d shards are fetching the rows that differ", t.Shards.FetchingCount, len(t.state.Shards))
 	case t.getRole() == wire.Role_ROLE_STANDBY:

@@ -146,8 +146,8 @@ func (t *transition) recordRedundancy() {
 func (t *transition) findRemoteFence() *wire.Fence {
 	relation, _ := t.compareWithRemote()
 	fence := t.state.Remote.GetFence()
-	if t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY {
-		// The site has been initialized again, so its fence says nothing about the commits before that.
+	if t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY || fence.GetCause() == wire.Fence_LOST_HISTORY || fence.GetIsHistoryUnchecked() {
+		// The site may have been restored or initialized again, and its fence says nothing about the commits before that.
 		return nil
 	}
 	if relation == same && fence.GetDrained() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
@@ -158,6 +158,9 @@ func (t *transition) findRemoteFence() *wire.Fence {
 
 // computeLossWindow returns what a fork at the shards' complete timestamp loses.
 func (t *transition) computeLossWindow() *pb.LossWindow {
+	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
+	}
 	if t.getRole().IsPrimary() {
 		// The other site may have been the primary ever since this one was fenced.
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.state.Fence.WallTime).Add(-wallTimeMargin).UnixMilli()}
@@ -182,6 +185,9 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 func describeLoss(window *pb.LossWindow) string {
 	const layout = "2006-01-02T15:04:05.000Z"
 	start, end := time.UnixMilli(window.StartUnixMs).UTC().Format(layout), time.UnixMilli(window.EndUnixMs).UTC().Format(layout)
+	if window.Bound == pb.LossWindow_OPEN_ENDED && window.StartUnixMs == 0 {
+		return "the commits that only the other site has go to the reconciliation log"
+	}
 	switch window.Bound {
 	case pb.LossWindow_EMPTY:
 		return "the old primary has fenced itself and no commit is lost"

@@ -4,12 +4,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// resolutionTimeout ends the wait for a shard whose base is stale, and which therefore resolves nothing.
+const resolutionTimeout = 10 * time.Second
 
 func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requireLink(); err != nil {
@@ -19,7 +23,10 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 	if t.getRole() == wire.Role_ROLE_STANDBY && relation == same {
 		return newSuccess("site %q is already the standby", t.state.Site), nil
 	}
-	if err := t.requireLaterPrimary(); err != nil {
+	if err := t.requireLaterPrimary(); err != nil && t.state.Remote.PromotionId != 0 {
+		// News of the new timeline may still be on its way.
+		return nil, TransientError{err}
+	} else if err != nil {
 		return nil, err
 	}
 	lostNodes, err := t.listLostNodes(request)
@@ -94,6 +101,14 @@ func (t *transition) maySiblingRejoin() bool {
 	return relation == sibling && t.getRole().IsPrimary() && t.state.Remote.KnownRejoinId != t.state.SiteProcedure.Id
 }
 
+// awaitsResolvedTimestamp keeps a former primary from forking below the other site's fork while it has commits there.
+// Those would count as part of the other site's timeline, which only the shards' histories can tell.
+func (t *transition) awaitsResolvedTimestamp() bool {
+	_, divergence := t.compareWithRemote()
+	return t.getRole().IsPrimary() && len(t.state.DestroyedShards) == 0 &&
+		t.Shards.Complete < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < resolutionTimeout
+}
+
 func (t *transition) advanceRejoin() {
 	switch {
 	case t.getRole() == wire.Role_ROLE_STANDBY:
@@ -107,7 +122,7 @@ func (t *transition) advanceRejoin() {
 		if t.getRole() == wire.Role_ROLE_FENCED_STANDBY {
 			t.setRole(wire.Role_ROLE_STANDBY)
 		}
-	case t.isDrained() && !t.maySiblingRejoin():
+	case t.isDrained() && !t.maySiblingRejoin() && !t.awaitsResolvedTimestamp():
 		t.followRemote()
 	default:
 		t.recordDestroyedShards()

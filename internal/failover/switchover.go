@@ -54,6 +54,8 @@ func (t *transition) requireCurrentStandby() error {
 		return errors.New("the other site is not a standby of this timeline")
 	case t.state.IsAwaitingStandby():
 		return errors.New(wire.AwaitingStandbyReason)
+	case !t.Shards.Histories.IsCommon():
+		return t.Shards.Histories.newError()
 	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
 	case t.Cut == 0:
@@ -85,7 +87,7 @@ func (t *transition) advanceSwitchover() {
 func (t *transition) advanceHandover() {
 	fence := t.state.Fence
 	switch {
-	case fence.Cause == wire.Fence_SWITCHOVER && fence.Drained && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp):
+	case fence.Cause == wire.Fence_SWITCHOVER && fence.Drained && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) && t.Shards.Histories.IsCommon():
 		t.fence(wire.Fence_HANDOVER)
 	case fence.Cause == wire.Fence_SWITCHOVER && t.ProcedureTime >= switchoverTimeout:
 		t.finishProcedure(pb.Procedure_FAILED, "the switchover timed out after %v while %s; site %q has resumed writes",

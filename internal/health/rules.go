@@ -11,6 +11,7 @@ type siteRule struct {
 
 // siteRules lists causes before their effects.
 var siteRules = []siteRule{
+	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},
 	{Kind{"peer_refusal", Problem}, checkPeerRefusals},
 	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},

@@ -7,7 +7,7 @@ import (
 )
 
 func checkFence(site *pb.SiteStatus) (predicate, nextStep string) {
-	if site.GetRole() != pb.SiteRole_FENCED {
+	if site.GetRole() != pb.SiteRole_FENCED || site.GetPrimaryLostHistory() {
 		return "", ""
 	}
 	predicate = appendCause("is fenced and serves nothing", site.GetFenceReason())

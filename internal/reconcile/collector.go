@@ -245,7 +245,7 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.T
 			return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
 		}
 		for _, commit := range commits {
-			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
+			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
 			if !isLive && !IsOwnTransaction(commit.ID) {
 				rows = appendRows(rows, shard, lost, commit)
 			}

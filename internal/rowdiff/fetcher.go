@@ -41,6 +41,8 @@ type Transfer struct {
 	Pacer  *Pacer
 	// OnResponse is called for each accepted response.
 	OnResponse func(*wire.DiffResponse)
+	// OnPause, if not nil, is called before each request, which then waits for Fetcher.Resume.
+	OnPause func()
 	// OnDone is called once: with nil when Import is complete.
 	OnDone func(error)
 }
@@ -55,6 +57,7 @@ type Fetcher struct {
 	sequence uint64
 	// request is the unanswered request. It is nil while a job runs, and at the end.
 	request      *wire.DiffRequest
+	isPaused     bool
 	nextSend     time.Duration
 	sendCount    int
 	lastProgress time.Duration
@@ -95,10 +98,19 @@ func (f *Fetcher) advance(responseBody []byte) {
 		f.sequence++
 		f.request = f.newRequest(f.sequence)
 		f.request.Body = requestBody
-		f.nextSend, f.sendCount = f.transfer.Pacer.nextRequest, 0
-		f.lastProgress = max(f.env.Now(), f.nextSend)
-		f.Tick()
+		if f.isPaused = f.transfer.OnPause != nil; f.isPaused {
+			f.transfer.OnPause()
+		} else {
+			f.Resume()
+		}
 	})
+}
+
+// Resume sends the next request.
+func (f *Fetcher) Resume() {
+	f.nextSend, f.sendCount, f.isPaused = f.transfer.Pacer.nextRequest, 0, false
+	f.lastProgress = max(f.env.Now(), f.nextSend)
+	f.Tick()
 }
 
 // stageResponse returns the next request, or nil if the import is complete. It blocks.
@@ -124,7 +136,7 @@ func (f *Fetcher) newRequest(sequence uint64) *wire.DiffRequest {
 // Tick sends a request that is due, and detects a stall.
 func (f *Fetcher) Tick() {
 	switch now := f.env.Now(); {
-	case f.request == nil:
+	case f.request == nil || f.isPaused:
 	case now-f.lastProgress >= stallTimeout:
 		f.finish(ErrStalled)
 	case now >= f.nextSend:

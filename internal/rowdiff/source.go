@@ -32,6 +32,8 @@ type Offer struct {
 	// InitialPosition and WallTimes are passed to the target with every response.
 	InitialPosition *wire.LogPosition
 	WallTimes       *wire.RefillWallTimes
+	// History is passed with the first response.
+	History *wire.History
 	// OnProgress is called for every new request.
 	OnProgress func()
 }
@@ -77,6 +79,9 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 		e.OnProgress()
 	}
 	e.isServing, response.InitialPosition, response.WallTimes = true, e.InitialPosition, e.WallTimes
+	if request.Sequence == 1 {
+		response.History = e.History
+	}
 	var err error
 	scratch := s.scratch.Clone()
 	s.runJob(func() {

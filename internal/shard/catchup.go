@@ -34,6 +34,7 @@ type catchUp struct {
 	timelines       []*wire.Timeline
 	initialPosition *wire.LogPosition
 	wallTimes       *wire.RefillWallTimes
+	sourceHistory   *wire.History
 	// refill is set if the source is in the primary site.
 	refill *refill
 }
@@ -62,8 +63,8 @@ func (r *replica) invalidateBase(index uint64) {
 func (r *replica) tickCatchUp() {
 	r.diffSource.Tick()
 	if c := r.catchUp; c != nil {
-		if c.fetcher != nil {
-			c.fetcher.Tick()
+		if fetcher := c.getFetcher(); fetcher != nil {
+			fetcher.Tick()
 		}
 		if c.refill != nil {
 			r.tickRefill(c)
@@ -117,12 +118,12 @@ func (w *Worker) countFetches() (count int) {
 }
 
 func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
-	w, since := r.worker, r.findCommonTimestamp()
+	w, since, history := r.worker, r.findCommonTimestamp(), r.state.GetHistory()
 	w.env.Logger().Debug("fetching a row diff", "shard", r.shard, "source", source, "since", since)
 	r.catchUp, c.target, c.timelines = c, r.store.NewImport(since), w.site.Timelines
 	request := &wire.DiffRequest{Shard: uint32(r.shard)}
 	if c.refill != nil {
-		request.Timeline, request.Timestamp = c.refill.timeline, uint64(c.refill.timestamp)
+		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), r.describeHistoryEnd()
 	} else {
 		request.MinIndex = r.repair.staleIndex
 	}
@@ -130,14 +131,18 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 		Source: source, Request: request, Import: c.target, Pacer: &w.diffPacer,
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
+			if response.Sequence == 1 {
+				c.sourceHistory = response.History
+				c.target.LimitCommonTimestamp(w.findProvenTimestamp(history, response.History))
+			}
 			w.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
 		OnDone: done,
 	})
 }
 
-// findCommonTimestamp returns how far the base is a prefix of the site's
-// timeline. Zero makes the diff compare digests.
+// findCommonTimestamp returns how far the base can be a prefix of the site's
+// timeline. The source's history may lower that. Zero makes the diff compare digests.
 func (r *replica) findCommonTimestamp() kv.Timestamp {
 	descendants, isKnown := wire.ListDescendants(r.worker.site.Timelines, r.state.Mode().Timeline)
 	if !isKnown {
@@ -151,9 +156,17 @@ func (r *replica) findCommonTimestamp() kv.Timestamp {
 }
 
 func (r *replica) receiveDiff(response *wire.DiffResponse) {
-	if r.catchUp != nil && r.catchUp.fetcher != nil {
-		r.catchUp.fetcher.Receive(response)
+	if r.catchUp != nil && r.catchUp.getFetcher() != nil {
+		r.catchUp.getFetcher().Receive(response)
 	}
+}
+
+// getFetcher returns the running transfer, or nil.
+func (c *catchUp) getFetcher() *rowdiff.Fetcher {
+	if c.refill != nil && c.refill.lostRows != nil && c.refill.lostRows.comparison != nil {
+		return c.refill.lostRows.comparison.fetcher
+	}
+	return c.fetcher
 }
 
 func (r *replica) finishCatchUp(source kv.NodeID, err error) {

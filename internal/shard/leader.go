@@ -69,6 +69,9 @@ type leader struct {
 	// A primary has a sender, a standby a receiver.
 	sender   *changestream.Sender
 	receiver *changestream.Receiver
+	// incarnation and historyChecker are set with sender.
+	incarnation    *wire.Incarnation
+	historyChecker *changestream.HistoryChecker
 	// lostRowsBarrier is zero until the primary has merged the lost rows of a stale base,
 	// and then above those commits. A refill as of it keeps the rows in this site too.
 	lostRowsBarrier kv.Timestamp
@@ -89,8 +92,9 @@ func newLeader(r *replica) *leader {
 	}
 	if mode.Role.IsPrimary() {
 		l.sender = changestream.NewSender(w.env, r.shard, mode.Timeline, r.state, &w.scratch)
+		l.historyChecker = changestream.NewHistoryChecker(r.raft, r.state.Complete())
 	} else if mode.Role.IsStandby() {
-		l.receiver = changestream.NewReceiver(w.env, r.shard, mode.Timeline, r.state.Complete())
+		l.receiver = changestream.NewReceiver(w.env, r.shard, mode.Timeline, r.state.Complete(), r.describeHistoryEnd())
 	}
 	return l
 }
@@ -98,6 +102,7 @@ func newLeader(r *replica) *leader {
 // start takes over the undecided prepares and begins to resolve them.
 func (l *leader) start() {
 	w := l.replica.worker
+	l.maybeBeginIncarnation()
 	for prepare := range l.replica.state.ListPrepares() {
 		l.recoverPrepare(prepare)
 	}
@@ -107,7 +112,7 @@ func (l *leader) start() {
 		l.firstEpochSequence = w.requestFreshEpoch()
 	}
 	if l.sender != nil {
-		l.replica.subscription.Resume(l.sender, l.env.Now())
+		l.replica.subscription.Resume(l.receiveStreamAck, l.env.Now())
 	}
 	w.reporting.isDue, w.reporting.nextAnnouncement = true, 0
 }
@@ -135,6 +140,8 @@ func (l *leader) receive(from kv.NodeID, message wire.Message) {
 		l.receiveLock(from, request)
 	case *wire.ChangeBatch:
 		l.receiveChangeBatch(from, request)
+	case *wire.HistoryMismatch:
+		l.receiveHistoryMismatch(request)
 	case *wire.FetchLost:
 		l.fetchLost(from, request)
 	}

@@ -190,14 +190,17 @@ func (w *Worker) reformLostGroups() {
 			r.cancelCatchUp(errRefillAbandoned)
 			continue
 		}
-		var firstEntry []byte
+		var entry shardstate.EntryBuilder
 		if isStandby {
 			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
-			var entry shardstate.EntryBuilder
 			entry.AddRefill(0)
 			entry.AddMode(w.site.Mode)
-			firstEntry = entry.Finish(&w.scratch)
+		} else {
+			recovered := w.newIncarnation()
+			recovered.FollowsRecovery = true
+			entry.AddIncarnation(recovered, nil)
 		}
+		firstEntry := entry.Finish(&w.scratch)
 		w.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
 		r.close(func() error { return nil }, func() {
 			w.host.Reform(r.raft, firstEntry, func() { w.openInBackground(r.shard) })

@@ -11,7 +11,7 @@ import (
 
 const lostRowPageBytes = 1 << 20
 
-// lostRows exports what an abandoned timeline has changed in a base, before a
+// lostRows exports what an abandoned history has changed in a base, before a
 // refill undoes it. The transactions are gone from the delta, so the last change
 // of each key becomes an incomplete transaction of its own.
 //
@@ -21,13 +21,19 @@ type lostRows struct {
 	leader    *leader
 	staleness *shardstate.Staleness
 	snapshot  *storage.Snapshot
-	reader    *storage.ChangeReader
+	reader    changeReader
+	// comparison is nil unless it is reader.
+	comparison *rowComparison
 	// page is served until the collector has merged it. It is nil while a job reads the next.
 	page    *wire.LostBatch
 	hasMore bool
 	// request, if not nil, is answered to requester once page is read.
 	request   *wire.FetchLost
 	requester kv.NodeID
+}
+
+type changeReader interface {
+	ReadPage(byteLimit int) (changes []storage.Change, more bool, err error)
 }
 
 // countLostBatches counts rows that are still to be exported as one batch.
@@ -46,15 +52,35 @@ func (l *leader) hasLostRows() bool {
 func (l *leader) openLostRows() *lostRows {
 	staleness, snapshot := l.replica.state.GetStaleness(), l.replica.store.Freeze()
 	rows := &lostRows{leader: l, staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo)}
+	if staleness.ValidUpTo == 0 {
+		rows.comparison = &rowComparison{snapshot: snapshot}
+		rows.reader = rows.comparison
+	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
 	rows.readPage(l.env.Random()>>1 + 1)
 	return rows
 }
 
+// close must not run while a page is being read. It blocks.
+func (rows *lostRows) close() {
+	if rows.comparison != nil {
+		rows.comparison.close()
+	}
+	rows.snapshot.Close()
+}
+
 func (rows *lostRows) readPage(sequence uint64) {
+	rows.page = nil
+	if rows.comparison == nil {
+		rows.startPageJob(sequence)
+		return
+	}
+	rows.comparison.compareNextRange(rows.leader, func() { rows.startPageJob(sequence) })
+}
+
+func (rows *lostRows) startPageJob(sequence uint64) {
 	var commits []byte
 	var hasMore bool
-	rows.page = nil
 	scratch := rows.leader.replica.worker.scratch.Clone()
 	rows.leader.replica.runJob(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
@@ -71,7 +97,7 @@ func (rows *lostRows) readPage(sequence uint64) {
 
 func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch {
 	fork, checkpoint := uint64(rows.staleness.ValidUpTo), rows.snapshot.Timestamp()
-	return &wire.LostBatch{Sequence: sequence, ForkTimestamp: fork, Batch: &wire.ChangeBatch{
+	return &wire.LostBatch{Sequence: sequence, ForkTimestamp: fork, Diverged: rows.staleness.IsDiverged, Batch: &wire.ChangeBatch{
 		Timeline: rows.staleness.LostTimeline, After: fork, UpTo: uint64(checkpoint),
 		WallTime: rows.leader.replica.state.GetWallTime(checkpoint), Commits: commits,
 	}}

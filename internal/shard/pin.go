@@ -103,7 +103,9 @@ func (r *replica) awaitPinnedState(from kv.NodeID, request wire.Message, timesta
 	case !r.isOnTimeline(timeline):
 		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 	default:
-		r.waitUntilApplied(kv.Timestamp(timestamp), resume)
+		r.addAppliedWaiter(appliedWaiter{
+			timestamp: kv.Timestamp(timestamp), resume: resume, onStall: func() { r.worker.reject(from, request, wire.Failure_FAILURE_EXPIRED) },
+		})
 	}
 }
 

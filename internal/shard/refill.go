@@ -104,8 +104,8 @@ func (r *replica) tickRefill(c *catchUp) {
 	case rows != nil:
 		if rows.page != nil && (!l.isCurrent() || !l.hasLostRows()) {
 			// The next tick starts the fetch.
-			rows.snapshot.Close()
-			r.catchUp = nil
+			c.refill = nil
+			r.runInfallibleJob(rows.close, func() { r.catchUp = nil })
 		}
 	case c.refill.phase == refillFetching:
 	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
@@ -123,7 +123,7 @@ func (r *replica) installRefill(c *catchUp) {
 	if !isOwnRecord {
 		return
 	}
-	metadata := r.state.BuildRefillMetadata(r.raft.AppliedPosition(), c.wallTimes)
+	metadata := r.state.BuildRefillMetadata(r.raft.AppliedPosition(), c.wallTimes, c.sourceHistory)
 	c.refill = nil
 	// A replica cannot close itself from within Apply.
 	r.worker.env.Post(func() { r.installDiff(metadata) })
@@ -133,9 +133,14 @@ func (r *replica) installRefill(c *catchUp) {
 // at the checkpoint, where the retained commits start.
 func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 	requested := kv.Timestamp(request.Timestamp)
-	at := max(requested, r.store.CheckpointTimestamp())
+	at, history := max(requested, r.store.CheckpointTimestamp()), r.state.GetHistory()
+	if first := history.Incarnations; len(first) > 0 && first[0].Start > 0 {
+		// The standby could not prove the history of earlier rows.
+		at = max(at, kv.Timestamp(first[0].Start+1))
+	}
 	r.requestClose(at)
-	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(request.Timeline) || r.state.Applied() < at {
+	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(request.Timeline) || r.state.Applied() < at ||
+		r.isShippingHeld() || request.History.GetEnd() > history.End || !r.worker.isCommonHistory(request.History, history) {
 		return rowdiff.Offer{}, false
 	}
 	if r.refillPin.isAt(requested) {
@@ -145,7 +150,7 @@ func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 }
 
 func (r *replica) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
-	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}, WallTimes: &wire.RefillWallTimes{
+	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}, History: r.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: r.state.GetEarliestWallTime(at), WallTime: r.state.GetWallTime(at), StartWallTime: r.worker.env.WallTime().UnixNano(),
 	}}
 }

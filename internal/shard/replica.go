@@ -59,7 +59,7 @@ func (r *replica) Apply(index uint64, data []byte) {
 		observe = r.leader.observe
 		r.markDirty()
 	}
-	previous, staleness := r.state.Mode(), r.state.GetStaleness()
+	previous, staleness, rollbackCount := r.state.Mode(), r.state.GetStaleness(), r.state.GetRollbackCount()
 	if err := r.state.Apply(data, observe); err != nil {
 		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
 	}
@@ -68,6 +68,10 @@ func (r *replica) Apply(index uint64, data []byte) {
 	}
 	if mode := r.state.Mode(); mode != previous {
 		r.changeMode(previous, mode)
+	}
+	if r.state.GetRollbackCount() != rollbackCount {
+		r.removeDivergedPins()
+		r.restartHistory()
 	}
 	r.resumeAppliedWaiters()
 }
@@ -78,7 +82,12 @@ func (r *replica) changeMode(previous, mode *wire.Mode) {
 		r.followSiteState()
 		return
 	}
-	if mode.Role.IsStandby() {
+	r.restartHistory()
+}
+
+// restartHistory drops the volatile state that depends on the commits that a fork or rollback has removed.
+func (r *replica) restartHistory() {
+	if r.state.Mode().Role.IsStandby() {
 		// Each replica's own checkpoint decides whether its base is past the fork.
 		r.raft.RecheckFollowers()
 	}
@@ -105,6 +114,7 @@ func (r *replica) followSiteState() {
 	}
 	if r.leader != nil {
 		r.leader.closing.unusedCount = 0
+		r.leader.maybeBeginIncarnation()
 		r.leader.maybeProposeMode()
 	}
 }

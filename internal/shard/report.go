@@ -74,7 +74,7 @@ func (l *leader) isReportDue() bool {
 	last, state := l.lastReport, l.replica.state
 	return last == nil || l.env.Now() >= l.nextReport ||
 		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
-		last.BaseStale != state.IsStale() || last.Refill != l.getRefillProgress() ||
+		last.BaseStale != state.IsStale() || last.Refill != l.getRefillProgress() || last.HistoryCheck != l.getHistoryCheck() ||
 		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(l.countResolvable())
 }
 
@@ -86,7 +86,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetLatestWallTime(),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: uint32(l.countResolvable()), BacklogBytes: uint64(state.BacklogBytes()),
-		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(),
+		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(), HistoryCheck: l.getHistoryCheck(),
 		Refill: l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
 	members := r.raft.ListMembers()

@@ -2,20 +2,14 @@ package shard
 
 import (
 	"slices"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// applySliceBytes bounds the compressed batches that one replica applies at a time.
-	applySliceBytes = 512 << 10
-	// appliedWaitTimeout and maxAppliedWaiterCount bound the requests that wait for a timestamp.
-	appliedWaitTimeout    = 15 * time.Second
-	maxAppliedWaiterCount = 10_000
-)
+// applySliceBytes bounds the compressed batches that one replica applies at a time.
+const applySliceBytes = 512 << 10
 
 // applyUpToCut applies a standby's received batches up to the site's cut. It
 // pauses while the deltas are full; checkpoints then make room.
@@ -33,43 +27,6 @@ func (r *replica) applyUpToCut() {
 	}
 	r.worker.reporting.isDue = true
 	r.resumeAppliedWaiters()
-}
-
-type appliedWaiter struct {
-	timestamp kv.Timestamp
-	deadline  time.Duration
-	resume    func()
-}
-
-// waitUntilApplied calls resume once the store has every commit up to
-// timestamp. It drops the request after a timeout, or if too many are waiting.
-func (r *replica) waitUntilApplied(timestamp kv.Timestamp, resume func()) {
-	if timestamp <= r.state.Applied() {
-		resume()
-		return
-	}
-	r.requestClose(timestamp)
-	now := r.worker.env.Now()
-	for len(r.awaitingApplied) > 0 && r.awaitingApplied[0].deadline <= now {
-		r.awaitingApplied = r.awaitingApplied[1:]
-	}
-	if len(r.awaitingApplied) < maxAppliedWaiterCount {
-		r.awaitingApplied = append(r.awaitingApplied, appliedWaiter{timestamp, now + appliedWaitTimeout, resume})
-	}
-}
-
-func (r *replica) resumeAppliedWaiters() {
-	var ready []func()
-	r.awaitingApplied = slices.DeleteFunc(r.awaitingApplied, func(waiter appliedWaiter) bool {
-		isReady := waiter.timestamp <= r.state.Applied()
-		if isReady {
-			ready = append(ready, waiter.resume)
-		}
-		return isReady
-	})
-	for _, resume := range ready {
-		resume()
-	}
 }
 
 // isOnTimeline reports whether the replica's data belongs to timeline.
@@ -99,7 +56,7 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	if r.leader == nil || r.leader.sender == nil {
 		return
 	}
-	r.leader.sender.ReceiveAck(from, ack)
+	r.leader.receiveStreamAck(from, ack)
 	if copied := r.subscription.TakeCopy(w.env.Now()); copied != nil {
 		for _, voter := range r.raft.AppliedPosition().Voters {
 			if node := multiraft.NodeOfReplica(voter); node != w.config.Node {
@@ -124,7 +81,7 @@ func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
 func (l *leader) tickStreams() {
 	r, w := l.replica, l.replica.worker
 	switch {
-	case l.sender != nil && !r.state.IsStale():
+	case l.sender != nil && !r.state.IsStale() && !r.isShippingHeld():
 		l.sender.Tick()
 	case w.site.FindMember(uint32(w.config.Node)) == nil:
 		// A node that was removed while it was down must not take the stream from the re-formed shard.
@@ -134,7 +91,7 @@ func (l *leader) tickStreams() {
 			freeBytes = 0
 		}
 		l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
-		l.receiver.Tick(r.state.Complete(), freeBytes, w.remoteNodes, w.isSiteIdle)
+		l.receiver.Tick(r.state, freeBytes, w.remoteNodes, w.isSiteIdle)
 	}
 }
 

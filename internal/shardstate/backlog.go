@@ -34,6 +34,7 @@ func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
 		// The log is replayed once the base has been replaced.
 		return
 	}
+	s.incarnations, batch.History = s.incarnations.Extend(kv.Timestamp(batch.After), batch.History), nil
 	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, batch.EarliestWallTime, batch.WallTime})
 	s.backlog.batches = append(s.backlog.batches, batch)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes

@@ -106,7 +106,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
 	s.applied = s.complete
 	s.wallTimes = []wallTimeSample{{s.complete, state.EarliestWallTime, state.WallTime}}
-	s.refillWallTime = state.RefillWallTime
+	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	for _, body := range state.Prepares {
 		prepare, err := decodePrepare(body)
 		if err != nil {
@@ -134,7 +134,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), EarliestWallTime: s.GetEarliestWallTime(s.complete),
-		RefillWallTime: s.refillWallTime,
+		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations,
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

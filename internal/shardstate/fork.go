@@ -1,6 +1,7 @@
 package shardstate
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -15,6 +16,13 @@ const (
 	maxLostBatchBytes = 1 << 20
 	maxLostBatchSpan  = 100 * time.Millisecond
 )
+
+// loss has the fields that the lost batches of one fork or rollback share.
+type loss struct {
+	timeline                     uint64
+	forkTimestamp                kv.Timestamp
+	isOutcomeUnknown, isDiverged bool
+}
 
 // LostBatches returns the commits that forks have moved out of the live state,
 // ascending by sequence. The result is immutable.
@@ -77,43 +85,54 @@ func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
 		return err
 	}
-	checkpoint := s.store.CheckpointTimestamp()
-	rolledBack := s.store.Rollback(max(forkTimestamp, checkpoint))
-	for _, commit := range rolledBack {
-		s.outcomes.remove(commit.ID)
-	}
-	s.dropMarksAbove(forkTimestamp)
-	s.saveCommits(rolledBack, forkTimestamp)
+	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp}
+	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
 	for _, batch := range s.backlog.batches {
 		if len(batch.Commits) > 0 {
-			s.saveLost(batch, forkTimestamp)
+			s.saveLost(batch, cause)
 		}
 	}
 
 	// A fenced primary goes on closing timestamps, so its checkpoint can pass the fork
 	// of its own promotion. It has no commit there, and nobody could refill it.
 	keepsEveryCommit := s.mode.Role.IsPrimary() && nextRole.IsPrimary() && s.lastCommit <= forkTimestamp
-	if isPastFork := checkpoint > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
-		hasLostRows := isPastFork && s.mode.Role.IsPrimary()
-		if s.markStale(forkTimestamp); hasLostRows {
-			s.staleness.LostTimeline = s.mode.Timeline
+	if isPastFork := s.CheckpointTimestamp() > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
+		if s.markStale(forkTimestamp); isPastFork {
+			s.staleness.LostTimeline = cmp.Or(s.staleness.LostTimeline, s.mode.Timeline)
 		}
 	}
 
 	// A primary has every commit of its timeline, even above its resolved
 	// timestamp. A standby may be behind the fork, and receives the rest later.
-	if s.mode.Role.IsPrimary() || s.complete > forkTimestamp {
-		s.complete = forkTimestamp
+	if s.mode.Role.IsPrimary() {
+		s.resetTimestamps(forkTimestamp)
+	} else {
+		s.resetTimestamps(min(s.complete, forkTimestamp))
 	}
+	return nil
+}
+
+// removeCommitsAbove takes the commits above timestamp out of the delta and the outcomes, and returns them in commit order.
+func (s *State) removeCommitsAbove(timestamp kv.Timestamp) []kv.Commit {
+	removed := s.store.Rollback(max(timestamp, s.CheckpointTimestamp()))
+	for _, commit := range removed {
+		s.outcomes.remove(commit.ID)
+	}
+	s.dropMarksAbove(timestamp)
+	return removed
+}
+
+// resetTimestamps makes complete the end of the shard's history.
+func (s *State) resetTimestamps(complete kv.Timestamp) {
 	s.backlog = backlog{}
-	s.closed, s.lastCommit = s.complete, min(s.lastCommit, forkTimestamp)
+	s.complete, s.closed, s.lastCommit = complete, complete, min(s.lastCommit, complete)
+	s.incarnations = s.incarnations.Truncate(s.getHistoryEnd())
 	if s.staleness == nil {
 		s.applied = s.complete
 	}
 	atFork := wallTimeSample{s.complete, s.GetEarliestWallTime(s.complete), s.GetWallTime(s.complete)}
 	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.complete })
 	s.wallTimes = append(s.wallTimes, atFork)
-	return nil
 }
 
 // savePrepares moves the undecided prepares into lost batches. Their votes are above
@@ -123,22 +142,18 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 	for prepare := range s.ListPrepares() {
 		commits = append(commits, prepare.Commit)
 	}
-	firstIndex := len(s.lost)
-	s.saveCommits(commits, forkTimestamp)
-	for _, lost := range s.lost[firstIndex:] {
-		lost.OutcomeUnknown = true
-	}
+	s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})
 	s.prepares = kv.TxnMap[*Prepare]{}
 	s.prepareQueue = nil
 }
 
 // saveCommits packs commits, which ascend by timestamp, into lost batches.
-func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
+func (s *State) saveCommits(commits []kv.Commit, cause loss) {
 	// The scratch of the state may hold the entry that is being applied.
 	scratch := s.scratch.Clone()
 	var encoded []byte
-	for after := forkTimestamp; len(commits) > 0; {
-		batch := &wire.ChangeBatch{Timeline: s.mode.Timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}
+	for after := cause.forkTimestamp; len(commits) > 0; {
+		batch := &wire.ChangeBatch{Timeline: cause.timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}
 		for encoded = encoded[:0]; len(commits) > 0; commits = commits[1:] {
 			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.estimateCommitTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
 			if isFull && commits[0].Timestamp > after {
@@ -147,12 +162,14 @@ func (s *State) saveCommits(commits []kv.Commit, forkTimestamp kv.Timestamp) {
 			encoded, after = kv.AppendCommit(encoded, commits[0]), commits[0].Timestamp
 		}
 		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
-		s.saveLost(batch, forkTimestamp)
+		s.saveLost(batch, cause)
 	}
 }
 
-func (s *State) saveLost(batch *wire.ChangeBatch, forkTimestamp kv.Timestamp) {
+func (s *State) saveLost(batch *wire.ChangeBatch, cause loss) {
 	s.lastLostSequence++
 	// Appending leaves the elements that a mark refers to unchanged.
-	s.lost = append(s.lost, &wire.LostBatch{Sequence: s.lastLostSequence, ForkTimestamp: uint64(forkTimestamp), Batch: batch})
+	s.lost = append(s.lost, &wire.LostBatch{
+		Sequence: s.lastLostSequence, ForkTimestamp: uint64(cause.forkTimestamp), Batch: batch, OutcomeUnknown: cause.isOutcomeUnknown, Diverged: cause.isDiverged,
+	})
 }

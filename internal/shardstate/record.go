@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
@@ -20,15 +21,16 @@ const (
 
 // A record is a kind byte followed by its fields. Integers are big-endian.
 const (
-	recordCommit      byte = 1 // commit
-	recordPrepare     byte = 2 // length, then: commit (with the vote as its timestamp), read keys, read ranges
-	recordDecision    byte = 3 // ID, commit timestamp or zero
-	recordClose       byte = 4 // timestamp, wall times before and after its epoch was issued
-	recordHorizon     byte = 5 // timestamp
-	recordMode        byte = 6 // length, wire.Mode
-	recordChangeBatch byte = 7 // length, wire.ChangeBatch
-	recordDiscardLost byte = 8 // sequence
-	recordRefill      byte = 9 // timestamp
+	recordCommit      byte = 1   // commit
+	recordPrepare     byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
+	recordDecision    byte = 3   // ID, commit timestamp or zero
+	recordClose       byte = 4   // timestamp, wall times before and after its epoch was issued
+	recordHorizon     byte = 5   // timestamp
+	recordMode        byte = 6   // length, wire.Mode
+	recordChangeBatch byte = 7   // length, wire.ChangeBatch
+	recordDiscardLost byte = 8   // sequence
+	recordRefill      byte = 9   // timestamp
+	recordRollback    byte = 100 // length, wire.Rollback
 )
 
 var errTruncatedRecord = errors.New("record is truncated")
@@ -98,6 +100,19 @@ func (b *EntryBuilder) AddDiscardLost(sequence uint64) { b.addInteger(recordDisc
 // the stream of change batches at timestamp.
 func (b *EntryBuilder) AddRefill(timestamp kv.Timestamp) {
 	b.addInteger(recordRefill, uint64(timestamp))
+}
+
+// AddIncarnation adds the first record of a primary's leader. It has the form of a change
+// batch without a timeline, which the first release ignores. predecessors are the incarnations before next.
+func (b *EntryBuilder) AddIncarnation(next *wire.Incarnation, predecessors []*wire.Incarnation) {
+	const maxPredecessorCount = 32
+	recent := predecessors[max(len(predecessors)-maxPredecessorCount, 0):]
+	b.AddChangeBatch(&wire.ChangeBatch{History: &wire.History{Incarnations: append(slices.Clip(recent), next)}})
+}
+
+// AddRollback adds a record that removes a standby's commits that its primary lacks. It needs deployment version 2.
+func (b *EntryBuilder) AddRollback(rollback *wire.Rollback) {
+	b.records = kv.AppendField(append(b.records, recordRollback), wire.Marshal(rollback))
 }
 
 func (b *EntryBuilder) addInteger(kind byte, value uint64) {

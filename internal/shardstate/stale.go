@@ -7,8 +7,8 @@ import (
 )
 
 // Staleness describes a store that no longer follows the log: a refill record
-// has skipped part of the timeline, or a fork is below the checkpoint, which is
-// possible only if the lag limit was lifted. Such a replica still votes, but it
+// has skipped part of the timeline, or a fork or rollback is below the checkpoint, which
+// takes a lifted lag limit or lost history. Such a replica still votes, but it
 // serves nothing and never checkpoints, so a restart derives the same Staleness.
 type Staleness struct {
 	// ValidUpTo is how far the base is a prefix of the timeline.
@@ -16,6 +16,10 @@ type Staleness struct {
 	// LostTimeline, if not zero, is the abandoned timeline whose rows above
 	// ValidUpTo are in the base and in no lost batch.
 	LostTimeline uint64
+	// IsDiverged is as in wire.LostBatch, for those rows.
+	IsDiverged bool
+	// historyEnd is how far the state's incarnations describe the store.
+	historyEnd kv.Timestamp
 }
 
 // GetStaleness returns nil while the store is valid, and a new value after every record that invalidates it.
@@ -25,10 +29,11 @@ func (s *State) GetStaleness() *Staleness { return s.staleness }
 func (s *State) IsStale() bool { return s.staleness != nil }
 
 func (s *State) markStale(validUpTo kv.Timestamp) {
-	staleness := Staleness{ValidUpTo: min(validUpTo, s.store.CheckpointTimestamp())}
+	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.complete}
 	if s.staleness != nil {
-		staleness = Staleness{min(staleness.ValidUpTo, s.staleness.ValidUpTo), s.staleness.LostTimeline}
+		staleness = *s.staleness
 	}
+	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
 }
 
@@ -42,9 +47,9 @@ func (s *State) applyRefill(timestamp kv.Timestamp) {
 
 // BuildRefillMetadata returns the metadata for a base that has every commit up
 // to Complete(). position must be that of the refill record.
-func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes) []storage.Meta {
+func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History) []storage.Meta {
 	state := s.describe(position)
-	state.LastCommitTimestamp = uint64(s.complete)
+	state.LastCommitTimestamp, state.Incarnations = uint64(s.complete), history.GetIncarnations()
 	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
 	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
 	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()

@@ -17,6 +17,7 @@ import (
 	"fmt"
 	"iter"
 
+	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -61,6 +62,9 @@ type State struct {
 	outcomes     outcomeTable
 
 	backlog backlog
+	// incarnations identify the history up to getHistoryEnd.
+	incarnations  incarnation.Chain
+	rollbackCount int
 
 	// lost is immutable: it is replaced, never modified.
 	lost             []*wire.LostBatch
@@ -172,7 +176,17 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		if err := batch.UnmarshalVT(reader.readField()); err != nil {
 			return fmt.Errorf("decode a change batch record: %w", err)
 		}
-		s.applyChangeBatch(batch)
+		if batch.Timeline == 0 {
+			s.beginIncarnation(batch.History.GetIncarnations())
+		} else {
+			s.applyChangeBatch(batch)
+		}
+	case recordRollback:
+		rollback := &wire.Rollback{}
+		if err := rollback.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a rollback record: %w", err)
+		}
+		return s.applyRollback(rollback)
 	case recordDiscardLost:
 		s.discardLost(reader.readUint64())
 	case recordRefill:
@@ -226,6 +240,9 @@ func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status 
 	} else {
 		prepare.isDecided = true
 		s.prepares.Delete(id)
+		if commitTimestamp == 0 {
+			s.incarnations = s.incarnations.RemoveInherited(prepare.Commit)
+		}
 	}
 	if commitTimestamp == 0 {
 		s.outcomes.add(id, outcome{})

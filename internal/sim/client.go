@@ -70,7 +70,7 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 		return
 	}
 	i.loops[actor.Gateway].Post(func() {
-		if request.Commit != nil && s.history.isClosed {
+		if request.Commit != nil && (s.history.isClosed || s.precedesHistoryLoss(request.Commit)) {
 			return
 		}
 		call := s.recordRequest(m, request)

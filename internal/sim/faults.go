@@ -80,6 +80,8 @@ type faultState struct {
 	hasChangedRoles, hasLostStandbyData bool
 	// destroyedShards of a primary have lost their only replica.
 	destroyedShards []uint32
+	// historyLoss is nil unless the primary has lost commits that the standby has.
+	historyLoss *historyLoss
 }
 
 func newFaultState() faultState {

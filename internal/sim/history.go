@@ -123,6 +123,10 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.counts["error: "+code.String()]++
 	}
 	switch t := c.transaction; {
+	case s.faults.historyLoss != nil:
+		if response.Commit != nil {
+			t.commitTimestamp = kv.Timestamp(response.Commit.CommitTimestamp)
+		}
 	case code == pb.Error_INVALID_ARGUMENT && t != nil && s.history.requestCounts[t.id] > 1:
 		s.counts["request refused for a reused ID"]++
 		s.recordAbort(t, response)

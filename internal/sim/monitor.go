@@ -103,6 +103,8 @@ func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
 			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
 		}
+	case *wire.HistoryMismatch:
+		s.observeDivergence(from, message)
 	case *wire.Raft:
 		s.observeRaft(from, to, message)
 	case *wire.InDoubt:
@@ -131,6 +133,9 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	}
 	if monitor.timelines[state.Mode.Timeline] == nil {
 		s.addTimeline(state)
+	}
+	if state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+		s.observeDivergence(m, state)
 	}
 	if state.LimitLiftedReason != "" {
 		monitor.timelines[state.Mode.Timeline].wasUnprotected = true

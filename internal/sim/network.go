@@ -115,3 +115,7 @@ func (s *simulation) closeConnections(m *machine) {
 		}
 	}
 }
+
+func isBetweenSites(from, to *machine, _ wire.Message) bool {
+	return from.settings.Site != to.settings.Site
+}

@@ -115,7 +115,11 @@ func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *proce
 	for _, client := range clients {
 		client.process.stop()
 	}
-	s.checkHistory(s.readFinalState(p))
+	if final := s.readFinalState(p); s.faults.historyLoss == nil {
+		s.checkHistory(final)
+	} else {
+		s.checkHistoryLoss(final)
+	}
 	for _, m := range s.machines {
 		if m.instance != nil {
 			m.instance.countWindowEvents()

@@ -11,10 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-func isBetweenSites(from, to *machine, _ wire.Message) bool {
-	return from.settings.Site != to.settings.Site
-}
-
 func isChangeBatch(_, _ *machine, message wire.Message) bool {
 	_, matches := message.(*wire.ChangeBatch)
 	return matches

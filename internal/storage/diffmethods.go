@@ -97,6 +97,8 @@ func (method *changedRowsMethod) accept(response *diffpb.Response, stage func(Ch
 // first fine, then different, then unsplit.
 type digestMethod struct {
 	own *Snapshot
+	// reportReplaced, if not nil, takes the place of staging.
+	reportReplaced func(key []byte)
 	// fine is ranges to compare and fetch.
 	fine []*diffpb.RangeDigest
 	// different is coarse ranges that are known to differ.
@@ -195,12 +197,16 @@ func (method *digestMethod) replaceRange(r kv.Range, rows []*diffpb.Row, stage f
 	}
 	compareKey := func(change Change, key []byte) int { return bytes.Compare(change.Key, key) }
 	err := method.own.visitRows(r, func(own kv.Row) bool {
-		if index, found := slices.BinarySearchFunc(changes, own.Key, compareKey); !found {
+		index, found := slices.BinarySearchFunc(changes, own.Key, compareKey)
+		if !found {
 			changes = slices.Insert(changes, index, Change{Kind: kv.Delete, Key: bytes.Clone(own.Key)})
+		}
+		if method.reportReplaced != nil && (changes[index].Version != own.Version || !bytes.Equal(changes[index].Value, own.Value)) {
+			method.reportReplaced(own.Key)
 		}
 		return true
 	})
-	for ; err == nil && len(changes) > 0; changes = changes[1:] {
+	for ; err == nil && method.reportReplaced == nil && len(changes) > 0; changes = changes[1:] {
 		err = stage(changes[0])
 	}
 	return rows, err

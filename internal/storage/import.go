@@ -50,6 +50,8 @@ type Import struct {
 	base  Base
 	own   *Snapshot
 	since kv.Timestamp
+	// reportReplaced is set by NewComparison.
+	reportReplaced func(key []byte)
 
 	// timestamp is the source's, once hasTimestamp is set.
 	timestamp    kv.Timestamp
@@ -77,6 +79,17 @@ type Import struct {
 func (s *Store) NewImport(since kv.Timestamp) *Import {
 	return &Import{ResponseBytes: maxResponseBytes, MinPieceBytes: minPieceBytes, base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp)}
 }
+
+// NewComparison starts an Import by range digests that stages nothing, and must be aborted. Accept passes
+// the keys of the rows that it would overwrite or delete to reportReplaced, which must not retain them.
+func (s *Store) NewComparison(reportReplaced func(key []byte)) *Import {
+	comparison := s.NewImport(0)
+	comparison.reportReplaced = reportReplaced
+	return comparison
+}
+
+// LimitCommonTimestamp lowers the since of NewImport to limit. It must precede the first call of Accept.
+func (i *Import) LimitCommonTimestamp(limit kv.Timestamp) { i.since = min(i.since, limit) }
 
 // IsComplete reports whether everything is staged, so that Install may be called.
 func (i *Import) IsComplete() bool { return i.isComplete }
@@ -137,7 +150,7 @@ func (i *Import) startMethod(usesDigests bool) (err error) {
 	}
 	i.progress, i.method = ImportProgress{UsesDigests: usesDigests}, &changedRowsMethod{own: i.own, since: i.since}
 	if usesDigests {
-		i.method = &digestMethod{own: i.own}
+		i.method = &digestMethod{own: i.own, reportReplaced: i.reportReplaced}
 	}
 	// Digests miss a key that changed and changed back, which a third replica may
 	// need, so they cannot continue the key history.

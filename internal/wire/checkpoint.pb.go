@@ -41,8 +41,10 @@ type ShardCheckpoint struct {
 	EarliestWallTime int64 `protobuf:"varint,12,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
 	// The primary's wall time at the start of the shard's last refill, or zero.
 	RefillWallTime int64 `protobuf:"varint,13,opt,name=refill_wall_time,json=refillWallTime,proto3" json:"refill_wall_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The first release ignores them, and writes none.
+	Incarnations  []*Incarnation `protobuf:"bytes,100,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardCheckpoint) Reset() {
@@ -159,11 +161,18 @@ func (x *ShardCheckpoint) GetRefillWallTime() int64 {
 	return 0
 }
 
+func (x *ShardCheckpoint) GetIncarnations() []*Incarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 var File_internal_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x80\x04\n" +
+	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xc0\x04\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -177,7 +186,8 @@ const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\twall_time\x18\n" +
 	" \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
-	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTimeB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
+	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
+	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnationsB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
 
 var (
 	file_internal_wire_checkpoint_proto_rawDescOnce sync.Once
@@ -196,15 +206,17 @@ var file_internal_wire_checkpoint_proto_goTypes = []any{
 	(*ShardCheckpoint)(nil), // 0: plimsoll.wire.ShardCheckpoint
 	(*LogPosition)(nil),     // 1: plimsoll.wire.LogPosition
 	(*Mode)(nil),            // 2: plimsoll.wire.Mode
+	(*Incarnation)(nil),     // 3: plimsoll.wire.Incarnation
 }
 var file_internal_wire_checkpoint_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.ShardCheckpoint.position:type_name -> plimsoll.wire.LogPosition
 	2, // 1: plimsoll.wire.ShardCheckpoint.mode:type_name -> plimsoll.wire.Mode
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 2: plimsoll.wire.ShardCheckpoint.incarnations:type_name -> plimsoll.wire.Incarnation
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_checkpoint_proto_init() }
@@ -212,6 +224,7 @@ func file_internal_wire_checkpoint_proto_init() {
 	if File_internal_wire_checkpoint_proto != nil {
 		return
 	}
+	file_internal_wire_history_proto_init()
 	file_internal_wire_raft_proto_init()
 	file_internal_wire_site_proto_init()
 	type x struct{}

@@ -36,7 +36,9 @@ type DiffRequest struct {
 	// Within a site: the lowest log position at which the checkpoint is useful.
 	MinIndex uint64 `protobuf:"varint,6,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	// From the other site: the preferred timestamp of the rows. Zero means the checkpoint's.
-	Timestamp     uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// From the other site, as in a StreamAck.
+	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -120,6 +122,13 @@ func (x *DiffRequest) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *DiffRequest) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type DiffResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -133,7 +142,9 @@ type DiffResponse struct {
 	// Without a body: the source's own base is stale.
 	Stale bool `protobuf:"varint,6,opt,name=stale,proto3" json:"stale,omitempty"`
 	// To the other site.
-	WallTimes     *RefillWallTimes `protobuf:"bytes,7,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
+	WallTimes *RefillWallTimes `protobuf:"bytes,7,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
+	// The source's, in the first response. The first release does not send it.
+	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +228,13 @@ func (x *DiffResponse) GetWallTimes() *RefillWallTimes {
 	return nil
 }
 
+func (x *DiffResponse) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // RefillWallTimes date the rows of a refill, in Unix nanoseconds on the primary's clock.
 type RefillWallTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -284,7 +302,7 @@ var File_internal_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x18internal/wire/raft.proto\"\xcb\x01\n" +
+	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\"\xfd\x01\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -293,7 +311,8 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\x04body\x18\x04 \x01(\fR\x04body\x12\x1a\n" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12\x1b\n" +
 	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\x12\x1c\n" +
-	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\"\x91\x02\n" +
+	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x120\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xc3\x02\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -303,7 +322,8 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\x10initial_position\x18\x05 \x01(\v2\x1a.plimsoll.wire.LogPositionR\x0finitialPosition\x12\x14\n" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12=\n" +
 	"\n" +
-	"wall_times\x18\a \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\"\x84\x01\n" +
+	"wall_times\x18\a \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\x120\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x84\x01\n" +
 	"\x0fRefillWallTimes\x12,\n" +
 	"\x12earliest_wall_time\x18\x01 \x01(\x03R\x10earliestWallTime\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12&\n" +
@@ -326,16 +346,19 @@ var file_internal_wire_rowdiff_proto_goTypes = []any{
 	(*DiffRequest)(nil),     // 0: plimsoll.wire.DiffRequest
 	(*DiffResponse)(nil),    // 1: plimsoll.wire.DiffResponse
 	(*RefillWallTimes)(nil), // 2: plimsoll.wire.RefillWallTimes
-	(*LogPosition)(nil),     // 3: plimsoll.wire.LogPosition
+	(*History)(nil),         // 3: plimsoll.wire.History
+	(*LogPosition)(nil),     // 4: plimsoll.wire.LogPosition
 }
 var file_internal_wire_rowdiff_proto_depIdxs = []int32{
-	3, // 0: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
-	2, // 1: plimsoll.wire.DiffResponse.wall_times:type_name -> plimsoll.wire.RefillWallTimes
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: plimsoll.wire.DiffRequest.history:type_name -> plimsoll.wire.History
+	4, // 1: plimsoll.wire.DiffResponse.initial_position:type_name -> plimsoll.wire.LogPosition
+	2, // 2: plimsoll.wire.DiffResponse.wall_times:type_name -> plimsoll.wire.RefillWallTimes
+	3, // 3: plimsoll.wire.DiffResponse.history:type_name -> plimsoll.wire.History
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_rowdiff_proto_init() }
@@ -343,6 +366,7 @@ func file_internal_wire_rowdiff_proto_init() {
 	if File_internal_wire_rowdiff_proto != nil {
 		return
 	}
+	file_internal_wire_history_proto_init()
 	file_internal_wire_raft_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -260,6 +260,8 @@ const (
 	Fence_SUPERSEDED Fence_Cause = 4
 	// Both sites started a timeline.
 	Fence_SIBLING Fence_Cause = 5
+	// The standby has a part of this timeline that this site has lost.
+	Fence_LOST_HISTORY Fence_Cause = 6
 )
 
 // Enum value maps for Fence_Cause.
@@ -271,6 +273,7 @@ var (
 		3: "PROMOTION",
 		4: "SUPERSEDED",
 		5: "SIBLING",
+		6: "LOST_HISTORY",
 	}
 	Fence_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -279,6 +282,7 @@ var (
 		"PROMOTION":         3,
 		"SUPERSEDED":        4,
 		"SIBLING":           5,
+		"LOST_HISTORY":      6,
 	}
 )
 
@@ -928,9 +932,11 @@ type Fence struct {
 	Drained             bool   `protobuf:"varint,4,opt,name=drained,proto3" json:"drained,omitempty"`
 	LastCommitTimestamp uint64 `protobuf:"varint,5,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
 	// In Unix nanoseconds.
-	WallTime      int64 `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallTime int64 `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	// The site has not checked its history since it started, so there may be later commits that it has lost.
+	IsHistoryUnchecked bool `protobuf:"varint,100,opt,name=is_history_unchecked,json=isHistoryUnchecked,proto3" json:"is_history_unchecked,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1003,6 +1009,13 @@ func (x *Fence) GetWallTime() int64 {
 		return x.WallTime
 	}
 	return 0
+}
+
+func (x *Fence) GetIsHistoryUnchecked() bool {
+	if x != nil {
+		return x.IsHistoryUnchecked
+	}
+	return false
 }
 
 // SiteSummary is the part of a SiteState that the other site acts on.
@@ -1248,8 +1261,12 @@ type SiteProgress struct {
 	RefillsStaged bool `protobuf:"varint,30,opt,name=refills_staged,json=refillsStaged,proto3" json:"refills_staged,omitempty"`
 	// On a standby: the timestamp as of which all shards fetch their row diffs, or zero.
 	RefillTimestamp uint64 `protobuf:"varint,31,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// On a primary that has just started: some shard has not accepted its standby's history, so none ships.
+	AwaitsHistoryCheck bool `protobuf:"varint,100,opt,name=awaits_history_check,json=awaitsHistoryCheck,proto3" json:"awaits_history_check,omitempty"`
+	// In a primary's beacon: the shards in which the standby has commits that the primary lacks.
+	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
@@ -1336,6 +1353,20 @@ func (x *SiteProgress) GetRefillTimestamp() uint64 {
 		return x.RefillTimestamp
 	}
 	return 0
+}
+
+func (x *SiteProgress) GetAwaitsHistoryCheck() bool {
+	if x != nil {
+		return x.AwaitsHistoryCheck
+	}
+	return false
+}
+
+func (x *SiteProgress) GetDivergedShards() []uint32 {
+	if x != nil {
+		return x.DivergedShards
+	}
+	return nil
 }
 
 type ShardBacklog struct {
@@ -1861,8 +1892,10 @@ type ShardReport struct {
 	BaseStale bool `protobuf:"varint,31,opt,name=base_stale,json=baseStale,proto3" json:"base_stale,omitempty"`
 	// The lowest timestamp that the shard can serve or be promoted at.
 	FloorTimestamp uint64 `protobuf:"varint,32,opt,name=floor_timestamp,json=floorTimestamp,proto3" json:"floor_timestamp,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a primary.
+	HistoryCheck  HistoryCheck `protobuf:"varint,100,opt,name=history_check,json=historyCheck,proto3,enum=plimsoll.wire.HistoryCheck" json:"history_check,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2035,6 +2068,13 @@ func (x *ShardReport) GetFloorTimestamp() uint64 {
 	return 0
 }
 
+func (x *ShardReport) GetHistoryCheck() HistoryCheck {
+	if x != nil {
+		return x.HistoryCheck
+	}
+	return HistoryCheck_HISTORY_ASSUMED
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -2085,7 +2125,7 @@ var File_internal_wire_site_proto protoreflect.FileDescriptor
 
 const file_internal_wire_site_proto_rawDesc = "" +
 	"\n" +
-	"\x18internal/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\"\xb7\x01\n" +
+	"\x18internal/wire/site.proto\x12\rplimsoll.wire\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1binternal/wire/history.proto\"\xb7\x01\n" +
 	"\x04Mode\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
@@ -2146,14 +2186,15 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\venforced_ms\x18\x01 \x01(\x04R\n" +
 	"enforcedMs\x12!\n" +
 	"\fannounced_ms\x18\x02 \x01(\x04R\vannouncedMs\x12\"\n" +
-	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\"\xc1\x02\n" +
+	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\"\x85\x03\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
 	"\fpromotion_id\x18\x03 \x01(\x04R\vpromotionId\x12\x18\n" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x122\n" +
 	"\x15last_commit_timestamp\x18\x05 \x01(\x04R\x13lastCommitTimestamp\x12\x1b\n" +
-	"\twall_time\x18\x06 \x01(\x03R\bwallTime\"h\n" +
+	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x120\n" +
+	"\x14is_history_unchecked\x18d \x01(\bR\x12isHistoryUnchecked\"z\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -2162,7 +2203,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\tPROMOTION\x10\x03\x12\x0e\n" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
-	"\aSIBLING\x10\x05\"\x83\x05\n" +
+	"\aSIBLING\x10\x05\x12\x10\n" +
+	"\fLOST_HISTORY\x10\x06\"\x83\x05\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2184,7 +2226,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
-	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xb2\x02\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\x8d\x03\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2194,7 +2236,9 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x11visible_wall_time\x18\x05 \x01(\x03R\x0fvisibleWallTime\x127\n" +
 	"\bbacklogs\x18\x06 \x03(\v2\x1b.plimsoll.wire.ShardBacklogR\bbacklogs\x12%\n" +
 	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\x12)\n" +
-	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\"B\n" +
+	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\x120\n" +
+	"\x14awaits_history_check\x18d \x01(\bR\x12awaitsHistoryCheck\x12'\n" +
+	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\"B\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x7f\n" +
@@ -2223,7 +2267,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf9\x05\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xbb\x06\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2246,7 +2290,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06refill\x18\x1e \x01(\x0e2\x15.plimsoll.wire.RefillR\x06refill\x12\x1d\n" +
 	"\n" +
 	"base_stale\x18\x1f \x01(\bR\tbaseStale\x12'\n" +
-	"\x0ffloor_timestamp\x18  \x01(\x04R\x0efloorTimestamp\"D\n" +
+	"\x0ffloor_timestamp\x18  \x01(\x04R\x0efloorTimestamp\x12@\n" +
+	"\rhistory_check\x18d \x01(\x0e2\x1b.plimsoll.wire.HistoryCheckR\fhistoryCheck\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
@@ -2310,6 +2355,7 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*ShardReport)(nil),          // 24: plimsoll.wire.ShardReport
 	(*ShardReports)(nil),         // 25: plimsoll.wire.ShardReports
 	(*plimsollv1.Procedure)(nil), // 26: plimsoll.v1.Procedure
+	(HistoryCheck)(0),            // 27: plimsoll.wire.HistoryCheck
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2337,12 +2383,13 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 22: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
 	15, // 23: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	2,  // 24: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	24, // 25: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	27, // 25: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	24, // 26: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -2350,6 +2397,7 @@ func file_internal_wire_site_proto_init() {
 	if File_internal_wire_site_proto != nil {
 		return
 	}
+	file_internal_wire_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

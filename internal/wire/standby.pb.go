@@ -35,7 +35,9 @@ type ChangeBatch struct {
 	// Empty, or the compressed concatenation of AppendCommit encodings in commit order.
 	Commits []byte `protobuf:"bytes,6,opt,name=commits,proto3" json:"commits,omitempty"`
 	// In place of a batch: the primary no longer retains the commits above after.
-	Truncated     bool `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	Truncated bool `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	// Covers after too. The first release does not send it.
+	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +128,13 @@ func (x *ChangeBatch) GetTruncated() bool {
 	return false
 }
 
+func (x *ChangeBatch) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
 // the sender to the shard's change batches and grants a window.
 type StreamAck struct {
@@ -141,8 +150,10 @@ type StreamAck struct {
 	Subscriber uint32 `protobuf:"varint,6,opt,name=subscriber,proto3" json:"subscriber,omitempty"`
 	// If not zero, the primary's replicas pin this timestamp for a row diff.
 	RefillTimestamp uint64 `protobuf:"varint,20,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// With its newest incarnation only. The first release does not send it.
+	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StreamAck) Reset() {
@@ -224,6 +235,13 @@ func (x *StreamAck) GetRefillTimestamp() uint64 {
 	return 0
 }
 
+func (x *StreamAck) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 // LostBatch holds commits that a fork moved out of a shard's live state.
 type LostBatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -235,8 +253,10 @@ type LostBatch struct {
 	Batch *ChangeBatch `protobuf:"bytes,3,opt,name=batch,proto3" json:"batch,omitempty"`
 	// The batch holds undecided prepares, with their votes as timestamps.
 	OutcomeUnknown bool `protobuf:"varint,4,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The commits are from another history of their timeline, so no later timeline has them.
+	Diverged      bool `protobuf:"varint,100,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostBatch) Reset() {
@@ -293,6 +313,13 @@ func (x *LostBatch) GetBatch() *ChangeBatch {
 func (x *LostBatch) GetOutcomeUnknown() bool {
 	if x != nil {
 		return x.OutcomeUnknown
+	}
+	return false
+}
+
+func (x *LostBatch) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
 	}
 	return false
 }
@@ -468,7 +495,7 @@ var File_internal_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\"\xed\x01\n" +
+	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\"\x9f\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -477,7 +504,8 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\twall_time\x18\x05 \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\b \x01(\x03R\x10earliestWallTime\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
-	"\ttruncated\x18\a \x01(\bR\ttruncated\"\xe4\x01\n" +
+	"\ttruncated\x18\a \x01(\bR\ttruncated\x120\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x96\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -487,12 +515,14 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
 	"subscriber\x18\x06 \x01(\rR\n" +
 	"subscriber\x12)\n" +
-	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\"\xa9\x01\n" +
+	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xc5\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +
 	"\x05batch\x18\x03 \x01(\v2\x1a.plimsoll.wire.ChangeBatchR\x05batch\x12'\n" +
-	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\"\x87\x02\n" +
+	"\x0foutcome_unknown\x18\x04 \x01(\bR\x0eoutcomeUnknown\x12\x1a\n" +
+	"\bdiverged\x18d \x01(\bR\bdiverged\"\x87\x02\n" +
 	"\tFetchLost\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -529,15 +559,18 @@ var file_internal_wire_standby_proto_goTypes = []any{
 	(*LostBatch)(nil),       // 2: plimsoll.wire.LostBatch
 	(*FetchLost)(nil),       // 3: plimsoll.wire.FetchLost
 	(*FetchLostResult)(nil), // 4: plimsoll.wire.FetchLostResult
+	(*History)(nil),         // 5: plimsoll.wire.History
 }
 var file_internal_wire_standby_proto_depIdxs = []int32{
-	0, // 0: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
-	2, // 1: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 0: plimsoll.wire.ChangeBatch.history:type_name -> plimsoll.wire.History
+	5, // 1: plimsoll.wire.StreamAck.history:type_name -> plimsoll.wire.History
+	0, // 2: plimsoll.wire.LostBatch.batch:type_name -> plimsoll.wire.ChangeBatch
+	2, // 3: plimsoll.wire.FetchLostResult.lost:type_name -> plimsoll.wire.LostBatch
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_standby_proto_init() }
@@ -545,6 +578,7 @@ func file_internal_wire_standby_proto_init() {
 	if File_internal_wire_standby_proto != nil {
 		return
 	}
+	file_internal_wire_history_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -24,6 +24,16 @@ func FindLowestFork(descendants []*Timeline) kv.Timestamp {
 	return lowest
 }
 
+// FindTimelineAt returns the ID of the timeline of history on which timestamp was issued.
+func FindTimelineAt(history []*Timeline, timestamp kv.Timestamp) (id uint64) {
+	for _, timeline := range history {
+		if kv.Timestamp(timeline.ForkTimestamp) < timestamp {
+			id = timeline.Id
+		}
+	}
+	return id
+}
+
 // GetTombstoneState returns the most demanding state among the site's timelines.
 func (state *SiteState) GetTombstoneState() (highest Timeline_TombstoneState) {
 	for _, timeline := range state.Timelines {

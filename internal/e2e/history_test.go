@@ -1,0 +1,135 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+)
+
+// historyScenario is a deployment whose primary, east, loses commits that its standby has.
+type historyScenario struct {
+	commandLine
+	cluster    *localcluster.Cluster
+	east, west []kv.NodeID
+}
+
+func startHistoryScenario(t *testing.T) historyScenario {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 4, StandbyReplicaCount: 3})
+	s := historyScenario{commandLine{t: t, directory: cluster.Directory()}, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
+	s.putInBothSites("common")
+	return s
+}
+
+func (s historyScenario) putInBothSites(key string) {
+	s.run("put", key, "1")
+	s.waitForOutput("1", "get", "--standby", key)
+}
+
+func (s historyScenario) saveDisks(nodes ...kv.NodeID) {
+	for _, node := range nodes {
+		requireNoError(s.t, s.cluster.SaveDisk(node))
+	}
+}
+
+// restoreDisks kills all of east, and starts nodes with their saved disks.
+func (s historyScenario) restoreDisks(nodes ...kv.NodeID) {
+	requireNoError(s.t, s.cluster.Kill(s.east...))
+	for _, node := range nodes {
+		requireNoError(s.t, s.cluster.RestoreDisk(node))
+	}
+	requireNoError(s.t, s.cluster.StartNodes(s.t.Context(), nodes...))
+}
+
+func (s historyScenario) expectDivergence() {
+	s.t.Helper()
+	observers := []kv.NodeID{s.east[0], s.west[0]}
+	requireNoError(s.t, s.cluster.WaitUntil(s.t.Context(), observers, func(status *pb.SiteStatus) error {
+		if !status.PrimaryLostHistory || status.Role == pb.SiteRole_PRIMARY {
+			return errors.New("does not report that the primary has lost history")
+		}
+		return nil
+	}))
+	s.expectFailure("has a different history", "status", "--check")
+	s.expectFailure("different histories", "verify")
+	s.expectFailure("is fenced", "switchover", "--site", "east")
+}
+
+// expectRepair requires equal sites that serve expectedKeys after a switchover, and exportedKeys in the reconciliation log.
+func (s historyScenario) expectRepair(expectedKeys, exportedKeys []string) {
+	s.t.Helper()
+	s.waitForOutput("are equal", "verify")
+	s.waitForOutput("", "status", "--check")
+	s.waitForOutput("no commit was lost", "switchover")
+	if rows, expected := s.run("scan"), strings.Join(expectedKeys, "\t1\n")+"\t1\n"; rows != expected {
+		s.t.Errorf("the rows are %q, expected %q", rows, expected)
+	}
+	for _, key := range exportedKeys {
+		s.waitForOutput(fmt.Sprintf(`"key":%q`, key), "reconcile", "export")
+	}
+	if entries := s.run("reconcile", "export"); strings.Count(entries, "\n") != len(exportedKeys) {
+		s.t.Errorf("the reconciliation log has:\n%s\nexpected only %q", entries, exportedKeys)
+	}
+}
+
+func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
+	s := startHistoryScenario(t)
+	requireNoError(t, s.cluster.Kill(s.west...))
+	reinitializePrimary(t, s.cluster)
+	s.run("standby", "suspend")
+	s.run("put", "new", "1")
+	// An election takes the epochs past those of the standby's cut.
+	requireNoError(t, s.cluster.Restart(t.Context(), s.east...))
+	s.waitForOutput("1", "get", "new")
+	s.run("local", "link", "--heal")
+	requireNoError(t, s.cluster.StartNodes(t.Context(), s.west...))
+	s.expectDivergence()
+	s.expectOutput("may be lost", "promote", "--force")
+	s.run("rejoin")
+	s.expectRepair([]string{"common"}, []string{"new"})
+}
+
+func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
+	s := startHistoryScenario(t)
+	requireNoError(t, s.cluster.Pause(s.east...))
+	s.saveDisks(s.east...)
+	requireNoError(t, s.cluster.Resume(s.east...))
+	s.putInBothSites("later")
+	s.restoreDisks(s.east...)
+	s.expectDivergence()
+	s.expectOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
+	s.expectRepair([]string{"common"}, []string{"later"})
+}
+
+func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
+	s := startHistoryScenario(t)
+	requireNoError(t, s.cluster.Kill(s.east...))
+	s.saveDisks(s.east...)
+	requireNoError(t, s.cluster.StartNodes(t.Context(), s.east...))
+	requireNoError(t, s.cluster.WaitUntilWritable(t.Context()))
+	s.putInBothSites("later")
+	s.restoreDisks(s.east...)
+	s.expectDivergence()
+	// The fenced site now closes timestamps above the standby's cut.
+	requireNoError(t, s.cluster.Restart(t.Context(), s.east...))
+	s.run("promote", "--force")
+	s.waitForOutput("has caught up", "rejoin")
+	s.expectRepair([]string{"common", "later"}, nil)
+}
+
+func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
+	s := startHistoryScenario(t)
+	requireNoError(t, s.cluster.Kill(1))
+	s.putInBothSites("later")
+	requireNoError(t, s.cluster.Wipe(2, 3))
+	requireNoError(t, s.cluster.StartNodes(t.Context(), s.east...))
+	requireNoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
+	s.run("node", "recover", "--lost", "2,3", "--force")
+	s.expectRepair([]string{"common"}, []string{"later"})
+}

@@ -1,0 +1,100 @@
+package incarnation
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Relation says whether two histories have the same commits up to the end of the shorter one.
+type Relation int
+
+const (
+	// Unknown means that a history does not reach back far enough.
+	Unknown Relation = iota
+	// Prefix means that one history is a prefix of the other.
+	Prefix
+	// Diverged means that different incarnations resolved the end of the shorter history.
+	Diverged
+)
+
+// Compare returns the relation of the history of target, which receives commits or rows, to that of their source.
+// Either is nil if it is from the first release.
+func Compare(target, source *wire.History) Relation {
+	if target == nil || source == nil {
+		return Unknown
+	}
+	end := kv.Timestamp(min(target.End, source.End))
+	own, other := Chain(target.Incarnations).find(end), Chain(source.Incarnations).find(end)
+	switch {
+	case end == 0, own != nil && own.Id == other.GetId():
+		return Prefix
+	case own != nil && other != nil, len(target.Incarnations) == 0 && other.GetIsAlwaysRecorded():
+		return Diverged
+	default:
+		return Unknown
+	}
+}
+
+// branch is the part of a history after the newest incarnation that another history has too.
+type branch struct {
+	// start is where the common incarnation ends in this history.
+	start kv.Timestamp
+	// first is the incarnation that begins there, or nil.
+	first *wire.Incarnation
+}
+
+func getBranchAfter(history *wire.History, index int) branch {
+	if next := index + 1; next < len(history.Incarnations) {
+		return branch{kv.Timestamp(min(history.Incarnations[next].Start, history.End)), history.Incarnations[next]}
+	}
+	return branch{start: kv.Timestamp(history.End)}
+}
+
+// findBranches returns zero values if the histories have no incarnation in common.
+func findBranches(target, source *wire.History) (targetBranch, sourceBranch branch) {
+	sourceIndexes := make(map[uint64]int, len(source.GetIncarnations()))
+	for index, element := range source.GetIncarnations() {
+		sourceIndexes[element.Id] = index
+	}
+	for index, element := range slices.Backward(target.GetIncarnations()) {
+		if sourceIndex, isCommon := sourceIndexes[element.Id]; isCommon {
+			return getBranchAfter(target, index), getBranchAfter(source, sourceIndex)
+		}
+	}
+	return branch{}, branch{}
+}
+
+// FindCommonTimestamp returns the timestamp up to which the histories provably have the same commits.
+func FindCommonTimestamp(target, source *wire.History) kv.Timestamp {
+	targetBranch, sourceBranch := findBranches(target, source)
+	return min(targetBranch.start, sourceBranch.start)
+}
+
+// PlanRollback returns the record that makes the standby's history a prefix of the primary's, without its timeline.
+func PlanRollback(standby, primary *wire.History) *wire.Rollback {
+	standbyBranch, primaryBranch := findBranches(standby, primary)
+	rollback := &wire.Rollback{CommonTimestamp: uint64(primaryBranch.start), SharedCommits: primaryBranch.first.GetInheritedCommits()}
+	if standbyBranch.start < primaryBranch.start {
+		// The standby's site is the one that was restored. What its log had then, the primary's had too.
+		rollback = &wire.Rollback{CommonTimestamp: uint64(standbyBranch.start), SharedCommits: standbyBranch.first.GetInheritedCommits()}
+	}
+	if rollback.CommonTimestamp == 0 {
+		rollback.UnknownUpTo = findUnknownEnd(standby, primary)
+	}
+	return rollback
+}
+
+// findUnknownEnd returns the timestamp above which histories without a common one provably differ.
+func findUnknownEnd(standby, primary *wire.History) uint64 {
+	for _, element := range primary.Incarnations {
+		if len(standby.Incarnations) > 0 {
+			return max(element.Start, standby.Incarnations[0].Start)
+		}
+		if element.IsAlwaysRecorded {
+			return element.Start
+		}
+	}
+	return standby.End
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"bytes"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// rowComparison finds the rows of a base that a refill would replace, by range digests. It serves
+// a base without a proven common timestamp, all of whose rows would otherwise count as lost.
+type rowComparison struct {
+	snapshot *storage.Snapshot
+	// target and fetcher are nil before the transfer starts, and after it has failed.
+	target  *storage.Import
+	fetcher *rowdiff.Fetcher
+	// keys differ, and have not been read.
+	keys [][]byte
+	// onCompared is the callback of the running call of compareNextRange.
+	onCompared func()
+}
+
+// compareNextRange makes one exchange with the primary unless keys remain, and then calls done.
+// After a failure, the next call starts over.
+func (c *rowComparison) compareNextRange(l *leader, done func()) {
+	switch c.onCompared = done; {
+	case len(c.keys) > 0 || !l.isReceiving():
+		done()
+	case c.fetcher != nil:
+		c.fetcher.Resume()
+	default:
+		c.startTransfer(l)
+	}
+}
+
+func (c *rowComparison) startTransfer(l *leader) {
+	r := l.replica
+	c.target = r.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
+	c.fetcher = rowdiff.StartFetcher(l.env, r.runInfallibleJob, rowdiff.Transfer{
+		Source: l.receiver.GetSource(), Import: c.target, Pacer: &r.worker.diffPacer,
+		Request: &wire.DiffRequest{
+			Shard: uint32(r.shard), Timeline: l.mode.Timeline, Timestamp: uint64(c.snapshot.Timestamp()), History: r.describeHistoryEnd(),
+		},
+		OnResponse: func(response *wire.DiffResponse) { r.worker.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
+		OnPause:    func() { c.onCompared() },
+		OnDone: func(err error) {
+			if err != nil {
+				c.target, c.fetcher = nil, nil
+			}
+			c.onCompared()
+		},
+	})
+}
+
+// ReadPage is like storage.ChangeReader.ReadPage. It blocks.
+func (c *rowComparison) ReadPage(byteLimit int) (changes []storage.Change, more bool, err error) {
+	for ; len(c.keys) > 0 && byteLimit > 0; c.keys = c.keys[1:] {
+		row, _, err := c.snapshot.Get(c.keys[0])
+		if err != nil {
+			return nil, false, err
+		}
+		changes = append(changes, storage.Change{Kind: kv.Put, Key: row.Key, Value: row.Value, Version: row.Version})
+		byteLimit -= len(row.Key) + len(row.Value)
+	}
+	return changes, len(c.keys) > 0 || c.target == nil || !c.target.IsComplete(), nil
+}
+
+// close must not run during compareNextRange or ReadPage. It blocks.
+func (c *rowComparison) close() {
+	if c.target != nil {
+		c.target.Abort()
+	}
+}

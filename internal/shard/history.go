@@ -1,0 +1,103 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// requiresHistoryProof is false while nodes of the first release, which record no incarnations, may take part.
+func (w *Worker) requiresHistoryProof() bool { return w.site.Allows(version.V2) }
+
+func (w *Worker) newIncarnation() *wire.Incarnation {
+	return &wire.Incarnation{Id: w.env.Random() | 1, IsAlwaysRecorded: w.requiresHistoryProof()}
+}
+
+// isCommonHistory reports whether target may continue from source without a comparison of rows.
+func (w *Worker) isCommonHistory(target, source *wire.History) bool {
+	relation := incarnation.Compare(target, source)
+	return relation == incarnation.Prefix || relation == incarnation.Unknown && !w.requiresHistoryProof()
+}
+
+// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises.
+func (l *leader) maybeBeginIncarnation() {
+	w := l.replica.worker
+	if l.sender != nil && !l.isForking() && (l.incarnation == nil || w.requiresHistoryProof() && !l.incarnation.IsAlwaysRecorded) {
+		l.incarnation = w.newIncarnation()
+		l.appendRecords().AddIncarnation(l.incarnation, l.replica.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
+	}
+}
+
+func (r *replica) describeHistoryEnd() *wire.History {
+	return r.state.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp)
+}
+
+// findProvenTimestamp returns how far a row diff from source may take the commits of target for its own.
+func (w *Worker) findProvenTimestamp(target, source *wire.History) kv.Timestamp {
+	if !w.requiresHistoryProof() && incarnation.Compare(target, source) == incarnation.Unknown {
+		return kv.MaxTimestamp
+	}
+	return incarnation.FindCommonTimestamp(target, source)
+}
+
+// isShippingHeld is true until every shard of a starting primary has checked its standby.
+// Otherwise the standby's cut could combine shards of two histories.
+func (r *replica) isShippingHeld() bool {
+	progress := r.getProgress()
+	return progress == nil || progress.AwaitsHistoryCheck
+}
+
+func (l *leader) getHistoryCheck() wire.HistoryCheck {
+	if l.historyChecker == nil {
+		return wire.HistoryCheck_HISTORY_ASSUMED
+	}
+	return l.historyChecker.GetVerdict()
+}
+
+// receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
+func (l *leader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
+	r := l.replica
+	if !r.isOnTimeline(ack.Timeline) {
+		return
+	}
+	primary := changestream.Primary{
+		History: r.state.GetHistory(), ForkTimestamp: kv.Timestamp(r.state.Mode().ForkTimestamp),
+		RequiresProof: r.worker.requiresHistoryProof(), IsShippingHeld: r.isShippingHeld(),
+	}
+	switch verdict := l.historyChecker.CheckAck(ack, primary); {
+	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
+		l.sender.ReceiveAck(subscriber, ack)
+	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && primary.RequiresProof:
+		l.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
+	}
+}
+
+// receiveHistoryMismatch rolls a standby shard back to the history that it has in common with the primary.
+func (l *leader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
+	r, w := l.replica, l.replica.worker
+	// The plan must describe the state to which its record is applied.
+	isLogApplied := l.entry.Len() == 0 && r.raft.UnappliedCount() == 0
+	if !isLogApplied || !l.isInRole(wire.Role_ROLE_STANDBY) || mismatch.Timeline != l.mode.Timeline || !w.requiresHistoryProof() {
+		return
+	}
+	own := r.state.GetHistory()
+	if own.End > mismatch.History.GetEnd() || w.isCommonHistory(own, mismatch.History) {
+		return
+	}
+	rollback := incarnation.PlanRollback(own, mismatch.History)
+	rollback.Timeline = wire.FindTimelineAt(w.site.Timelines, kv.Timestamp(own.End))
+	l.env.Logger().Warn("rolling back commits that are not in the primary's history", "shard", r.shard,
+		"common_timestamp", kv.Timestamp(rollback.CommonTimestamp), "received_timestamp", kv.Timestamp(own.End))
+	l.appendRecords().AddRollback(rollback)
+	// Nothing may follow the record until it is applied, which replaces the leader.
+	l.receiver = nil
+}
+
+// removeDivergedPins ends the snapshots that the fork has kept, and that a rollback has just invalidated.
+func (r *replica) removeDivergedPins() {
+	r.worker.pins.removeFunc(func(p *pin) bool {
+		return kv.Timestamp(p.Timestamp) > r.state.Complete() && p.Timestamp <= r.state.Mode().ForkTimestamp
+	})
+}

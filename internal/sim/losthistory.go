@@ -1,0 +1,239 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/node"
+	"github.com/jinhai-freight/plimsoll/internal/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// maxDetectionTime bounds the time from a working link to the fence of a primary that has lost history.
+const maxDetectionTime = 5 * time.Second
+
+// historyLoss is a fault after which the primary lacks commits that its standby has. The primary then issues
+// timestamps again, so the replay of the history does not apply, and checkHistoryLoss takes its place.
+type historyLoss struct {
+	// earlier has the transactions that were submitted before the loss.
+	earlier map[*transaction]bool
+	// cut is the standby's at the loss.
+	cut kv.Timestamp
+	// survivor is the site whose history the operator keeps.
+	survivor string
+	isFenced bool
+}
+
+// historyLossKind replaces the disks of the primary, whose nodes are down, and starts enough of them.
+// backups is parallel to machines.
+type historyLossKind struct {
+	name   string
+	inject func(s *simulation, p *process, machines []*machine, backups []*disk)
+}
+
+const recoveryKindName = "recovery from a minority"
+
+var historyLossKinds = []historyLossKind{
+	{"restored site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
+		startFromBackups(machines, diskRestored, backups)
+	}},
+	{"rolled-back site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
+		startFromBackups(machines, diskRolledBack, backups)
+	}},
+	{"rolled-back majority", (*simulation).rollBackMajority},
+	{"reinitialized site", (*simulation).reinitializeSite},
+	{recoveryKindName, (*simulation).recoverFromMinority},
+}
+
+func startFromBackups(machines []*machine, kind string, backups []*disk) {
+	for index, m := range machines {
+		diskLoss{m, kind, backups[index]}.replaceDisk()
+		m.start()
+	}
+}
+
+// rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is down.
+func (s *simulation) rollBackMajority(_ *process, machines []*machine, backups []*disk) {
+	replicas := s.monitor.siteStates[east].Shards[0].Nodes
+	for index, m := range machines {
+		switch slices.Index(replicas, uint32(m.settings.ID)) {
+		case -1:
+			m.start()
+		case 1, 2:
+			startFromBackups(machines[index:index+1], diskRolledBack, backups[index:])
+		}
+	}
+}
+
+func (s *simulation) reinitializeSite(_ *process, machines []*machine, _ []*disk) {
+	for _, m := range machines {
+		m.disk = newDisk(m)
+		m.disk.appendDurably(node.Bootstrap(m.settings.ID, m.initialState))
+		m.start()
+	}
+}
+
+// recoverFromMinority runs `node recover` for one node that has been down since its backup.
+func (s *simulation) recoverFromMinority(p *process, machines []*machine, backups []*disk) {
+	lost, survivors := machines[:2], machines[2:]
+	startFromBackups(lost, diskWiped, backups)
+	startFromBackups(survivors, diskRolledBack, backups[len(lost):])
+	request := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost[0].settings.ID), uint32(lost[1].settings.ID)}}
+	for range 4 {
+		p.sleep(time.Second)
+		for _, m := range survivors {
+			i := m.instance
+			i.loops[actor.Agent].Post(func() {
+				if _, err := i.node.Agent.ReformGroups(request); err != nil {
+					s.fail("procedure", "node %d refuses to recover: %v", m.settings.ID, err)
+				}
+			})
+		}
+	}
+}
+
+// loseHistory is a first phase in which the primary loses commits that the standby has. An operator
+// then keeps the history of either site, amid other faults, and possibly before the sites have met.
+func (s *simulation) loseHistory(p *process, kind historyLossKind) {
+	p.sleep(2 * time.Second)
+	machines := s.listMachines(east)
+	var backups []*disk
+	for _, m := range machines {
+		backups = append(backups, m.disk.clone())
+	}
+	s.runWithCheckpoints(p)
+	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
+	loss := s.stopPrimary(p)
+	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
+	kind.inject(s, p, machines, backups)
+	if s.drawChance(0.6) {
+		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+		s.runWithCheckpoints(p)
+	}
+	if loss.survivor == west && s.drawChance(0.4) {
+		s.promoteSurvivor(p)
+		healLink()
+	} else {
+		healLink()
+		s.requireFence(p)
+	}
+	for _, m := range machines {
+		m.start()
+	}
+	s.scenario.faultTime += s.now
+	faults := s.startProcess(func(p *process) { s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds)) })
+	defer faults.stop()
+	s.promoteSurvivor(p)
+	s.repeatProcedure(p, getOtherSite(loss.survivor), &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool {
+		return state.Mode.Role.IsStandby() && len(state.Timelines) > 1
+	})
+	p.sleep(s.drawDuration(0, 2*time.Second))
+}
+
+// runWithCheckpoints lets the clients commit, sometimes for long enough that only rows remain of their transactions.
+func (s *simulation) runWithCheckpoints(p *process) {
+	p.sleep(s.drawDuration(500*time.Millisecond, 2*time.Second))
+	for range drawElement(s, 0, 3) {
+		s.skipped += 6 * time.Minute
+		p.sleep(time.Second)
+	}
+}
+
+// stopPrimary crashes the primary, and records what the standby has then.
+func (s *simulation) stopPrimary(p *process) *historyLoss {
+	for _, m := range s.listMachines(east) {
+		m.crash(true)
+	}
+	p.sleep(4 * clientTimeout)
+	loss := &historyLoss{earlier: map[*transaction]bool{}, cut: s.monitor.timelineOrder[0].cut, survivor: drawElement(s, east, west)}
+	for _, t := range s.history.transactionOrder {
+		loss.earlier[t], t.isFinal = true, true
+	}
+	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
+	s.monitor.timelineOrder[0].epochs = nil
+	clear(s.monitor.seenVersions)
+	return loss
+}
+
+// precedesHistoryLoss reports whether request could commit a second time, because the primary has lost its outcome.
+func (s *simulation) precedesHistoryLoss(request *pb.CommitRequest) bool {
+	return s.faults.historyLoss != nil && s.faults.historyLoss.earlier[s.history.transactions[request]]
+}
+
+func (s *simulation) requireFence(p *process) {
+	loss := s.faults.historyLoss
+	for deadline := s.now + maxDetectionTime; !loss.isFenced; p.sleep(pollInterval) {
+		if s.now > deadline {
+			s.fail("lost history", "the primary is not fenced %v after the link has returned: {%v}", maxDetectionTime, s.monitor.siteStates[east])
+		}
+	}
+	if s.monitor.siteStates[east].SiteProcedure.GetKind() == pb.ProcedureKind_PROMOTE {
+		s.counts["timeline by recovery"]++
+		loss.survivor = east
+	}
+}
+
+func (s *simulation) promoteSurvivor(p *process) {
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
+	s.repeatProcedure(p, s.faults.historyLoss.survivor, request, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+}
+
+// observeDivergence is called for a fence or a rollback because of different histories.
+func (s *simulation) observeDivergence(m *machine, evidence wire.Message) {
+	if s.faults.historyLoss == nil {
+		s.fail("false divergence", "no history has been lost, but node %d has sent {%v}", m.settings.ID, evidence)
+	}
+	s.faults.historyLoss.isFenced = true
+}
+
+// checkHistoryLoss requires that each commit that either site had after the loss is live or exported, and never both.
+func (s *simulation) checkHistoryLoss(final finalState) {
+	loss, isLive := s.faults.historyLoss, map[string]bool{}
+	for _, row := range final.rows {
+		isLive[string(row.Key)] = true
+	}
+	isExported := s.indexExportedKeys(final, isLive)
+	for _, t := range s.history.transactionOrder {
+		markerCount, liveCount := 0, 0
+		for _, mutation := range t.request.Mutations {
+			if !isMarker(mutation.Key) {
+				continue
+			}
+			markerCount++
+			if isLive[string(mutation.Key)] {
+				liveCount++
+			} else if t.commitTimestamp != 0 && (!loss.earlier[t] || t.commitTimestamp <= loss.cut) && !isExported[string(mutation.Key)] {
+				s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, mutation.Key)
+			}
+		}
+		// The primary's shards may have lost different amounts. The standby's history is whole.
+		if liveCount != 0 && liveCount != markerCount && (loss.survivor == west || !loss.earlier[t]) {
+			s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, markerCount, t.id)
+		}
+	}
+}
+
+// indexExportedKeys returns the keys in the reconciliation log. No exported transaction may have a live marker.
+func (s *simulation) indexExportedKeys(final finalState, isLive map[string]bool) map[string]bool {
+	entries, err := reconcile.DecodeEntries(final.reconciliationRows)
+	if err != nil {
+		s.fail("P8 export", "the reconciliation log does not decode: %v", err)
+	}
+	isExported := map[string]bool{}
+	for _, entry := range entries {
+		id, _ := kv.DecodeTxnID(entry.TransactionId)
+		isRow := s.history.requestCounts[id] == 0
+		if s.counts["exported entry"]++; isRow {
+			s.counts["exported row"]++
+		}
+		for _, mutation := range entry.Mutations {
+			if isExported[string(mutation.Key)] = true; isMarker(mutation.Key) && isLive[string(mutation.Key)] && !isRow {
+				s.fail("P8 export", "the marker %q is live, and in the entry {%v}", mutation.Key, entry)
+			}
+		}
+	}
+	return isExported
+}
