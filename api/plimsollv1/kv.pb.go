@@ -392,8 +392,11 @@ type LeaderBinding struct {
 	// The snapshot includes commits in progress, which may fail. Only a successful
 	// Commit, with the keys in read_keys, proves that its values were committed.
 	HasPendingWrites bool `protobuf:"varint,3,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not zero, a direct read was answered before its epoch had arrived, and the timestamp is only a
+	// lower bound. Commit accepts it. The response to any other request at this read point has the final one.
+	PendingFetch  uint64 `protobuf:"varint,4,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderBinding) Reset() {
@@ -445,6 +448,13 @@ func (x *LeaderBinding) GetHasPendingWrites() bool {
 		return x.HasPendingWrites
 	}
 	return false
+}
+
+func (x *LeaderBinding) GetPendingFetch() uint64 {
+	if x != nil {
+		return x.PendingFetch
+	}
+	return 0
 }
 
 type BeginRequest struct {
@@ -571,6 +581,9 @@ type GetRequest struct {
 	// to take longer than this, or after waiting for 1.5 times as long. The owner then
 	// holds no lock on keys. Zero, or a value above 2,000, means 2,000.
 	MaxLockWaitMs uint32 `protobuf:"varint,9,opt,name=max_lock_wait_ms,json=maxLockWaitMs,proto3" json:"max_lock_wait_ms,omitempty"`
+	// With bind_to_leader, on a Batch stream to the shard's leader: permits an answer without a round trip
+	// inside the site. If it has voters, the values may be stale until the caller has confirmed its term.
+	Direct        bool `protobuf:"varint,10,opt,name=direct,proto3" json:"direct,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -668,6 +681,13 @@ func (x *GetRequest) GetMaxLockWaitMs() uint32 {
 	return 0
 }
 
+func (x *GetRequest) GetDirect() bool {
+	if x != nil {
+		return x.Direct
+	}
+	return false
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -736,7 +756,12 @@ type GetResponse struct {
 	Values    []*Value   `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
 	ReadPoint *ReadPoint `protobuf:"bytes,2,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
 	// With lock_owner: for GetRequest.lock_priority.
-	LockPriority  uint64 `protobuf:"varint,3,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	LockPriority uint64 `protobuf:"varint,3,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	// The answer to a direct read is valid once a majority of voters has had no higher term at some time
+	// after the read began. That holds for leader. BatchRequest.term_probe asks the others. Both are replica IDs.
+	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Leader        uint64   `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term          uint64   `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -788,6 +813,27 @@ func (x *GetResponse) GetReadPoint() *ReadPoint {
 func (x *GetResponse) GetLockPriority() uint64 {
 	if x != nil {
 		return x.LockPriority
+	}
+	return 0
+}
+
+func (x *GetResponse) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *GetResponse) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *GetResponse) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1211,7 +1257,10 @@ type CommitRequest struct {
 	// Zero means this attempt's start timestamp.
 	Priority uint64 `protobuf:"varint,7,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The token of this transaction's advisory locks, if any.
-	LockOwner     uint64 `protobuf:"fixed64,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	LockOwner uint64 `protobuf:"fixed64,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
+	// Permits a response with highest_vote as soon as these shards of the transaction have voted yes. A caller
+	// saves a round trip by sending the request to the leaders of all its shards, each with those that it leads.
+	VoteShards    []uint32 `protobuf:"varint,9,rep,packed,name=vote_shards,json=voteShards,proto3" json:"vote_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1302,11 +1351,21 @@ func (x *CommitRequest) GetLockOwner() uint64 {
 	return 0
 }
 
+func (x *CommitRequest) GetVoteShards() []uint32 {
+	if x != nil {
+		return x.VoteShards
+	}
+	return nil
+}
+
 type CommitResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In place of commit_timestamp: the highest vote of vote_shards. Once such responses cover every shard
+	// that the request reads, checks or writes, it has committed at the highest of them.
+	HighestVote   uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitResponse) Reset() {
@@ -1342,6 +1401,13 @@ func (*CommitResponse) Descriptor() ([]byte, []int) {
 func (x *CommitResponse) GetCommitTimestamp() uint64 {
 	if x != nil {
 		return x.CommitTimestamp
+	}
+	return 0
+}
+
+func (x *CommitResponse) GetHighestVote() uint64 {
+	if x != nil {
+		return x.HighestVote
 	}
 	return 0
 }
@@ -1677,7 +1743,9 @@ type GetTopologyResponse struct {
 	// One node ID per shard; zero if no leader is known.
 	ShardLeaders []uint32 `protobuf:"varint,7,rep,packed,name=shard_leaders,json=shardLeaders,proto3" json:"shard_leaders,omitempty"`
 	// A recent epoch, for transaction IDs. Zero until the site is available.
-	Epoch         uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Epoch uint64 `protobuf:"varint,8,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The shards for whose direct reads this node should get a term probe.
+	ReplicaShards []uint32 `protobuf:"varint,30,rep,packed,name=replica_shards,json=replicaShards,proto3" json:"replica_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1768,6 +1836,13 @@ func (x *GetTopologyResponse) GetEpoch() uint64 {
 	return 0
 }
 
+func (x *GetTopologyResponse) GetReplicaShards() []uint32 {
+	if x != nil {
+		return x.ReplicaShards
+	}
+	return nil
+}
+
 type Error struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Code    Error_Code             `protobuf:"varint,1,opt,name=code,proto3,enum=plimsoll.v1.Error_Code" json:"code,omitempty"`
@@ -1777,7 +1852,9 @@ type Error struct {
 	// With OUTCOME_UNKNOWN: no later Resolve can determine the outcome.
 	Permanent bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
-	LockPriority  uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	LockPriority uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
+	// For Commit: a shard has refused the transaction, so it commits through no other call either.
+	Aborted       bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1845,6 +1922,13 @@ func (x *Error) GetLockPriority() uint64 {
 		return x.LockPriority
 	}
 	return 0
+}
+
+func (x *Error) GetAborted() bool {
+	if x != nil {
+		return x.Aborted
+	}
+	return false
 }
 
 // Request sets exactly one of the operation fields.
@@ -2059,8 +2143,10 @@ func (x *Response) GetError() *Error {
 }
 
 type BatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// If it is above the stream's earlier ones, a BatchResponse will echo it.
+	TermProbe     uint64 `protobuf:"varint,10,opt,name=term_probe,json=termProbe,proto3" json:"term_probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2102,6 +2188,13 @@ func (x *BatchRequest) GetRequests() []*Request {
 	return nil
 }
 
+func (x *BatchRequest) GetTermProbe() uint64 {
+	if x != nil {
+		return x.TermProbe
+	}
+	return 0
+}
+
 type BatchResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2109,8 +2202,14 @@ type BatchResponse struct {
 	Epoch uint64 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// Changes whenever this node's GetTopology result changes, the epoch aside.
 	TopologyVersion uint64 `protobuf:"varint,3,opt,name=topology_version,json=topologyVersion,proto3" json:"topology_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The stream's latest replica_terms were current after this probe had arrived.
+	TermProbe uint64 `protobuf:"varint,10,opt,name=term_probe,json=termProbe,proto3" json:"term_probe,omitempty"`
+	// Set with term_probe if they have changed.
+	ReplicaTerms *ReplicaTerms `protobuf:"bytes,11,opt,name=replica_terms,json=replicaTerms,proto3" json:"replica_terms,omitempty"`
+	// Term probes and vote_shards are cheap, because this stream is busy anyway or the node has few.
+	AcceptsFanOut bool `protobuf:"varint,12,opt,name=accepts_fan_out,json=acceptsFanOut,proto3" json:"accepts_fan_out,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2164,6 +2263,81 @@ func (x *BatchResponse) GetTopologyVersion() uint64 {
 	return 0
 }
 
+func (x *BatchResponse) GetTermProbe() uint64 {
+	if x != nil {
+		return x.TermProbe
+	}
+	return 0
+}
+
+func (x *BatchResponse) GetReplicaTerms() *ReplicaTerms {
+	if x != nil {
+		return x.ReplicaTerms
+	}
+	return nil
+}
+
+func (x *BatchResponse) GetAcceptsFanOut() bool {
+	if x != nil {
+		return x.AcceptsFanOut
+	}
+	return false
+}
+
+// ReplicaTerms describes a node's Raft replicas. Both lists are indexed by shard.
+type ReplicaTerms struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero, or beyond the end, unless the node has a replica that can vouch for its term.
+	ReplicaIds    []uint64 `protobuf:"varint,1,rep,packed,name=replica_ids,json=replicaIds,proto3" json:"replica_ids,omitempty"`
+	Terms         []uint64 `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaTerms) Reset() {
+	*x = ReplicaTerms{}
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaTerms) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaTerms) ProtoMessage() {}
+
+func (x *ReplicaTerms) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaTerms.ProtoReflect.Descriptor instead.
+func (*ReplicaTerms) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ReplicaTerms) GetReplicaIds() []uint64 {
+	if x != nil {
+		return x.ReplicaIds
+	}
+	return nil
+}
+
+func (x *ReplicaTerms) GetTerms() []uint64 {
+	if x != nil {
+		return x.Terms
+	}
+	return nil
+}
+
 var File_api_plimsollv1_kv_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_kv_proto_rawDesc = "" +
@@ -2177,18 +2351,19 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06pinned\x18\x05 \x01(\bR\x06pinned\x12\x15\n" +
 	"\x06age_ms\x18\x06 \x01(\x04R\x05ageMs\x12\x15\n" +
 	"\x06pin_id\x18\a \x01(\x06R\x05pinId\x124\n" +
-	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\"v\n" +
+	"\abinding\x18\b \x01(\v2\x1a.plimsoll.v1.LeaderBindingR\abinding\"\x9b\x01\n" +
 	"\rLeaderBinding\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12!\n" +
 	"\fleader_token\x18\x02 \x01(\x06R\vleaderToken\x12,\n" +
-	"\x12has_pending_writes\x18\x03 \x01(\bR\x10hasPendingWrites\"E\n" +
+	"\x12has_pending_writes\x18\x03 \x01(\bR\x10hasPendingWrites\x12#\n" +
+	"\rpending_fetch\x18\x04 \x01(\x04R\fpendingFetch\"E\n" +
 	"\fBeginRequest\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"m\n" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xe0\x02\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xf8\x02\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2201,16 +2376,21 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rlock_priority\x18\x06 \x01(\x04R\flockPriority\x12$\n" +
 	"\x0ebind_to_leader\x18\a \x01(\bR\fbindToLeader\x12.\n" +
 	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\x12'\n" +
-	"\x10max_lock_wait_ms\x18\t \x01(\rR\rmaxLockWaitMs\"M\n" +
+	"\x10max_lock_wait_ms\x18\t \x01(\rR\rmaxLockWaitMs\x12\x16\n" +
+	"\x06direct\x18\n" +
+	" \x01(\bR\x06direct\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x95\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd9\x01\n" +
 	"\vGetResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x125\n" +
 	"\n" +
 	"read_point\x18\x02 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12#\n" +
-	"\rlock_priority\x18\x03 \x01(\x04R\flockPriority\"W\n" +
+	"\rlock_priority\x18\x03 \x01(\x04R\flockPriority\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x16\n" +
+	"\x06leader\x18\x05 \x01(\x04R\x06leader\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"W\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
@@ -2258,7 +2438,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aPRESENT\x10\x02\x12\x10\n" +
 	"\fVALUE_EQUALS\x10\x03\x12\x12\n" +
-	"\x0eVERSION_EQUALS\x10\x04\"\xea\x02\n" +
+	"\x0eVERSION_EQUALS\x10\x04\"\x8b\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x125\n" +
 	"\n" +
@@ -2272,9 +2452,12 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\tmutations\x18\x06 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\x12\x1a\n" +
 	"\bpriority\x18\a \x01(\x04R\bpriority\x12\x1d\n" +
 	"\n" +
-	"lock_owner\x18\b \x01(\x06R\tlockOwner\";\n" +
+	"lock_owner\x18\b \x01(\x06R\tlockOwner\x12\x1f\n" +
+	"\vvote_shards\x18\t \x03(\rR\n" +
+	"voteShards\"^\n" +
 	"\x0eCommitResponse\x12)\n" +
-	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\"F\n" +
+	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12!\n" +
+	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\"F\n" +
 	"\x0eResolveRequest\x124\n" +
 	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
@@ -2294,7 +2477,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\vNodeAddress\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12%\n" +
-	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\x9b\x02\n" +
+	"\x0eclient_address\x18\x03 \x01(\tR\rclientAddress\"\xc2\x02\n" +
 	"\x13GetTopologyResponse\x12#\n" +
 	"\rdeployment_id\x18\x01 \x01(\tR\fdeploymentId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x12\n" +
@@ -2303,13 +2486,15 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\ttimelines\x18\x05 \x03(\x06R\ttimelines\x12.\n" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
-	"\x05epoch\x18\b \x01(\x04R\x05epoch\"\x97\x03\n" +
+	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xb1\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
-	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\"\xf1\x01\n" +
+	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
+	"\aaborted\x18\x1e \x01(\bR\aaborted\"\xf1\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +
@@ -2343,13 +2528,25 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x1c.plimsoll.v1.ResolveResponseR\aresolve\x12C\n" +
 	"\fpin_snapshot\x18\a \x01(\v2 .plimsoll.v1.PinSnapshotResponseR\vpinSnapshot\x12C\n" +
 	"\fget_topology\x18\b \x01(\v2 .plimsoll.v1.GetTopologyResponseR\vgetTopology\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"@\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"_\n" +
 	"\fBatchRequest\x120\n" +
-	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\"\x85\x01\n" +
+	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
+	"\n" +
+	"term_probe\x18\n" +
+	" \x01(\x04R\ttermProbe\"\x8c\x02\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion*K\n" +
+	"\x10topology_version\x18\x03 \x01(\x04R\x0ftopologyVersion\x12\x1d\n" +
+	"\n" +
+	"term_probe\x18\n" +
+	" \x01(\x04R\ttermProbe\x12>\n" +
+	"\rreplica_terms\x18\v \x01(\v2\x19.plimsoll.v1.ReplicaTermsR\freplicaTerms\x12&\n" +
+	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\"E\n" +
+	"\fReplicaTerms\x12\x1f\n" +
+	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
+	"replicaIds\x12\x14\n" +
+	"\x05terms\x18\x02 \x03(\x04R\x05terms*K\n" +
 	"\bSiteRole\x12\x19\n" +
 	"\x15SITE_ROLE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPRIMARY\x10\x01\x12\v\n" +
@@ -2379,7 +2576,7 @@ func file_api_plimsollv1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(SiteRole)(0),               // 0: plimsoll.v1.SiteRole
 	(Mutation_Kind)(0),          // 1: plimsoll.v1.Mutation.Kind
@@ -2412,6 +2609,7 @@ var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(*Response)(nil),            // 28: plimsoll.v1.Response
 	(*BatchRequest)(nil),        // 29: plimsoll.v1.BatchRequest
 	(*BatchResponse)(nil),       // 30: plimsoll.v1.BatchResponse
+	(*ReplicaTerms)(nil),        // 31: plimsoll.v1.ReplicaTerms
 }
 var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.v1.ReadPoint.binding:type_name -> plimsoll.v1.LeaderBinding
@@ -2453,27 +2651,28 @@ var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	26, // 36: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
 	27, // 37: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
 	28, // 38: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	6,  // 39: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 40: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	12, // 41: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	17, // 42: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	19, // 43: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	21, // 44: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	23, // 45: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	29, // 46: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 47: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	10, // 48: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	14, // 49: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	18, // 50: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	20, // 51: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	22, // 52: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	25, // 53: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	30, // 54: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	47, // [47:55] is the sub-list for method output_type
-	39, // [39:47] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	31, // 39: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	6,  // 40: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 41: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	12, // 42: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	17, // 43: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	19, // 44: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	21, // 45: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	23, // 46: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	29, // 47: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 48: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	10, // 49: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	14, // 50: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	18, // 51: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	20, // 52: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	22, // 53: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	25, // 54: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	30, // 55: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	48, // [48:56] is the sub-list for method output_type
+	40, // [40:48] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }
@@ -2489,7 +2688,7 @@ func file_api_plimsollv1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_kv_proto_rawDesc), len(file_api_plimsollv1_kv_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -37,26 +37,32 @@ type bindingCheck struct {
 // startBindingCheck runs beside the reads of call, whose response then needs no
 // binding. That of a snapshot with pending writes stays until a commit has checked it.
 func (g *Gateway) startBindingCheck(call *Call) {
-	binding := getBinding(call.readPoint)
-	if binding == nil || binding.HasPendingWrites {
-		return
+	if binding := getBinding(call.readPoint); binding != nil && !binding.HasPendingWrites {
+		g.queryBoundLeader(call)
 	}
+}
+
+// queryBoundLeader sends call's bindingCheck. With a pending fetch, that asks for the final timestamp instead.
+func (g *Gateway) queryBoundLeader(call *Call) {
+	binding := call.readPoint.Binding
 	call.bindingCheck = &bindingCheck{}
 	request := &call.bindingCheck.request
 	request.shard, request.call = kv.ShardID(binding.Shard), call
 	g.router.startExchange(&request.exchange, &wire.Read{
 		Shard: binding.Shard, RequestId: g.assignRequestID(request), LeaderToken: binding.LeaderToken,
-		Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(),
+		Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(), PendingFetch: binding.PendingFetch,
 	})
 }
 
-func (g *Gateway) finishBindingCheck(check *bindingCheck, failure wire.Failure) {
+func (g *Gateway) finishBindingCheck(check *bindingCheck, result *wire.ReadResult) {
 	g.stopRequest(&check.request)
-	switch call := check.request.call; {
+	switch call, failure := check.request.call, result.Failure; {
 	case failure == wire.Failure_FAILURE_CONFLICT:
 		g.finishCall(call, newError(pb.Error_CONFLICT, "the leader of shard %d has changed since the first read", check.request.shard))
 	case failure != wire.Failure_FAILURE_NONE:
 		g.finishCall(call, convertFailure(failure, nil))
+	case call.readPoint.Binding.PendingFetch != 0:
+		g.completeReadPoint(call, kv.Timestamp(result.Timestamp))
 	case check.hasResponse:
 		g.finishRead(call, false)
 	}

@@ -67,8 +67,9 @@ type Call struct {
 	bindingCheck *bindingCheck
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
 	mayHaveCommitted bool
-	isFinished       bool
-	ignoresLag       bool
+	// isAnswered precedes isFinished for a commit that has reported votes.
+	isAnswered, isFinished bool
+	ignoresLag             bool
 
 	timeoutLink link[Call]
 	// waitLink is in the list of calls that wait for the same event.
@@ -185,7 +186,10 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 }
 
 func (g *Gateway) sendResponse(call *Call, err *pb.Error) {
-	if err != nil {
+	if call.isAnswered {
+		return
+	}
+	if call.isAnswered = true; err != nil {
 		// A read may have its result already, while its binding check has failed.
 		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
 		g.stats.ErrorCounts[err.Code].Add(1)

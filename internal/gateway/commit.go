@@ -29,7 +29,8 @@ type commitOperation struct {
 	// isBlind means that the commit has neither a condition nor a bound.
 	isBlind bool
 	// prepares is parallel to transaction.participants.
-	prepares []wire.Prepare
+	prepares   []wire.Prepare
+	voteShards []uint32
 	// result.CommitTimestamp is set once the transaction has committed.
 	result pb.CommitResponse
 }
@@ -99,7 +100,8 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 		prepare := &commit.prepares[index]
 		prepare.StartTimestamp = uint64(call.timestamp)
 		prepare.Priority = cmp.Or(prepare.Priority, prepare.StartTimestamp)
-		if binding := getBinding(call.readPoint); binding.GetShard() == prepare.Shard {
+		binding := getBinding(call.readPoint)
+		if prepare.PendingFetch = binding.GetPendingFetch(); binding.GetShard() == prepare.Shard {
 			prepare.LeaderToken = binding.GetLeaderToken()
 		}
 	}
@@ -107,7 +109,9 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 	if commit.isEarly {
 		lateFetch = g.epochs.requestFetch()
 	}
-	t.addWaiter(call)
+	if t.addWaiter(call); len(commit.voteShards) > 0 {
+		t.voteCall = call
+	}
 	g.coordinator.startCommit(t, commit.prepares, lateFetch)
 }
 
@@ -127,7 +131,7 @@ func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
 	}
 	if len(commit.prepares) == 1 {
 		g.stats.OneShardCommitCount.Add(1)
-	} else {
+	} else if commit.isCounted() {
 		g.stats.CrossShardCommitCount.Add(1)
 	}
 	g.recordLatency(call, &g.stats.CommitLatency, true)

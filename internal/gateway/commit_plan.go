@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -41,7 +42,14 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 		shards = shards.addShard(writes[index].shard)
 	}
 
-	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards))}
+	if err := checkVoteShards(request, shards); err != nil {
+		return err
+	}
+	if binding := request.ReadPoint.GetBinding(); binding.GetPendingFetch() != 0 && hasReads(request) && !slices.Contains(shards, kv.ShardID(binding.Shard)) {
+		return newError(pb.Error_INVALID_ARGUMENT, "read_keys lacks the keys of shard %d, whose direct read returned read_point", binding.Shard)
+	}
+
+	commit := &commitOperation{prepares: make([]wire.Prepare, len(shards)), voteShards: request.VoteShards}
 	commit.transaction.setParticipants(shards)
 	commit.transaction.id, commit.hasID = kv.DecodeTxnID(request.TransactionId)
 	commit.transaction.fingerprint = computeFingerprint(request)

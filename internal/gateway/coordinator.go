@@ -129,8 +129,8 @@ func (c *coordinator) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
 	return false
 }
 
-// receiveVote returns the route whose window may have gained room, or nil.
-func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *route {
+// receiveVote returns the transaction that vote belongs to, or nil.
+func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction {
 	t := c.transactions[transactionKey{vote.TxnID(), kv.Fingerprint(vote.Fingerprint)}]
 	if t == nil || t.timeline != vote.Timeline {
 		return nil
@@ -146,7 +146,9 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *route {
 	case wire.TxnState_TXN_STATE_ABORTED:
 		p.state = vote.State
 		failure := cmp.Or(vote.Failure, t.defaultFailure)
-		c.decide(t, outcome{err: convertFailure(failure, vote.Key), isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
+		err := convertFailure(failure, vote.Key)
+		err.Aborted = true
+		c.decide(t, outcome{err: err, isIDInUse: failure == wire.Failure_FAILURE_ID_IN_USE})
 	case wire.TxnState_TXN_STATE_PREPARED, wire.TxnState_TXN_STATE_FORGOTTEN:
 		p.state, p.vote = vote.State, kv.Timestamp(vote.Timestamp)
 		c.stopParticipant(t, p)
@@ -154,7 +156,7 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *route {
 	default:
 		c.handleMissingVote(from, t, p, vote.Failure)
 	}
-	return &c.router.routes[p.shard]
+	return t
 }
 
 // countVotes acts once every participant is prepared or has forgotten the ID.

@@ -79,8 +79,8 @@ type epochFetcher struct {
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
 	isPaused bool
 
-	// fresh is the result of the fetch numbered served, and newest the highest epoch seen in the site's timeline.
-	fresh, newest kv.Epoch
+	// newest is the highest epoch seen in the site's timeline.
+	newest kv.Epoch
 	// history has about one sample per second, with the time of its receipt.
 	history []epochSample
 	// expired is an epoch that was issued at least transactionIDLifetime ago.
@@ -104,7 +104,7 @@ func (f *epochFetcher) requestFetch() fetchNumber {
 	return f.requested
 }
 
-// isServed reports whether fresh comes from the fetch with number, or from a later one.
+// isServed reports whether the fetch with number, or a later one, has returned an epoch of the timeline.
 func (f *epochFetcher) isServed(number fetchNumber) bool { return number <= f.served }
 
 // getSequence returns the value that identifies a fetch among those of all gateways.
@@ -273,9 +273,9 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	if f.isPaused {
 		return epochSample{}, false
 	}
-	f.served, f.fresh = number, kv.Epoch(leader.Epoch)
-	f.recordEpoch(f.fresh, f.env.Now())
-	return epochSample{f.fresh, answered.startTime}, true
+	f.served = number
+	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())
+	return epochSample{kv.Epoch(leader.Epoch), answered.startTime}, true
 }
 
 // answerWorkers passes on leader's answer to fetch or to a later one, which was sent at wallTime.

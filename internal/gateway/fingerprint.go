@@ -33,6 +33,9 @@ func computeFingerprint(request *pb.CommitRequest) kv.Fingerprint {
 			encodeBool(mutation.Minimum != nil), uint64(mutation.GetMinimum()), encodeBool(mutation.Maximum != nil), uint64(mutation.GetMaximum()))
 		hasher.writeBytes(mutation.Key, mutation.Value)
 	}
+	if fetch := request.ReadPoint.GetBinding().GetPendingFetch(); fetch != 0 {
+		hasher.writeIntegers(fetch)
+	}
 	return kv.Fingerprint(hasher.Sum64())
 }
 

@@ -84,6 +84,8 @@ type Gateway struct {
 
 	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
 	upgradeFetch fetchNumber
+	// directReadFetch is the newest for which direct reads wait, or zero.
+	directReadFetch fetchNumber
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
 	boundReadShards shardSet
 
@@ -136,9 +138,10 @@ func (g *Gateway) GetStats() *Stats { return &g.stats }
 func (g *Gateway) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Vote:
-		if route := g.coordinator.receiveVote(from, message); route != nil {
+		if t := g.coordinator.receiveVote(from, message); t != nil {
 			g.deliverOutcomes()
-			g.resumeRouteWaiters(route)
+			g.maybeReportVotes(t)
+			g.resumeRouteWaiters(&g.router.routes[message.Shard])
 		}
 	case *wire.ReadResult:
 		g.handleReadResult(from, message)

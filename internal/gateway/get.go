@@ -22,6 +22,8 @@ type getOperation struct {
 	// isBound lets the leader of the only part raise the timestamp, and return binding (T5).
 	isBound, readsPendingWrites bool
 	binding                     *pb.LeaderBinding
+	// isDirect leaves the confirmation of the leader's term to the client (T6).
+	isDirect bool
 	// fetchSequence numbers the fetch that announced the bound read.
 	fetchSequence uint64
 	// values holds the answered prefix of the requested keys, and byteCount its size.
@@ -29,6 +31,7 @@ type getOperation struct {
 	byteCount int
 	// receivedBytes is the size of all values that shards have returned.
 	receivedBytes int
+	response      pb.GetResponse
 }
 
 // getPart is one shard's share of a Get.
@@ -76,7 +79,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 		point := request.ReadPoint
 		get.parts[0].keys = request.Keys
 		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock
-		get.readsPendingWrites = request.ReadPendingWrites
+		get.readsPendingWrites, get.isDirect = request.ReadPendingWrites, get.isBound && request.Direct
 	} else {
 		for keyIndex, key := range request.Keys {
 			index := shards.findIndex(kv.ShardOfKey(key, p.shardCount))
@@ -102,8 +105,10 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		get.releaseLocks(g, call)
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
+	case get.isDirect && g.canReadDirectly(call.requests[0].shard):
+		get.startDirectRead(g, call)
 	case get.isBound:
-		g.boundReadShards = g.boundReadShards.addShard(call.requests[0].shard)
+		get.isDirect, g.boundReadShards = false, g.boundReadShards.addShard(call.requests[0].shard)
 		g.awaitFreshEpoch(call)
 	case get.lock.keyCount > 0:
 		get.requestLocks(g, call, lockPhaseRequesting)
@@ -122,9 +127,13 @@ func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
 }
 
 func (get *getOperation) newBoundRead(g *Gateway, call *Call) *wire.Read {
-	return &wire.Read{
+	read := &wire.Read{
 		Keys: get.parts[0].keys, ByteLimit: get.reserveFirstRound(g, call), FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites,
 	}
+	if get.isDirect {
+		read.PendingFetch = uint64(call.fetch)
+	}
+	return read
 }
 
 // reserveFirstRound returns the byte limit of each part. A bound read that requests its locks again repeats it.
@@ -152,6 +161,9 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
 	call, part := request.call, &get.parts[request.index]
 	switch {
+	case result.Failure != wire.Failure_FAILURE_NONE:
+		get.handleDirectFailure(g, call, result.Failure)
+		return
 	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
 		get.handleGrant(g, call)
 		return
@@ -160,7 +172,10 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
-		get.binding = &pb.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken, HasPendingWrites: result.HasPendingWrites}
+		get.binding = &pb.LeaderBinding{
+			Shard: result.Shard, LeaderToken: result.LeaderToken, HasPendingWrites: result.HasPendingWrites, PendingFetch: result.PendingFetch,
+		}
+		get.response.Voters, get.response.Leader, get.response.Term = result.Voters, result.Leader, result.Term
 	}
 	if len(result.Values) == 0 && result.NextBytes == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
@@ -194,7 +209,8 @@ func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	if get.binding != nil {
 		point.Binding = get.binding
 	}
-	call.response.Get = &pb.GetResponse{Values: get.values, ReadPoint: point, LockPriority: get.lock.priority}
+	get.response.Values, get.response.ReadPoint, get.response.LockPriority = get.values, point, get.lock.priority
+	call.response.Get = &get.response
 	g.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)
 }
 

@@ -79,16 +79,19 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	if request.call.readPoint.GetPinned() && g.redirectToPinHolder(request, from, result) {
 		return
 	}
+	get, isGet := request.call.operation.(*getOperation)
 	if result.Failure == wire.Failure_FAILURE_NOT_LEADER {
 		g.router.invalidateRoute(request.shard, from)
-		return
+		if !isGet || !get.isDirect {
+			return
+		}
 	}
 	if check := request.call.bindingCheck; check != nil && request == &check.request {
-		g.finishBindingCheck(check, result.Failure)
+		g.finishBindingCheck(check, result)
 		return
 	}
 	g.cancelRequest(request)
-	if get, isGet := request.call.operation.(*getOperation); isGet && len(result.FailedKey) > 0 {
+	if isGet && len(result.FailedKey) > 0 {
 		get.handleLockRefusal(g, request, result.Failure, result.FailedKey)
 		return
 	}

@@ -17,7 +17,7 @@ func (g *Gateway) acquireTimestamp(call *Call) {
 		g.acquireStandbyTimestamp(call)
 	case requested != 0 && g.epochs.newest != 0 && requested.Epoch() <= g.epochs.newest:
 		call.timestamp = requested
-		call.operation.resume(g, call)
+		g.resumeAtReadPoint(call)
 	default:
 		g.awaitFreshEpoch(call)
 	}
@@ -37,6 +37,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	g.isCutOff = false
 	g.publishedEpoch.Store(uint64(g.epochs.newest))
 	g.admission.lag.addSample(sample)
+	g.announceFetchResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	for g.epochWaiters.Len() > 0 && g.epochs.isServed(g.epochWaiters.peekFront().fetch) {
 		g.useFreshEpoch(g.epochWaiters.popFront(), sample.epoch)
@@ -49,6 +50,15 @@ func (g *Gateway) useFreshEpoch(call *Call, epoch kv.Epoch) {
 	if call.timestamp.Epoch() > g.epochs.newest {
 		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT,
 			"read_point.timestamp %d is above the newest timestamp %d of this timeline", call.timestamp, epoch.Timestamp()))
+		return
+	}
+	g.resumeAtReadPoint(call)
+}
+
+// resumeAtReadPoint follows the check of call.timestamp (T4). A commit can do without the final timestamp of a direct read.
+func (g *Gateway) resumeAtReadPoint(call *Call) {
+	if _, isCommit := call.operation.(*commitOperation); !isCommit && getBinding(call.readPoint).GetPendingFetch() != 0 {
+		g.queryBoundLeader(call)
 		return
 	}
 	call.operation.resume(g, call)

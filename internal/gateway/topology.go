@@ -1,8 +1,11 @@
 package gateway
 
 import (
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 // GetEpoch returns the newest epoch that this node has seen in its timeline, or
@@ -18,14 +21,15 @@ func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
 	epoch := g.GetEpoch()
 	topology := g.topology.Load()
 	return &pb.GetTopologyResponse{
-		DeploymentId: g.config.DeploymentID,
-		NodeId:       uint32(g.config.NodeID),
-		Site:         topology.Site,
-		Role:         topology.Role,
-		Timelines:    topology.Timelines,
-		Nodes:        topology.Nodes,
-		ShardLeaders: topology.ShardLeaders,
-		Epoch:        uint64(epoch),
+		DeploymentId:  g.config.DeploymentID,
+		NodeId:        uint32(g.config.NodeID),
+		Site:          topology.Site,
+		Role:          topology.Role,
+		Timelines:     topology.Timelines,
+		Nodes:         topology.Nodes,
+		ShardLeaders:  topology.ShardLeaders,
+		Epoch:         uint64(epoch),
+		ReplicaShards: topology.ReplicaShards,
 	}
 }
 
@@ -48,6 +52,9 @@ func (g *Gateway) publishTopology() {
 	for shard := range g.router.routes {
 		if route := &g.router.routes[shard]; route.isActive {
 			topology.ShardLeaders[shard] = uint32(route.leader)
+		}
+		if g.site.Allows(version.V2) && slices.Contains(g.router.listReplicas(kv.ShardID(shard)), uint32(g.config.NodeID)) {
+			topology.ReplicaShards = append(topology.ReplicaShards, uint32(shard))
 		}
 	}
 	g.topology.Store(topology)

@@ -42,6 +42,8 @@ type transaction struct {
 	prepareTime time.Duration
 	// waiters are the calls that get the outcome.
 	waiters list[Call]
+	// voteCall, unless it is nil, is the waiter that has asked for some of the votes.
+	voteCall *Call
 	// fetch is what phaseAwaitingEpoch waits for.
 	fetch fetchNumber
 	// outcome is set in phaseFinished.

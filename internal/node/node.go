@@ -66,6 +66,8 @@ type Node struct {
 	Workers []*shard.Worker
 	// ShardStats is shared by the workers. Any goroutine may read it.
 	ShardStats *shard.Stats
+	// Terms is shared in the same way.
+	Terms shard.TermTable
 
 	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
@@ -118,7 +120,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
-		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount,
+		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount, Terms: &n.Terms,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 		RowCacheBytes: config.RowCacheBytes,
 	})

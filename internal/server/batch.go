@@ -50,6 +50,7 @@ type batchStream struct {
 
 	// unansweredCount counts the requests that were read and whose response is not yet sent.
 	unansweredCount atomic.Int64
+	termProbes      termProbes
 	// isFinishing is set once the stream may end with its last response.
 	isFinishing atomic.Bool
 	// senderWakeup and receiverWakeup have capacity one.
@@ -78,6 +79,8 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 	f.mutex.Lock()
 	f.streams[b] = struct{}{}
 	f.mutex.Unlock()
+	f.streamCount.Add(1)
+	defer f.streamCount.Add(-1)
 	defer b.close()
 	return b.run()
 }
@@ -212,7 +215,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		b.mutex.Lock()
 		taken, b.ready = b.ready, taken[:0]
 		b.mutex.Unlock()
-		for remaining := taken; len(remaining) > 0 || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
+		for remaining := taken; len(remaining) > 0 || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
 			stalled.Reset(sendTimeout)
 			sentCount, err := b.sendMessage(message, remaining)
 			stalled.Stop()
@@ -230,6 +233,8 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse) (int, error) {
 	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
 	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
+	message.AcceptsFanOut = b.acceptsFanOut()
+	b.termProbes.fillAnswer(message, b.frontend.terms)
 	count, byteCount := 0, 0
 	for ; count < len(responses) && byteCount < targetResponseBytes; count++ {
 		message.Responses = append(message.Responses, responses[count].response)

@@ -15,8 +15,9 @@ const (
 	// A large request learns of THROTTLED late, so that its retries take at most this bandwidth.
 	refusedBytesPerSecond = 16 << 20
 
-	batchRequestsField = 1
-	requestIDField     = 1
+	batchRequestsField  = 1
+	batchTermProbeField = 10
+	requestIDField      = 1
 )
 
 // callGroup holds the requests of a stream that go to the gateway together.
@@ -59,6 +60,9 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 			}
 			if encoded = rest; field.Number == batchRequestsField {
 				b.addRequest(&group, field.Bytes, reservation, options)
+			} else if field.Number == batchTermProbeField {
+				b.termProbes.received.Store(field.Varint)
+				b.scheduleSend()
 			}
 		}
 		if err := b.submitGroup(group); err != nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
@@ -30,6 +31,7 @@ const (
 // frontend connects client requests to the gateway's loop.
 type frontend struct {
 	gateway *gateway.Gateway
+	terms   *shard.TermTable
 	runtime *eventloop.Runtime
 	loop    *eventloop.Loop
 
@@ -54,6 +56,8 @@ type frontend struct {
 
 	mutex   sync.Mutex
 	streams map[*batchStream]struct{}
+	// streamCount can be read without the mutex.
+	streamCount atomic.Int64
 
 	// announcedTopologyVersion belongs to the gateway's loop.
 	announcedTopologyVersion uint64

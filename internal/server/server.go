@@ -268,6 +268,7 @@ func (s *server) startActors() (err error) {
 		return err
 	}
 	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets)
+	s.frontend.terms = &s.node.Terms
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	if s.deployment.Debug.FaultControls {

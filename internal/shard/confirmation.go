@@ -35,7 +35,7 @@ func (l *leader) receiveReadNotice(notice *wire.ReadNotice) {
 // notice has announced request, that round begins after its timestamp was issued.
 func (l *leader) requestConfirmation(request *wire.Read) uint64 {
 	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
-	if !l.replica.isOnTimeline(request.Timeline) || timestamp <= l.replica.state.Complete() {
+	if request.PendingFetch != 0 || !l.replica.isOnTimeline(request.Timeline) || timestamp <= l.replica.state.Complete() {
 		return 0
 	}
 	if notice := q.notices[request.FetchSequence%noticeSlotCount]; request.FetchSequence != 0 && notice.fetchSequence == request.FetchSequence {

@@ -63,6 +63,7 @@ type leader struct {
 	waiterCount int
 
 	confirmations confirmationQueue
+	direct        directReads
 	// requestCount covers the time since the worker could last shed a leadership.
 	requestCount int
 

@@ -52,9 +52,14 @@ func (l *leader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
 	}
 	rd := r.newRead(from, request, l)
 	rd.round, l.maxTimestamp = round, max(l.maxTimestamp, rd.at)
-	if request.FetchSequence != 0 {
+	switch isBound := request.FetchSequence != 0; {
+	case isBound && request.PendingFetch != 0:
+		rd.startDirect()
+	case isBound:
 		rd.chooseTimestamp(request.Keys, l.maxTimestamp)
-	} else {
+	case request.PendingFetch != 0:
+		rd.reportFetchTimestamp()
+	default:
 		rd.run()
 	}
 }

@@ -91,7 +91,7 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 	if l.waitForLocks(t) {
 		return
 	}
-	if l.waitForAdvisoryLocks(t) {
+	if l.waitForAdvisoryLocks(t) || l.waitForDirectReads(t) {
 		return
 	}
 	// T3. Failed conditions wait for the epoch too: they are reads at the vote.
@@ -118,8 +118,11 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 
 // needsEpochToReport reports whether failure must wait for an epoch that was issued after t arrived.
 // Any Add can fail on its row's value, which is a read (T1), but its prepare may have been sent before the fetch.
+// After a direct read of another shard, that also holds for conditions and bounds.
 func (l *leader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
-	if failure != wire.Failure_FAILURE_NOT_INTEGER && failure != wire.Failure_FAILURE_OVERFLOW || !t.isCrossShard() {
+	mayBeEarly := failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW ||
+		failure != wire.Failure_FAILURE_NONE && t.request.PendingFetch != 0 && t.request.LeaderToken == 0
+	if !mayBeEarly || !t.isCrossShard() {
 		return false
 	}
 	if t.epochSequence == 0 {

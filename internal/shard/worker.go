@@ -10,7 +10,7 @@
 //     and only after it has fetched a fresh epoch (T2, T3).
 //   - A vote or refusal is reported only once its record has been applied (C3).
 //   - A read above the resolved timestamp is answered only after a majority has
-//     confirmed the leader's term.
+//     confirmed the leader's term, unless its client does that (T6).
 //   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
 //   - Reads of the base and checkpoints run as jobs, outside the worker's loop.
 package shard
@@ -38,6 +38,8 @@ type Config struct {
 	Node        kv.NodeID
 	Actor       actor.ID
 	WorkerCount int
+	// Terms, which may be nil, is shared by the node's workers.
+	Terms *TermTable
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
 	MemoryBytes int64
 	// RowCacheBytes, unless it is zero, bounds the row caches of all workers together.
@@ -83,6 +85,8 @@ type Worker struct {
 	isRecordingDeletions bool
 
 	epochs    epochRequests
+	fetches   fetchLog
+	terms     termPublisher
 	reporting reportingState
 	published publishedStats
 	budgets   budgets
@@ -178,6 +182,8 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 		w.pins.renew(message.PinId, message.Timestamp, message.TtlMs, w.env.Now())
 	case *wire.FreshEpoch:
 		w.receiveFreshEpoch(message)
+	case *wire.FetchResult:
+		w.receiveFetchResult(message)
 	case *wire.Raft:
 		if r := w.byShard[kv.ShardID(message.Shard)]; r == nil || r.admitAppend(message) {
 			w.host.Receive(from, message)
@@ -308,4 +314,5 @@ func (w *Worker) Flush() {
 		}
 	}
 	w.sendReports()
+	w.terms.publish(w.config.Terms, w.replicas)
 }

@@ -123,7 +123,12 @@ func (s *simulation) replayTimeline(line *timeline, end kv.Timestamp) {
 		// asked for pending writes and got some promises nothing unless that commits.
 		switch _, point := c.getReadPoints(); {
 		case point.Timeline != line.getID() || kv.Timestamp(point.Timestamp) > end || point.Binding.GetHasPendingWrites():
-		case point.Binding != nil && !c.isContinued:
+		case c.continuedPoint != nil:
+			if kv.Timestamp(c.continuedPoint.Timestamp) <= end {
+				s.checkRead(m, c, c.continuedPoint)
+			}
+		case point.Binding.GetPendingFetch() != 0 && c.getProgress(line).completed > end:
+		case point.Binding != nil:
 			s.checkBoundRead(m, c, line)
 		default:
 			s.checkRead(m, c, point)
@@ -147,6 +152,9 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 	}
 	if read := s.history.boundReads[request.ReadPoint]; read != nil {
 		s.counts["commit after a bound read"]++
+		if completed := read.getProgress(t.timeline).completed; t.commitTimestamp <= completed {
+			s.fail("P4 real-time order", "transaction %v committed at %v, but its read began after a call at %v had finished", t.id, t.commitTimestamp, completed)
+		}
 		if request.ReadPoint.Binding.HasPendingWrites {
 			s.counts["commit after a read of pending writes"]++
 		}
@@ -242,9 +250,9 @@ func getRow(rows []*pb.Row, index int) *pb.Row {
 	return nil
 }
 
-// checkFailedCondition requires a moment during t's call at which its condition did not hold.
+// checkFailedCondition requires a moment since t's first call at which its condition did not hold.
 func (s *simulation) checkFailedCondition(m *model, t *transaction) {
-	key, begin := t.abortReason.Error.Key, t.first.getProgress(t.timeline).completed
+	key, begin := t.abortReason.Error.Key, cmp.Or(s.history.boundReads[t.request.ReadPoint], t.first).getProgress(t.timeline).completed
 	candidates := []rowVersion{m.getVersion(key, begin)}
 	for _, v := range m.versions[string(key)] {
 		if v.timestamp > begin && v.timestamp < t.abortLimit {

@@ -37,7 +37,7 @@ type client struct {
 	fixedGateway *machine
 	// knowsMembers keeps the client away from nodes that have left their site or never joined it.
 	knowsMembers bool
-	// sendsDuplicates stands for a proxy that hedges requests.
+	// sendsDuplicates permits copies of a request to several gateways: from a proxy that hedges, or to collect votes.
 	sendsDuplicates bool
 	// standbyPoint is the newest that a standby read returned.
 	standbyPoint *pb.ReadPoint
@@ -74,10 +74,14 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 			return
 		}
 		call := s.recordRequest(m, request)
-		i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(func(response *pb.Response) {
+		deliver := func(response *pb.Response) {
 			s.recordResponse(call, response)
 			reply(response)
-		}), gateway.CallOptions{}))
+		}
+		if request.Get.GetDirect() {
+			deliver = s.probeTerms(m, request.Get, deliver)
+		}
+		i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(deliver), gateway.CallOptions{}))
 	})
 }
 
@@ -122,6 +126,9 @@ func (c *client) callPrimary(request *pb.Request) *pb.Response {
 		machines = s.listMembers(c.primarySite)
 	}
 	c.lastMachine = cmp.Or(c.fixedGateway, drawElement(s, machines...))
+	if request.Get.GetDirect() && c.fixedGateway == nil {
+		c.lastMachine = c.findLeader(uint32(kv.ShardOfKey(request.Get.Keys[0], s.scenario.deployment.ShardCount)))
+	}
 	response := c.callMachine(c.lastMachine, request)
 	isRefused := response.GetError().GetCode() == pb.Error_WRONG_SITE
 	if s.hasStandby() && (isRefused || response == nil && s.drawChance(0.1)) {
@@ -168,8 +175,11 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 		epoch, request.ReadPoint = kv.Epoch(topology.Epoch), &pb.ReadPoint{Timeline: topology.Timelines[len(topology.Timelines)-1]}
 	}
 	c.assignID(request, epoch)
-	response := c.callPrimary(&pb.Request{Commit: request})
-	if response != nil && response.Error.GetCode() != pb.Error_OUTCOME_UNKNOWN {
+	if c.sendsDuplicates && len(request.ReadRanges) == 0 && c.sim.drawChance(0.4) {
+		if c.collectVotes(request) {
+			return true
+		}
+	} else if response := c.callPrimary(&pb.Request{Commit: request}); response != nil && response.Error.GetCode() != pb.Error_OUTCOME_UNKNOWN {
 		return response.Error == nil
 	}
 	for range 3 {

@@ -12,6 +12,8 @@ import (
 // client's, so the real-time checks are stricter, and lost replies are checked too.
 type history struct {
 	transactions map[*pb.CommitRequest]*transaction
+	// originals maps the copies of a request that differ in vote_shards to that request.
+	originals map[*pb.CommitRequest]*pb.CommitRequest
 	// transactionOrder lists the transactions in the order of their first request.
 	transactionOrder []*transaction
 	// reads are the successful Get and Scan calls.
@@ -37,8 +39,8 @@ type call struct {
 	before []timelineProgress
 	// transaction is set for Commit and Resolve.
 	transaction *transaction
-	// isContinued marks a bound read at whose read point a later read has succeeded.
-	isContinued bool
+	// continuedPoint is set once a later read has succeeded at the read point of a bound read.
+	continuedPoint *pb.ReadPoint
 }
 
 type timelineProgress struct {
@@ -72,7 +74,10 @@ type transaction struct {
 }
 
 func newHistory() history {
-	return history{transactions: map[*pb.CommitRequest]*transaction{}, requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{}}
+	return history{
+		transactions: map[*pb.CommitRequest]*transaction{}, originals: map[*pb.CommitRequest]*pb.CommitRequest{},
+		requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{},
+	}
 }
 
 func (c *call) getProgress(t *timeline) timelineProgress {
@@ -89,7 +94,7 @@ func (s *simulation) recordRequest(m *machine, request *pb.Request) *call {
 	for _, t := range s.monitor.timelineOrder {
 		c.before = append(c.before, timelineProgress{t, t.completed, t.isSuperseded})
 	}
-	commit := cmp.Or(request.Commit, request.Resolve.GetRequest())
+	commit := cmp.Or(s.history.originals[request.Commit], request.Commit, request.Resolve.GetRequest())
 	if commit == nil {
 		return c
 	}
@@ -136,12 +141,15 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.history.pinnedPoints = append(s.history.pinnedPoints, response.PinSnapshot.ReadPoint)
 	case response.Get != nil || response.Scan != nil:
 		s.recordRead(c)
+	case response.Commit.GetHighestVote() != 0:
 	case response.Commit != nil || response.Resolve.GetCommitted():
 		s.recordAcknowledgment(c, kv.Timestamp(cmp.Or(response.Commit.GetCommitTimestamp(), response.Resolve.GetCommitTimestamp())))
 	case response.Resolve != nil:
 		s.recordAbort(t, response)
 	case c.request.Commit != nil && code != pb.Error_OUTCOME_UNKNOWN && t.submitCount == 1:
 		// An error for a repeated ID may be a refusal to admit it, which says nothing about the first request.
+		s.recordRejection(t, response)
+	case c.request.Commit != nil && response.Error.GetAborted() && t.abortReason == nil && t.timeline.getID() == c.machine.instance.gatewayState.Mode.Timeline:
 		s.recordRejection(t, response)
 	}
 }
@@ -160,19 +168,23 @@ func (s *simulation) recordRead(c *call) {
 	t, timestamp := s.monitor.timelines[used.Timeline], kv.Timestamp(used.Timestamp)
 	switch progress := c.getProgress(t); {
 	case requested.GetTimestamp() != 0:
-		if used.Timestamp != requested.Timestamp || used.Timeline != requested.Timeline {
+		first, isPending := s.history.boundReads[requested], requested.Binding.GetPendingFetch() != 0
+		if isPending && timestamp < first.getProgress(t).completed {
+			s.fail("P4 real-time order", "a direct read got the timestamp %v, but began after a call at %v had finished", timestamp, first.getProgress(t).completed)
+		}
+		if used.Timestamp < requested.Timestamp || used.Timestamp > requested.Timestamp && !isPending || used.Timeline != requested.Timeline {
 			s.fail("P4 read point", "a read at %v was served at %v", requested, used)
 		}
-		if first := s.history.boundReads[requested]; first != nil && used.Binding == nil {
+		if first != nil && used.Binding == nil {
 			s.counts["read after a bound read"]++
-			first.isContinued = true
+			first.continuedPoint = used
 		}
 	case used.Standby:
 		s.counts["standby read"]++
 		if used.Timestamp < requested.MinTimestamp {
 			s.fail("P5 monotonic read", "a standby read at %v was served at %v", requested, used)
 		}
-	case timestamp < progress.completed || progress.isSuperseded:
+	case timestamp < progress.completed && used.Binding.GetPendingFetch() == 0 || progress.isSuperseded:
 		s.fail("P4 real-time order", "a read at %v began after a call at %v had finished (on a later timeline: %t)",
 			timestamp, progress.completed, progress.isSuperseded)
 	case used.Binding.GetHasPendingWrites():
@@ -225,7 +237,7 @@ func (s *simulation) recordCommit(t *transaction, commitTimestamp kv.Timestamp, 
 // the vote for another request with the same ID. Both also bind a repeated request.
 func isShardVerdict(response *pb.Response) bool {
 	code := response.Error.GetCode()
-	return code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED || code == pb.Error_INVALID_ARGUMENT
+	return response.Error.GetAborted() || code == pb.Error_CONFLICT || code == pb.Error_CONDITION_FAILED || code == pb.Error_INVALID_ARGUMENT
 }
 
 // recordRejection records the error of t's only Commit call.

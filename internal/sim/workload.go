@@ -31,7 +31,8 @@ var clientOperations = []func(*client){
 	(*client).updateFlag, (*client).updateFlag,
 	(*client).updateRange,
 	(*client).readPrimary, (*client).readPrimary, (*client).readPrimary,
-	(*client).readOneShard,
+	(*client).readOneShard, (*client).readOneShard,
+	(*client).copyFlag,
 	(*client).readStandby, (*client).readStandby,
 	(*client).revisitCommit, (*client).revisitCommit,
 }
@@ -80,6 +81,7 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 	if s.drawChance(0.2) {
 		get.LockOwner = s.random.Uint64()
 	}
+	get.Direct = c.sendsDuplicates && s.drawChance(0.6)
 	read := c.callPrimary(&pb.Request{Get: get}).GetGet()
 	if read == nil {
 		return
@@ -145,6 +147,20 @@ func (c *client) updateFlag() {
 	c.commit(request)
 }
 
+// copyFlag reads a flag directly and writes another, possibly on a condition that a third shard checks.
+func (c *client) copyFlag() {
+	keys := c.drawKeys(flagPrefix, 3)
+	read := c.callPrimary(&pb.Request{Get: &pb.GetRequest{Keys: keys[:1], BindToLeader: true, Direct: true}}).GetGet()
+	if read == nil {
+		return
+	}
+	request := &pb.CommitRequest{ReadPoint: read.ReadPoint, ReadKeys: keys[:1], Mutations: []*pb.Mutation{newPut(keys[len(keys)-1], read.Values[0].Value)}}
+	if len(keys) == 3 {
+		request.Conditions = []*pb.Condition{{Kind: drawElement(c.sim, pb.Condition_ABSENT, pb.Condition_PRESENT), Key: keys[1]}}
+	}
+	c.commit(request)
+}
+
 // updateRange scans one shard or all, and inserts or deletes a key in the range.
 func (c *client) updateRange() {
 	s := c.sim
@@ -189,7 +205,7 @@ func (c *client) readPrimary() {
 func (c *client) readOneShard() {
 	tag := c.sim.random.IntN(tagCount)
 	keys := [][]byte{formatKey(accountPrefix, tag), formatKey(flagPrefix, tag), formatKey(listPrefix, tag)}
-	read := c.callPrimary(&pb.Request{Get: &pb.GetRequest{Keys: keys, BindToLeader: true}}).GetGet()
+	read := c.callPrimary(&pb.Request{Get: &pb.GetRequest{Keys: keys, BindToLeader: true, Direct: c.sim.drawChance(0.6)}}).GetGet()
 	if read != nil && c.sim.drawChance(0.5) {
 		c.maybeDelay()
 		c.readSnapshot(read.ReadPoint)

@@ -14,6 +14,7 @@ func init() {
 	register[ReformGroups](ToAllActors, LocalLane)
 	register[Read](ToReplica, DataLane)
 	register[ReadNotice](ToReplica, DataLane)
+	register[FetchResult](ToWorkers, LocalLane)
 	register[ReadResult](ToGateway, DataLane)
 	register[Lock](ToReplica, DataLane)
 	register[Wound](ToGateway, DataLane)
@@ -61,6 +62,9 @@ func (*ReadResult) Kind() Kind { return 5 }
 
 // Kind implements Message.
 func (*ReadNotice) Kind() Kind { return 48 }
+
+// Kind implements Message.
+func (*FetchResult) Kind() Kind { return 170 }
 
 // Kind implements Message.
 func (*Lock) Kind() Kind { return 6 }

@@ -185,6 +185,9 @@ type Read struct {
 	ReadPendingWrites bool `protobuf:"varint,12,opt,name=read_pending_writes,json=readPendingWrites,proto3" json:"read_pending_writes,omitempty"`
 	// If not zero, any other leader answers FAILURE_CONFLICT.
 	LeaderToken uint64 `protobuf:"fixed64,13,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	// With fetch_sequence, this is a direct read (T6) from the leader's own node, whose fetch with this number has
+	// not finished. Otherwise it asks the leader with leader_token for that fetch's timestamp.
+	PendingFetch uint64 `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
 	// The result ends before the value or row that would exceed byte_limit, so it may be empty.
 	// The first release ignores this field.
 	StrictByteLimit bool `protobuf:"varint,14,opt,name=strict_byte_limit,json=strictByteLimit,proto3" json:"strict_byte_limit,omitempty"`
@@ -313,6 +316,13 @@ func (x *Read) GetLeaderToken() uint64 {
 	return 0
 }
 
+func (x *Read) GetPendingFetch() uint64 {
+	if x != nil {
+		return x.PendingFetch
+	}
+	return 0
+}
+
 func (x *Read) GetStrictByteLimit() bool {
 	if x != nil {
 		return x.StrictByteLimit
@@ -374,6 +384,67 @@ func (x *ReadNotice) GetFetchSequence() uint64 {
 	return 0
 }
 
+// FetchResult tells the local workers the epoch of the gateway's fetches up to number, for which direct reads wait.
+type FetchResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	Epoch         uint64                 `protobuf:"varint,2,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Timeline      uint64                 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchResult) Reset() {
+	*x = FetchResult{}
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchResult) ProtoMessage() {}
+
+func (x *FetchResult) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchResult.ProtoReflect.Descriptor instead.
+func (*FetchResult) Descriptor() ([]byte, []int) {
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FetchResult) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *FetchResult) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *FetchResult) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
 type ReadResult struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -390,6 +461,11 @@ type ReadResult struct {
 	HasPendingWrites bool   `protobuf:"varint,9,opt,name=has_pending_writes,json=hasPendingWrites,proto3" json:"has_pending_writes,omitempty"`
 	// The key whose advisory lock was refused.
 	FailedKey []byte `protobuf:"bytes,10,opt,name=failed_key,json=failedKey,proto3" json:"failed_key,omitempty"`
+	// For a direct read, as in plimsoll.v1.LeaderBinding and plimsoll.v1.GetResponse.
+	PendingFetch uint64   `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
+	Voters       []uint64 `protobuf:"varint,31,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Leader       uint64   `protobuf:"varint,32,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term         uint64   `protobuf:"varint,33,opt,name=term,proto3" json:"term,omitempty"`
 	// The size of the next value or row, if Read.strict_byte_limit has excluded it.
 	NextBytes     uint32 `protobuf:"varint,11,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -398,7 +474,7 @@ type ReadResult struct {
 
 func (x *ReadResult) Reset() {
 	*x = ReadResult{}
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -410,7 +486,7 @@ func (x *ReadResult) String() string {
 func (*ReadResult) ProtoMessage() {}
 
 func (x *ReadResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[2]
+	mi := &file_internal_wire_txn_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -423,7 +499,7 @@ func (x *ReadResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadResult.ProtoReflect.Descriptor instead.
 func (*ReadResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{2}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReadResult) GetShard() uint32 {
@@ -496,6 +572,34 @@ func (x *ReadResult) GetFailedKey() []byte {
 	return nil
 }
 
+func (x *ReadResult) GetPendingFetch() uint64 {
+	if x != nil {
+		return x.PendingFetch
+	}
+	return 0
+}
+
+func (x *ReadResult) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *ReadResult) GetLeader() uint64 {
+	if x != nil {
+		return x.Leader
+	}
+	return 0
+}
+
+func (x *ReadResult) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 func (x *ReadResult) GetNextBytes() uint32 {
 	if x != nil {
 		return x.NextBytes
@@ -527,7 +631,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -539,7 +643,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[3]
+	mi := &file_internal_wire_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -552,7 +656,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{3}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Lock) GetShard() uint32 {
@@ -631,7 +735,7 @@ type Wound struct {
 
 func (x *Wound) Reset() {
 	*x = Wound{}
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +747,7 @@ func (x *Wound) String() string {
 func (*Wound) ProtoMessage() {}
 
 func (x *Wound) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[4]
+	mi := &file_internal_wire_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +760,7 @@ func (x *Wound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wound.ProtoReflect.Descriptor instead.
 func (*Wound) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{4}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Wound) GetShard() uint32 {
@@ -702,7 +806,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +818,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[5]
+	mi := &file_internal_wire_txn_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +831,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pin) GetShard() uint32 {
@@ -801,7 +905,7 @@ type Digest struct {
 
 func (x *Digest) Reset() {
 	*x = Digest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +917,7 @@ func (x *Digest) String() string {
 func (*Digest) ProtoMessage() {}
 
 func (x *Digest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[6]
+	mi := &file_internal_wire_txn_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +930,7 @@ func (x *Digest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Digest.ProtoReflect.Descriptor instead.
 func (*Digest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Digest) GetShard() uint32 {
@@ -881,7 +985,7 @@ type DigestResult struct {
 
 func (x *DigestResult) Reset() {
 	*x = DigestResult{}
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +997,7 @@ func (x *DigestResult) String() string {
 func (*DigestResult) ProtoMessage() {}
 
 func (x *DigestResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[7]
+	mi := &file_internal_wire_txn_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1010,7 @@ func (x *DigestResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResult.ProtoReflect.Descriptor instead.
 func (*DigestResult) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DigestResult) GetShard() uint32 {
@@ -974,15 +1078,17 @@ type Prepare struct {
 	// sending node is alive, up to 8 seconds.
 	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (T5).
-	LeaderToken   uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
-	Fingerprint   uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	LeaderToken uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// If not zero, start_timestamp is not fresh. The leader with leader_token votes above the epoch of this fetch (T6).
+	PendingFetch  uint64 `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Prepare) Reset() {
 	*x = Prepare{}
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1100,7 @@ func (x *Prepare) String() string {
 func (*Prepare) ProtoMessage() {}
 
 func (x *Prepare) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[8]
+	mi := &file_internal_wire_txn_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1113,7 @@ func (x *Prepare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Prepare.ProtoReflect.Descriptor instead.
 func (*Prepare) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Prepare) GetShard() uint32 {
@@ -1115,6 +1221,13 @@ func (x *Prepare) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *Prepare) GetPendingFetch() uint64 {
+	if x != nil {
+		return x.PendingFetch
+	}
+	return 0
+}
+
 // Query asks for a transaction's replicated state. A shard without a record
 // first replicates a refusal. The leader answers with a Vote.
 type Query struct {
@@ -1130,7 +1243,7 @@ type Query struct {
 
 func (x *Query) Reset() {
 	*x = Query{}
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1255,7 @@ func (x *Query) String() string {
 func (*Query) ProtoMessage() {}
 
 func (x *Query) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[9]
+	mi := &file_internal_wire_txn_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1268,7 @@ func (x *Query) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Query.ProtoReflect.Descriptor instead.
 func (*Query) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Query) GetShard() uint32 {
@@ -1213,7 +1326,7 @@ type Vote struct {
 
 func (x *Vote) Reset() {
 	*x = Vote{}
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1338,7 @@ func (x *Vote) String() string {
 func (*Vote) ProtoMessage() {}
 
 func (x *Vote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[10]
+	mi := &file_internal_wire_txn_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1351,7 @@ func (x *Vote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Vote.ProtoReflect.Descriptor instead.
 func (*Vote) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Vote) GetShard() uint32 {
@@ -1323,7 +1436,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1448,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[11]
+	mi := &file_internal_wire_txn_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1461,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Decide) GetShard() uint32 {
@@ -1417,7 +1530,7 @@ type InDoubt struct {
 
 func (x *InDoubt) Reset() {
 	*x = InDoubt{}
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1429,7 +1542,7 @@ func (x *InDoubt) String() string {
 func (*InDoubt) ProtoMessage() {}
 
 func (x *InDoubt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[12]
+	mi := &file_internal_wire_txn_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1442,7 +1555,7 @@ func (x *InDoubt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InDoubt.ProtoReflect.Descriptor instead.
 func (*InDoubt) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InDoubt) GetIdHigh() uint64 {
@@ -1507,7 +1620,7 @@ type Leaders struct {
 
 func (x *Leaders) Reset() {
 	*x = Leaders{}
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1632,7 @@ func (x *Leaders) String() string {
 func (*Leaders) ProtoMessage() {}
 
 func (x *Leaders) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[13]
+	mi := &file_internal_wire_txn_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1645,7 @@ func (x *Leaders) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leaders.ProtoReflect.Descriptor instead.
 func (*Leaders) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Leaders) GetShards() []uint32 {
@@ -1591,7 +1704,7 @@ type FreshEpochRequest struct {
 
 func (x *FreshEpochRequest) Reset() {
 	*x = FreshEpochRequest{}
-	mi := &file_internal_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_wire_txn_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1603,7 +1716,7 @@ func (x *FreshEpochRequest) String() string {
 func (*FreshEpochRequest) ProtoMessage() {}
 
 func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[14]
+	mi := &file_internal_wire_txn_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1616,7 +1729,7 @@ func (x *FreshEpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpochRequest.ProtoReflect.Descriptor instead.
 func (*FreshEpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FreshEpochRequest) GetWorker() uint32 {
@@ -1656,7 +1769,7 @@ type FreshEpoch struct {
 
 func (x *FreshEpoch) Reset() {
 	*x = FreshEpoch{}
-	mi := &file_internal_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_wire_txn_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1668,7 +1781,7 @@ func (x *FreshEpoch) String() string {
 func (*FreshEpoch) ProtoMessage() {}
 
 func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_txn_proto_msgTypes[15]
+	mi := &file_internal_wire_txn_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1681,7 +1794,7 @@ func (x *FreshEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FreshEpoch.ProtoReflect.Descriptor instead.
 func (*FreshEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_wire_txn_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_txn_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *FreshEpoch) GetWorker() uint32 {
@@ -1723,7 +1836,7 @@ var File_internal_wire_txn_proto protoreflect.FileDescriptor
 
 const file_internal_wire_txn_proto_rawDesc = "" +
 	"\n" +
-	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x17internal/wire/pin.proto\"\xca\x03\n" +
+	"\x17internal/wire/txn.proto\x12\rplimsoll.wire\x1a\x17api/plimsollv1/kv.proto\x1a\x17internal/wire/pin.proto\"\xef\x03\n" +
 	"\x04Read\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1740,12 +1853,17 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	" \x01(\rR\tbyteLimit\x12%\n" +
 	"\x0efetch_sequence\x18\v \x01(\x04R\rfetchSequence\x12.\n" +
 	"\x13read_pending_writes\x18\f \x01(\bR\x11readPendingWrites\x12!\n" +
-	"\fleader_token\x18\r \x01(\x06R\vleaderToken\x12*\n" +
+	"\fleader_token\x18\r \x01(\x06R\vleaderToken\x12#\n" +
+	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12*\n" +
 	"\x11strict_byte_limit\x18\x0e \x01(\bR\x0fstrictByteLimit\"I\n" +
 	"\n" +
 	"ReadNotice\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12%\n" +
-	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"\x8d\x03\n" +
+	"\x0efetch_sequence\x18\x02 \x01(\x04R\rfetchSequence\"W\n" +
+	"\vFetchResult\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xf6\x03\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1760,7 +1878,11 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x12has_pending_writes\x18\t \x01(\bR\x10hasPendingWrites\x12\x1d\n" +
 	"\n" +
 	"failed_key\x18\n" +
-	" \x01(\fR\tfailedKey\x12\x1d\n" +
+	" \x01(\fR\tfailedKey\x12#\n" +
+	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12\x16\n" +
+	"\x06voters\x18\x1f \x03(\x04R\x06voters\x12\x16\n" +
+	"\x06leader\x18  \x01(\x04R\x06leader\x12\x12\n" +
+	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\"\x82\x02\n" +
 	"\x04Lock\x12\x14\n" +
@@ -1805,7 +1927,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xf7\x03\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x9c\x04\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1826,7 +1948,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
 	"\x04hold\x18\r \x01(\bR\x04hold\x12!\n" +
 	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\x12 \n" +
-	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\"\x8b\x01\n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12#\n" +
+	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1912,42 +2035,43 @@ func file_internal_wire_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_wire_txn_proto_goTypes = []any{
 	(Failure)(0),                 // 0: plimsoll.wire.Failure
 	(TxnState)(0),                // 1: plimsoll.wire.TxnState
 	(*Read)(nil),                 // 2: plimsoll.wire.Read
 	(*ReadNotice)(nil),           // 3: plimsoll.wire.ReadNotice
-	(*ReadResult)(nil),           // 4: plimsoll.wire.ReadResult
-	(*Lock)(nil),                 // 5: plimsoll.wire.Lock
-	(*Wound)(nil),                // 6: plimsoll.wire.Wound
-	(*Pin)(nil),                  // 7: plimsoll.wire.Pin
-	(*Digest)(nil),               // 8: plimsoll.wire.Digest
-	(*DigestResult)(nil),         // 9: plimsoll.wire.DigestResult
-	(*Prepare)(nil),              // 10: plimsoll.wire.Prepare
-	(*Query)(nil),                // 11: plimsoll.wire.Query
-	(*Vote)(nil),                 // 12: plimsoll.wire.Vote
-	(*Decide)(nil),               // 13: plimsoll.wire.Decide
-	(*InDoubt)(nil),              // 14: plimsoll.wire.InDoubt
-	(*Leaders)(nil),              // 15: plimsoll.wire.Leaders
-	(*FreshEpochRequest)(nil),    // 16: plimsoll.wire.FreshEpochRequest
-	(*FreshEpoch)(nil),           // 17: plimsoll.wire.FreshEpoch
-	(*plimsollv1.KeyRange)(nil),  // 18: plimsoll.v1.KeyRange
-	(*plimsollv1.Value)(nil),     // 19: plimsoll.v1.Value
-	(*plimsollv1.Row)(nil),       // 20: plimsoll.v1.Row
-	(*PinHolder)(nil),            // 21: plimsoll.wire.PinHolder
-	(*plimsollv1.Condition)(nil), // 22: plimsoll.v1.Condition
+	(*FetchResult)(nil),          // 4: plimsoll.wire.FetchResult
+	(*ReadResult)(nil),           // 5: plimsoll.wire.ReadResult
+	(*Lock)(nil),                 // 6: plimsoll.wire.Lock
+	(*Wound)(nil),                // 7: plimsoll.wire.Wound
+	(*Pin)(nil),                  // 8: plimsoll.wire.Pin
+	(*Digest)(nil),               // 9: plimsoll.wire.Digest
+	(*DigestResult)(nil),         // 10: plimsoll.wire.DigestResult
+	(*Prepare)(nil),              // 11: plimsoll.wire.Prepare
+	(*Query)(nil),                // 12: plimsoll.wire.Query
+	(*Vote)(nil),                 // 13: plimsoll.wire.Vote
+	(*Decide)(nil),               // 14: plimsoll.wire.Decide
+	(*InDoubt)(nil),              // 15: plimsoll.wire.InDoubt
+	(*Leaders)(nil),              // 16: plimsoll.wire.Leaders
+	(*FreshEpochRequest)(nil),    // 17: plimsoll.wire.FreshEpochRequest
+	(*FreshEpoch)(nil),           // 18: plimsoll.wire.FreshEpoch
+	(*plimsollv1.KeyRange)(nil),  // 19: plimsoll.v1.KeyRange
+	(*plimsollv1.Value)(nil),     // 20: plimsoll.v1.Value
+	(*plimsollv1.Row)(nil),       // 21: plimsoll.v1.Row
+	(*PinHolder)(nil),            // 22: plimsoll.wire.PinHolder
+	(*plimsollv1.Condition)(nil), // 23: plimsoll.v1.Condition
 }
 var file_internal_wire_txn_proto_depIdxs = []int32{
-	18, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
+	19, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
 	0,  // 1: plimsoll.wire.ReadResult.failure:type_name -> plimsoll.wire.Failure
-	19, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
-	20, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
+	20, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
+	21, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
 	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
-	21, // 5: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
+	22, // 5: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
 	0,  // 6: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	18, // 7: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	22, // 8: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	19, // 7: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	23, // 8: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
 	1,  // 9: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
 	0,  // 10: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
 	0,  // 11: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
@@ -1971,7 +2095,7 @@ func file_internal_wire_txn_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_txn_proto_rawDesc), len(file_internal_wire_txn_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,201 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// A direct read (T6) is a bound read that waits for no round trip inside the site. The
+// client confirms the leader's term with the followers. And instead of waiting for its epoch,
+// the read leaves a barrier on its keys: no write to them gets a vote until that epoch has
+// arrived and raised maxTimestamp. The values are thus the state at that epoch. See journal/direct-reads.md.
+
+// fetchResultRetention exceeds the lifetime of a snapshot on a shard with writes.
+const fetchResultRetention = 20 * time.Second
+
+// fetchLog holds the results of the local gateway's fetches in one timeline.
+type fetchLog struct {
+	timeline uint64
+	// results ascend by number. Each covers the fetches after the previous one, and the first those after discarded.
+	results   []fetchResult
+	discarded uint64
+}
+
+type fetchResult struct {
+	number    uint64
+	timestamp kv.Timestamp
+	time      time.Duration
+}
+
+func (log *fetchLog) add(result *wire.FetchResult, now time.Duration) {
+	if result.Timeline != log.timeline {
+		*log = fetchLog{timeline: result.Timeline}
+	}
+	log.results = append(log.results, fetchResult{result.Number, kv.Epoch(result.Epoch).Timestamp(), now})
+	for now-log.results[0].time > fetchResultRetention {
+		log.discarded, log.results = log.results[0].number, log.results[1:]
+	}
+}
+
+// getLatest returns the zero value if timeline has no result.
+func (log *fetchLog) getLatest(timeline uint64) fetchResult {
+	if timeline != log.timeline || len(log.results) == 0 {
+		return fetchResult{}
+	}
+	return log.results[len(log.results)-1]
+}
+
+// findTimestamp returns the first result that covered the finished fetch with number, or false if that is too old.
+func (log *fetchLog) findTimestamp(number uint64) (kv.Timestamp, bool) {
+	index := sort.Search(len(log.results), func(index int) bool { return log.results[index].number >= number })
+	return log.results[index].timestamp, number > log.discarded
+}
+
+// readBarriers holds the keys that direct reads have returned before their fetches finished, by hash.
+type readBarriers map[uint64]readBarrier
+
+type readBarrier struct {
+	fetch uint64
+	// hasWriter keeps further reads from extending the barrier, which would starve the write.
+	hasWriter bool
+}
+
+// tryPlace returns false if a write waits for the barrier on key.
+func (barriers readBarriers) tryPlace(key []byte, fetch uint64) bool {
+	hash := xxhash.Sum64(key)
+	barrier := barriers[hash]
+	if !barrier.hasWriter {
+		barriers[hash] = readBarrier{fetch: max(barrier.fetch, fetch)}
+	}
+	return !barrier.hasWriter
+}
+
+// blockWrites reports whether a key of mutations has a barrier, and if so keeps reads from placing later ones on any.
+func (barriers readBarriers) blockWrites(mutations kv.Mutations) (isBlocked bool) {
+	if len(barriers) == 0 {
+		return false
+	}
+	var lastFetch uint64
+	for mutation := range mutations.All() {
+		lastFetch = max(lastFetch, barriers[xxhash.Sum64(mutation.Key)].fetch)
+	}
+	if lastFetch == 0 {
+		return false
+	}
+	for mutation := range mutations.All() {
+		barriers[xxhash.Sum64(mutation.Key)] = readBarrier{fetch: lastFetch, hasWriter: true}
+	}
+	return true
+}
+
+// removeUpTo returns a new map after a large transaction, because iteration takes time in proportion to the capacity.
+func (barriers readBarriers) removeUpTo(fetch uint64) readBarriers {
+	const maxReusedCount = 1024
+	isLarge := len(barriers) > maxReusedCount
+	maps.DeleteFunc(barriers, func(_ uint64, barrier readBarrier) bool { return barrier.fetch <= fetch })
+	if isLarge {
+		return maps.Collect(maps.All(barriers))
+	}
+	return barriers
+}
+
+// directReads is a leader's state for direct reads.
+type directReads struct {
+	barriers readBarriers
+	// newestFetch is the highest that a direct read has named.
+	newestFetch uint64
+	// waiters are resumed by the next wire.FetchResult.
+	waiters []func()
+}
+
+func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
+	w.fetches.add(result, w.env.Now())
+	for _, r := range w.replicas {
+		if l := r.leader; l != nil && l.isPrimaryOf(result.Timeline) {
+			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
+			l.direct.barriers = l.direct.barriers.removeUpTo(result.Number)
+			// The waiting writes go ahead of the next read, which would place a new barrier.
+			l.resumable, l.direct.waiters = append(l.resumable, l.direct.waiters...), nil
+			l.resumeWaiters()
+		}
+	}
+}
+
+func (l *leader) getLatestFetch() fetchResult {
+	return l.replica.worker.fetches.getLatest(l.mode.Timeline)
+}
+
+func (l *leader) waitForFetch(resume func()) {
+	l.waiterCount++
+	l.direct.waiters = append(l.direct.waiters, resume)
+}
+
+// startDirect reads at once if no write to the keys is in progress, and otherwise as a bound read after the fetch.
+func (rd *read) startDirect() {
+	l, request := rd.leader, rd.request
+	if !l.isCurrent() {
+		return
+	}
+	l.direct.newestFetch = max(l.direct.newestFetch, request.PendingFetch)
+	raft := rd.replica.raft
+	rd.result.Voters, rd.result.Leader, rd.result.Term = raft.AppliedPosition().Voters, raft.ID(), raft.Term()
+	switch latest := l.getLatestFetch(); {
+	case latest.number >= request.PendingFetch:
+		rd.at = max(rd.at, latest.timestamp)
+		l.maxTimestamp = max(l.maxTimestamp, rd.at)
+	case l.tryPlaceBarriers(request):
+		rd.result.PendingFetch = request.PendingFetch
+	default:
+		l.waitForFetch(rd.startDirect)
+		return
+	}
+	rd.chooseTimestamp(request.Keys, l.maxTimestamp)
+}
+
+func (l *leader) tryPlaceBarriers(request *wire.Read) bool {
+	if l.direct.barriers == nil {
+		l.direct.barriers = readBarriers{}
+	}
+	return !slices.ContainsFunc(request.Keys, func(key []byte) bool {
+		_, isWritten := l.locks.FindWriter(key, kv.MaxTimestamp)
+		return isWritten || !l.direct.barriers.tryPlace(key, request.PendingFetch)
+	})
+}
+
+// reportFetchTimestamp completes the read point of an earlier direct read.
+func (rd *read) reportFetchTimestamp() {
+	switch l, fetch := rd.leader, rd.request.PendingFetch; {
+	case fetch > l.direct.newestFetch:
+		rd.fail(wire.Failure_FAILURE_CONFLICT)
+	case fetch > l.getLatestFetch().number:
+		l.waitForFetch(rd.reportFetchTimestamp)
+	default:
+		timestamp, found := rd.replica.worker.fetches.findTimestamp(fetch)
+		if !found {
+			rd.fail(wire.Failure_FAILURE_EXPIRED)
+			return
+		}
+		rd.result.Timestamp = uint64(timestamp)
+		rd.send()
+	}
+}
+
+// waitForDirectReads returns true if t must vote above an epoch that has not arrived:
+// that of its own direct read (T1), or that of another one whose keys it writes.
+func (l *leader) waitForDirectReads(t *transaction) bool {
+	// Its own barrier would not do, because the commit may write other keys than it has read.
+	isOwnFetchPending := t.request.LeaderToken != 0 && t.request.PendingFetch > l.getLatestFetch().number
+	if !l.direct.barriers.blockWrites(t.claim.Mutations) && !isOwnFetchPending {
+		return false
+	}
+	l.startLockWait(t, nil)
+	l.waitForFetch(func() { l.tryVote(t, nil) })
+	return true
+}
