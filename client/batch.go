@@ -45,18 +45,26 @@ type batch struct {
 // add encodes request. It returns true if the batch became non-empty or ready.
 func (b *batch) add(request *pb.Request, pendingCount int) bool {
 	size := request.SizeVT()
-	if b.encoded == nil {
-		b.encoded = (*batchBuffers.Get(0))[:0]
-	}
-	b.encoded = protowire.AppendTag(b.encoded, batchRequestsField, protowire.BytesType)
+	b.appendTag(batchRequestsField, protowire.BytesType)
 	b.encoded = protowire.AppendVarint(b.encoded, uint64(size))
 	b.encoded = slices.Grow(b.encoded, size)[:len(b.encoded)+size]
 	// The generated encoder fails only for message types that Request does not contain.
 	_, _ = request.MarshalToSizedBufferVT(b.encoded)
-	b.requestCount++
-
-	wasReady := b.ready
 	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= readyBatchBytes
+	return b.countRequest(pendingCount)
+}
+
+func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
+	if b.encoded == nil {
+		b.encoded = (*batchBuffers.Get(0))[:0]
+	}
+	b.encoded = protowire.AppendTag(b.encoded, field, fieldType)
+}
+
+// countRequest accounts for a request or a term probe, and returns what add does.
+func (b *batch) countRequest(pendingCount int) bool {
+	b.requestCount++
+	wasReady := b.ready
 	b.ready = wasReady || b.isUrgent || b.requestCount >= min(pendingCount/batchDivisor, readyBatchCount)
 	return b.requestCount == 1 || b.ready != wasReady
 }

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -13,45 +12,82 @@ import (
 // maxEpochAge keeps transaction IDs well above the shards' outcome horizon.
 const maxEpochAge = 3 * time.Second
 
-// committer holds what survives between the attempts of one transaction.
+// committer sends the commits of one transaction's attempts.
 type committer struct {
 	retrier
 	// priority is the first attempt's timestamp, so that a retried transaction
 	// eventually is the oldest and wins its lock conflicts.
 	priority uint64
 	target   destination
+
+	// The caller sets the reads and writes of commit, point if there are reads, and byteCount.
+	commit    pb.CommitRequest
+	point     pb.ReadPoint
+	byteCount int
+	request   pb.Request
+	result    Result
 }
 
-// commit runs one attempt to a definite outcome, or to ErrOutcomeUnknown. The
-// point is zero if request has no reads.
-func (c *committer) commit(ctx context.Context, request *pb.CommitRequest, point ReadPoint, binding *pb.LeaderBinding) (Result, *Error) {
-	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
-	c.target.shard = c.client.findCoordinatorShard(request)
-	selected, failure := c.client.pool.selectRoute(ctx, c.target)
+// runCommit takes one attempt to a definite outcome, or to ErrOutcomeUnknown.
+func (c *committer) runCommit(e *exchange) *Error {
+	c.target.shard = c.client.findCoordinatorShard(&c.commit)
+	selected, failure := c.client.pool.selectRoute(e.ctx, c.target)
 	if failure != nil {
-		return result, failure
+		return failure
 	}
-	idPoint := point
-	if point.Timestamp == 0 {
-		if idPoint, failure = c.getRecentPoint(ctx, selected); failure != nil {
+	idPoint, found := c.findIDPoint(selected)
+	if !found {
+		if idPoint, failure = fetchRecentPoint(e.ctx, selected); failure != nil {
 			c.target.exclude(selected.conn, failure)
-			return result, failure
+			return failure
 		}
 	}
-	c.recordPriority(idPoint.Timestamp)
-	result.Timeline = idPoint.Timeline
-	result.TransactionID = newTransactionID(idPoint.Timestamp)
-	request.TransactionId = slices.Clone(result.TransactionID[:])
-	request.ReadPoint = &pb.ReadPoint{Timestamp: uint64(point.Timestamp), Timeline: uint64(idPoint.Timeline), Binding: binding}
-	request.Priority = c.priority
+	c.startCommit(e, selected, idPoint)
+	e.wait()
+	return c.finishCommit(e)
+}
 
-	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Commit: request})
-	if failure == nil {
-		result.CommitTimestamp = Timestamp(response.Commit.CommitTimestamp)
-		return result, nil
+// tryStartCommit is the start of runCommit. It returns false if that would block.
+func (c *committer) tryStartCommit(e *exchange) bool {
+	c.target.shard = c.client.findCoordinatorShard(&c.commit)
+	selected := c.client.pool.routes.Load().findRoute(c.target)
+	if selected.conn == nil {
+		return false
 	}
-	result.CommitTimestamp, failure = c.settleFailure(ctx, request, selected.conn, failure)
-	return result, failure
+	idPoint, found := c.findIDPoint(selected)
+	if found {
+		c.startCommit(e, selected, idPoint)
+	}
+	return found
+}
+
+// startCommit gives the attempt an ID in the epoch of idPoint, and sends it.
+func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) {
+	c.recordPriority(idPoint.Timestamp)
+	c.result.Timeline, c.result.TransactionID = idPoint.Timeline, newTransactionID(idPoint.Timestamp)
+	c.point.Timeline, c.request.Commit = uint64(idPoint.Timeline), &c.commit
+	c.commit.TransactionId, c.commit.ReadPoint, c.commit.Priority = c.result.TransactionID[:], &c.point, c.priority
+	if !c.trySendToLeaders(e, selected.site) {
+		e.start(selected.conn, &c.request)
+	}
+}
+
+// finishCommit follows the completion of e. It blocks only if findCommitTimestamp returns zero.
+func (c *committer) finishCommit(e *exchange) *Error {
+	if c.result.CommitTimestamp = findCommitTimestamp(e.calls); c.result.CommitTimestamp != 0 {
+		return nil
+	}
+	conn, failure, isDefinite := summarizeFailures(e.calls)
+	switch {
+	case failure.permanent:
+		failure.TransactionID = c.result.TransactionID
+	case !isDefinite:
+		c.result.CommitTimestamp, failure = c.client.resolve(e.ctx, &c.commit, conn, failure)
+	}
+	if failure != nil {
+		c.target.exclude(conn, failure)
+	}
+	return failure
 }
 
 // newTransactionID returns a random ID in the epoch of timestamp.
@@ -60,46 +96,30 @@ func newTransactionID(timestamp Timestamp) (id TransactionID) {
 	return id
 }
 
-// settleFailure returns the outcome of request, whose call on conn ended with failure.
-func (c *committer) settleFailure(ctx context.Context, request *pb.CommitRequest, conn *connection, failure *Error) (Timestamp, *Error) {
-	var commitTimestamp Timestamp
-	switch {
-	case failure.permanent:
-		failure.TransactionID = TransactionID(request.TransactionId)
-	case failure.replyLost || failure.is(ErrOutcomeUnknown):
-		commitTimestamp, failure = c.client.resolve(ctx, request, conn, failure)
-	}
-	if failure != nil {
-		c.target.exclude(conn, failure)
-	}
-	return commitTimestamp, failure
-}
-
 func (c *committer) recordPriority(timestamp Timestamp) {
 	if c.priority == 0 {
 		c.priority = uint64(timestamp)
 	}
 }
 
-// getRecentPoint returns a recent timestamp of the selected node's timeline. It
-// needs a round trip only if the node's epoch is old or has been refused.
-func (c *committer) getRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {
-	if point, ok := selected.findRecentPoint(); ok && c.expiredCount == 0 {
-		return point, nil
+// findIDPoint returns the timestamp for the attempt's ID: that of its reads, or the start of
+// the newest epoch of the route's node. It returns false if that is old or has been refused.
+func (c *committer) findIDPoint(selected route) (ReadPoint, bool) {
+	if c.point.Timestamp != 0 {
+		return ReadPoint{Timestamp: Timestamp(c.point.Timestamp), Timeline: TimelineID(c.point.Timeline)}, true
 	}
+	epoch := selected.conn.epoch.Load()
+	point := ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}
+	return point, epoch.value != 0 && time.Since(epoch.time) < maxEpochAge && c.expiredCount == 0
+}
+
+func fetchRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {
 	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: selected.timeline}}
 	response, failure := selected.conn.roundTrip(ctx, &pb.Request{Begin: request})
 	if failure != nil {
 		return ReadPoint{}, failure
 	}
 	return ReadPoint{Timestamp: Timestamp(response.Begin.ReadPoint.GetTimestamp()), Timeline: TimelineID(selected.timeline)}, nil
-}
-
-// findRecentPoint returns the start of the newest epoch of the route's node, and false if that is too old.
-func (selected route) findRecentPoint() (ReadPoint, bool) {
-	epoch := selected.conn.epoch.Load()
-	point := ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}
-	return point, epoch.value != 0 && time.Since(epoch.time) < maxEpochAge
 }
 
 // findCoordinatorShard returns a shard of request. Its leader saves one hop.
@@ -110,9 +130,8 @@ func (c *Client) findCoordinatorShard(request *pb.CommitRequest) int {
 	return c.ShardOfKey(request.Conditions[0].Key)
 }
 
-// resolve determines the outcome of commit, whose reply was lost on failed for
-// the reason in loss. It returns the commit timestamp, ErrUnavailable if the
-// attempt will never commit, or ErrOutcomeUnknown.
+// resolve determines the outcome of commit, whose call on failed ended with loss. It returns
+// the commit timestamp, ErrOutcomeUnknown, or another error if the attempt will never commit.
 func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *connection, loss *Error) (Timestamp, *Error) {
 	request := &pb.Request{Resolve: &pb.ResolveRequest{Request: commit}}
 	retries := retrier{client: c, unlimited: true, lastFailure: loss}
@@ -126,6 +145,8 @@ func (c *Client) resolve(ctx context.Context, commit *pb.CommitRequest, failed *
 		switch {
 		case failure == nil && response.Resolve.Committed:
 			return Timestamp(response.Resolve.CommitTimestamp), nil
+		case failure == nil && loss.isDefinite():
+			return 0, loss
 		case failure == nil:
 			return 0, newError(ErrUnavailable, "the attempt was aborted after its reply was lost: %s", loss.Message)
 		case failure.is(ErrOutcomeUnknown) && !failure.permanent:

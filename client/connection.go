@@ -22,34 +22,6 @@ const (
 	probeID = 1
 )
 
-// call is one request that waits for its response. Whoever removes it from
-// connection.pending sets response or failure, and calls complete.
-type call struct {
-	ctx context.Context
-	// Either a goroutine waits on done, or the call belongs to submission.
-	done       chan struct{}
-	submission *submission
-	response   *pb.Response
-	failure    *Error
-	// startTick is the value of connection.tickCount when the call was queued.
-	startTick uint64
-	underLoad bool
-}
-
-// complete does not block. After a failure it may be called with the connection's mutex held.
-func (waiter *call) complete() {
-	switch {
-	case waiter.submission == nil:
-		waiter.done <- struct{}{}
-	case waiter.failure != nil:
-		go waiter.submission.continueBlocking(waiter.failure)
-	default:
-		waiter.submission.handleResponse(waiter.response)
-	}
-}
-
-var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
-
 // connection multiplexes calls on one Batch stream to one node. It is not
 // reused after a failure.
 type connection struct {
@@ -69,6 +41,7 @@ type connection struct {
 	closed             bool
 
 	health
+	termProbes
 	epoch atomic.Pointer[observedEpoch]
 }
 
@@ -92,71 +65,12 @@ func newConnection(ctx context.Context, address string, cancel context.CancelCau
 	return conn
 }
 
-// roundTrip sends request and waits for its response. It does not retain request.
-func (conn *connection) roundTrip(ctx context.Context, request *pb.Request) (*pb.Response, *Error) {
-	if ctx.Err() != nil {
-		return nil, newContextError(ctx)
-	}
-	waiter := callPool.Get().(*call)
-	defer func() {
-		*waiter = call{done: waiter.done}
-		callPool.Put(waiter)
-	}()
-	waiter.ctx = ctx
-	if failure := conn.enqueue(request, waiter); failure != nil {
-		return nil, failure
-	}
-	conn.waitForCall(ctx, request.Id, waiter)
-	if waiter.failure != nil {
-		return nil, waiter.failure
-	}
-	if waiter.response.Error != nil {
-		return nil, convertServerError(waiter.response.Error)
-	}
-	if !matchesRequest(waiter.response, request) {
-		return nil, conn.newMismatchError()
-	}
-	return waiter.response, nil
-}
-
-func (conn *connection) newMismatchError() *Error {
-	return &Error{Kind: ErrUnavailable, Message: "node " + conn.address + " sent a response of the wrong type", replyLost: true}
-}
-
-// waitForCall returns when waiter is complete. Under load it leaves the context
-// to expireCalls: a select would make all callers that share a context contend
-// for the lock of its Done channel.
-func (conn *connection) waitForCall(ctx context.Context, id uint64, waiter *call) {
-	if !waiter.underLoad || hasImminentDeadline(ctx) {
-		select {
-		case <-waiter.done:
-			return
-		case <-ctx.Done():
-			conn.mutex.Lock()
-			conn.failCall(id, newContextError(ctx))
-			conn.mutex.Unlock()
-		}
-	}
-	<-waiter.done
-}
-
-func hasImminentDeadline(ctx context.Context) bool {
-	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && time.Until(deadline) < 10*tickInterval
-}
-
-func matchesRequest(response *pb.Response, request *pb.Request) bool {
-	return (request.Get == nil || response.Get != nil) &&
-		(request.Commit == nil || response.Commit != nil) &&
-		(request.Scan == nil || response.Scan != nil) &&
-		(request.Begin == nil || response.Begin != nil) &&
-		(request.Resolve == nil || response.Resolve != nil) &&
-		(request.PinSnapshot == nil || response.PinSnapshot != nil)
-}
-
 // enqueue assigns request.Id and adds request to the next batch. With a nil
 // waiter the response is discarded. After an error nothing was sent.
 func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
+	if waiter != nil && waiter.exchange.ctx.Err() != nil {
+		return newContextError(waiter.exchange.ctx)
+	}
 	conn.mutex.Lock()
 	if failure := conn.checkCapacity(); failure != nil {
 		conn.mutex.Unlock()
@@ -165,7 +79,7 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	conn.lastID++
 	request.Id = conn.lastID
 	if waiter != nil {
-		waiter.startTick, waiter.underLoad = conn.tickCount, len(conn.pending) >= underLoadCallCount
+		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, len(conn.pending) >= underLoadCallCount
 		conn.pending[request.Id] = waiter
 	}
 	wake := conn.batch.add(request, len(conn.pending))
@@ -228,6 +142,7 @@ func (conn *connection) sendBatches(limiter *wakeup.Limiter) {
 			<-permit
 			conn.mutex.Lock()
 		}
+		conn.appendTermProbe()
 		buffer := conn.batch.take()
 		conn.lastSentID = conn.lastID
 		conn.mutex.Unlock()
@@ -293,7 +208,8 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		if message.TopologyVersion != topologyVersion {
 			conn.sendProbe()
 		}
-		completed = conn.claimCalls(message.Responses, completed[:0])
+		conn.recordTerms(message)
+		completed = conn.confirmer.filterCalls(conn.claimCalls(message.Responses, completed[:0]))
 		for _, waiter := range completed {
 			waiter.complete()
 		}

@@ -54,6 +54,10 @@ type Error struct {
 	replyLost bool
 	// permanent means that no Resolve can determine an unknown outcome.
 	permanent bool
+	// isAborted means that the transaction commits through no other node either.
+	isAborted bool
+	// isUnconfirmed means that a direct read has to be repeated as an ordinary one.
+	isUnconfirmed bool
 	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
 	keepsLocks bool
 	// lockPriority keeps the position of a retry in a full lock queue.
@@ -88,6 +92,9 @@ func (e *Error) Unwrap() []error {
 }
 
 func (e *Error) is(kind error) bool { return errors.Is(e.Kind, kind) }
+
+// isDefinite reports whether the commit call that failed with e has written nothing.
+func (e *Error) isDefinite() bool { return !e.replyLost && !e.is(ErrOutcomeUnknown) }
 
 // isLockQueueFull tells the overload of one row from that of a node or site.
 func (e *Error) isLockQueueFull() bool { return e.is(ErrThrottled) && len(e.Key) > 0 }
@@ -130,7 +137,10 @@ func convertServerError(failure *pb.Error) *Error {
 		// An unknown code says nothing about the outcome of a commit.
 		return &Error{Kind: ErrUnavailable, Message: fmt.Sprintf("error code %d: %s", failure.Code, failure.Message), replyLost: true}
 	}
-	return &Error{Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key), permanent: failure.Permanent, lockPriority: failure.LockPriority}
+	return &Error{
+		Kind: kind, Message: failure.Message, Key: bytes.Clone(failure.Key),
+		permanent: failure.Permanent, isAborted: failure.Aborted, lockPriority: failure.LockPriority,
+	}
 }
 
 // convertStreamError describes the end of the stream to the node at address.

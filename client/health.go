@@ -49,6 +49,8 @@ type health struct {
 	successCount atomic.Int64
 	// While remainingAvoidTicks is positive, other nodes are preferred.
 	remainingAvoidTicks atomic.Int64
+	// While remainingThrottledTicks is positive, the node gets no copies of commits.
+	remainingThrottledTicks atomic.Int64
 	// uploadTicks is the cumulative time allowed for sending large batches.
 	uploadTicks atomic.Uint64
 	// uploadTicksAtProbe is the part that precedes the last probe.
@@ -82,6 +84,10 @@ func (h *health) recordResponse(response *pb.Response) {
 		if h.consecutiveFailureCount++; h.consecutiveFailureCount >= avoidAfterFailureCount {
 			h.remainingAvoidTicks.Store(avoidTicks)
 		}
+	case pb.Error_THROTTLED:
+		if len(response.Error.Key) == 0 {
+			h.remainingThrottledTicks.Store(avoidTicks)
+		}
 	default:
 	}
 }
@@ -104,6 +110,7 @@ func (conn *connection) tick(refresh bool) {
 	if conn.isAvoided() {
 		conn.remainingAvoidTicks.Add(-1)
 	}
+	conn.remainingThrottledTicks.Add(-1)
 	tickCount, pendingCount := conn.expireCalls()
 
 	readCount := conn.socketReadCount.Load()
@@ -144,8 +151,8 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	}
 	for id, waiter := range conn.pending {
 		switch {
-		case waiter.ctx.Err() != nil:
-			conn.failCall(id, newContextError(waiter.ctx))
+		case waiter.exchange.ctx.Err() != nil:
+			conn.failCall(id, newContextError(waiter.exchange.ctx))
 		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
 			conn.failCall(id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
 		}

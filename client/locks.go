@@ -76,7 +76,7 @@ func computeMaxLockWait(ctx context.Context) time.Duration {
 func (locks *advisoryLocks) recordConflict(key []byte, readKeys [][]byte) {
 	for _, readKey := range readKeys {
 		if len(locks.contended) < maxContendedKeyCount && (len(key) == 0 || bytes.Equal(key, readKey)) {
-			locks.contended = appendMissingKeys(locks.contended, [][]byte{readKey})
+			locks.contended = appendMissingKeys(locks.contended, [][]byte{bytes.Clone(readKey)})
 		}
 	}
 	if locks.conflictCount++; locks.conflictCount >= escalationConflictCount {

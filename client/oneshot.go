@@ -97,11 +97,11 @@ func (o *OneShot) addMutation(kind pb.Mutation_Kind, key, value []byte) *pb.Muta
 // admit accounts for one more element of a list that has listLength elements,
 // and reports whether the transaction is still valid.
 func (o *OneShot) admit(key, value []byte, listLength int) bool {
-	o.byteCount += len(key) + len(value)
-	if o.failure == nil {
-		o.failure = checkKeyAndValue(key, value)
+	if o.failure != nil {
+		return false
 	}
-	if o.failure == nil {
+	o.byteCount += len(key) + len(value)
+	if o.failure = checkKeyAndValue(key, value); o.failure == nil {
 		o.failure = checkTransactionSize(listLength+1, o.byteCount)
 	}
 	return o.failure == nil
@@ -116,16 +116,17 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	if transaction.isEmpty() {
 		return Result{}, nil
 	}
-	state := committer{retrier: retrier{client: c}}
+	u := c.acquireUpdate(ctx)
+	defer u.release()
 	for {
-		request := &pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}
-		result, failure := state.commit(ctx, request, ReadPoint{}, nil)
-		result.AttemptCount = state.failureCount + 1
+		u.commit, u.result = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}, Result{AttemptCount: u.failureCount + 1}
+		u.byteCount = transaction.byteCount
+		failure := u.runCommit(&u.exchange)
 		if failure == nil {
-			return result, nil
+			return u.result, nil
 		}
-		if failure = state.waitForRetry(ctx, failure); failure != nil {
-			return result, failure
+		if failure = u.waitForRetry(ctx, failure); failure != nil {
+			return u.result, failure
 		}
 	}
 }

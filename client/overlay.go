@@ -64,11 +64,11 @@ func applyMutations(value Value, mutations []*pb.Mutation) (Value, error) {
 		default:
 			integer, isInteger := kv.ParseInteger(value.Data)
 			if value.Found && !isInteger {
-				return Value{}, &Error{Kind: ErrInvalidArgument, Message: "Add needs a value that is a 64-bit integer in decimal", Key: mutation.Key}
+				return Value{}, &Error{Kind: ErrInvalidArgument, Message: "Add needs a value that is a 64-bit integer in decimal", Key: bytes.Clone(mutation.Key)}
 			}
 			sum, fits := kv.AddIntegers(integer, mutation.Amount)
 			if !fits {
-				return Value{}, &Error{Kind: ErrInvalidArgument, Message: "Add overflows a 64-bit integer", Key: mutation.Key}
+				return Value{}, &Error{Kind: ErrInvalidArgument, Message: "Add overflows a 64-bit integer", Key: bytes.Clone(mutation.Key)}
 			}
 			value = Value{Data: kv.FormatInteger(sum), Found: true}
 		}

@@ -50,6 +50,7 @@ type pool struct {
 	// lockRetryCount is the number of operations in a backoff after a full lock queue.
 	lockRetryCount atomic.Int64
 	sendLimiter    *wakeup.Limiter
+	confirmer      readConfirmer
 
 	mutex        sync.Mutex
 	nodes        map[string]*node
@@ -81,6 +82,7 @@ func (p *pool) close() {
 	p.cancel()
 	p.routeWaiters.releaseAll(true)
 	p.goroutines.Wait()
+	p.confirmer.advanceTicks(confirmationTimeoutTicks)
 }
 
 // addNode returns the node at address, and starts connecting if it is new. The
@@ -99,6 +101,7 @@ func (p *pool) maintainConnection(ctx context.Context, n *node) {
 	for failureCount := 0; ; failureCount++ {
 		conn, err := dial(ctx, n.address, p.config)
 		if err == nil {
+			conn.confirmer = &p.confirmer
 			p.setConnection(n, conn, nil)
 			err = conn.run(p.sendLimiter, func(response *pb.Response) error {
 				if err := p.recordTopology(n, response); err != nil {
@@ -168,7 +171,8 @@ func (p *pool) recordTopology(n *node, response *pb.Response) error {
 // hasSameRoutes ignores the epoch, which changes all the time and is taken from every BatchResponse.
 func hasSameRoutes(next, previous *pb.GetTopologyResponse) bool {
 	return previous != nil && next.NodeId == previous.NodeId && next.Role == previous.Role && slices.Equal(next.Timelines, previous.Timelines) &&
-		slices.Equal(next.ShardLeaders, previous.ShardLeaders) && hasSameMembers(next.Nodes, previous.Nodes)
+		slices.Equal(next.ShardLeaders, previous.ShardLeaders) && slices.Equal(next.ReplicaShards, previous.ReplicaShards) &&
+		hasSameMembers(next.Nodes, previous.Nodes)
 }
 
 func hasSameMembers(left, right []*pb.NodeAddress) bool {
@@ -232,6 +236,7 @@ func (p *pool) runTicks() {
 		}
 		connections = p.appendConnections(connections[:0])
 		p.routeWaiters.releaseExpired()
+		p.confirmer.advanceTicks(1)
 		refresh := p.routeWaiterCount.Load() > 0
 		var successCount int64
 		for _, conn := range connections {

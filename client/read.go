@@ -99,6 +99,8 @@ func (r *reader) begin(ctx context.Context) *Error {
 func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point *pb.ReadPoint) (*pb.Response, *Error) {
 	retries := retrier{client: r.client}
 	target := destination{standby: r.standby, shard: shard}
+	e := acquireExchange(ctx)
+	defer e.release()
 	var lockStart time.Time
 	if request.Get.GetLockOwner() != 0 {
 		lockStart = time.Now()
@@ -106,14 +108,16 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 	for {
 		selected, failure := r.client.pool.selectRoute(ctx, target)
 		if failure == nil {
-			r.fillReadPoint(point, TimelineID(selected.timeline))
-			if request.Get.GetLockOwner() != 0 {
-				request.Get.MaxLockWaitMs = uint32(computeMaxLockWait(ctx).Milliseconds())
-			}
+			r.startRequest(e, selected, shard, request, point)
+			e.wait()
 			var response *pb.Response
-			if response, failure = selected.conn.roundTrip(ctx, request); failure == nil {
+			if response, failure = e.calls[0].getResult(); failure == nil {
 				return response, nil
 			}
+		}
+		if failure.isUnconfirmed {
+			request.Get.Direct = false
+			continue
 		}
 		if r.point.Timestamp != 0 && (failure.is(ErrSnapshotExpired) || failure.is(ErrConflict)) {
 			// Only a new read point can help.
@@ -132,6 +136,18 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			return nil, failure
 		}
 	}
+}
+
+// startRequest completes request and point, its read point, for one try on selected.
+func (r *reader) startRequest(e *exchange, selected route, shard int, request *pb.Request, point *pb.ReadPoint) {
+	r.fillReadPoint(point, TimelineID(selected.timeline))
+	if get := request.Get; get != nil {
+		get.Direct = get.Direct && r.client.pool.confirmer.probeFollowers(e, selected, shard)
+		if get.LockOwner != 0 {
+			get.MaxLockWaitMs = uint32(computeMaxLockWait(e.ctx).Milliseconds())
+		}
+	}
+	e.start(selected.conn, request)
 }
 
 func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
@@ -153,11 +169,12 @@ func (r *reader) fillReadPoint(point *pb.ReadPoint, routeTimeline TimelineID) {
 }
 
 func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
+	isFixed := r.point.Timestamp != 0 && r.binding.GetPendingFetch() == 0
 	// The reader of a Snapshot is never bound, and must not be written: goroutines share it.
 	if !r.pinned {
 		r.binding = point.GetBinding()
 	}
-	if r.point.Timestamp != 0 {
+	if isFixed {
 		return
 	}
 	r.point = ReadPoint{
@@ -171,21 +188,46 @@ func (r *reader) adoptReadPoint(point *pb.ReadPoint) {
 	}
 }
 
+// getScratch is the memory of a Get request, which is needed only until the request is encoded for the last time.
+type getScratch struct {
+	request pb.Request
+	get     pb.GetRequest
+	point   pb.ReadPoint
+}
+
+var getScratchPool = sync.Pool{New: func() any { return new(getScratch) }}
+
+func (scratch *getScratch) release() {
+	scratch.get.Keys = nil
+	getScratchPool.Put(scratch)
+}
+
+// buildGet fills scratch with a request for keys, and returns the shard of the first.
+func (r *reader) buildGet(scratch *getScratch, keys [][]byte) (shard int) {
+	shard = r.client.ShardOfKey(keys[0])
+	isOnOtherShard := func(key []byte) bool { return r.client.ShardOfKey(key) != shard }
+	scratch.request, scratch.point = pb.Request{Get: &scratch.get}, pb.ReadPoint{}
+	scratch.get = pb.GetRequest{Keys: keys, ReadPoint: &scratch.point, BindToLeader: r.mayBind, ReadPendingWrites: r.mayReadPendingWrites}
+	scratch.get.Direct = r.mayBind && r.point.Timestamp == 0 && !slices.ContainsFunc(keys[1:], isOnOtherShard)
+	return shard
+}
+
 // get reads keys, after queueing for the advisory locks in lock. A non-nil error is an *Error.
 func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Value, error) {
 	if failure := checkKeys(keys); failure != nil {
 		return nil, failure
 	}
+	scratch := getScratchPool.Get().(*getScratch)
+	defer scratch.release()
 	values := make([]Value, 0, len(keys))
 	for len(values) < len(keys) {
-		chunk := takeKeyChunk(keys[len(values):])
-		request := &pb.GetRequest{Keys: chunk, ReadPoint: &pb.ReadPoint{}}
-		request.BindToLeader, request.ReadPendingWrites = r.mayBind, r.mayReadPendingWrites
+		chunk, request := takeKeyChunk(keys[len(values):]), &scratch.get
+		shard := r.buildGet(scratch, chunk)
 		if len(values) < lock.keyCount {
 			request.LockOwner, request.LockPriority = lock.locks.owner, lock.locks.priority
 			request.UnlockedKeyCount = uint32(max(0, len(values)+len(chunk)-lock.keyCount))
 		}
-		response, failure := r.send(ctx, r.client.ShardOfKey(chunk[0]), &pb.Request{Get: request}, request.ReadPoint)
+		response, failure := r.send(ctx, shard, &scratch.request, &scratch.point)
 		if failure != nil {
 			return nil, failure
 		}

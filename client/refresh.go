@@ -89,20 +89,19 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 	return values[:len(keys):len(keys)], nil
 }
 
-func (t *Txn) recordObservations(keys [][]byte, values []Value) {
-	observed := &t.observed
-	observed.isIncomplete = observed.isIncomplete || len(observed.keys)+len(keys) > maxRefreshedKeyCount
-	if observed.isIncomplete {
+// recordRead adds key to the read set.
+func (a *attempt) recordRead(key []byte, value Value) {
+	a.readKeys = append(a.readKeys, a.writes.arena.copy(key))
+	observed := &a.observed
+	if observed.isIncomplete = observed.isIncomplete || len(a.readKeys) > maxRefreshedKeyCount; observed.isIncomplete {
 		return
 	}
-	for index, value := range values {
-		kept := Value{Version: value.Version}
-		if t.reader.binding.GetHasPendingWrites() {
-			// A later leader may give the version of a lost write to another write.
-			kept.Data = append([]byte{}, value.Data...)
-		}
-		observed.keys, observed.values = append(observed.keys, t.writes.arena.copy(keys[index])), append(observed.values, kept)
+	kept := Value{Version: value.Version}
+	if a.reader.binding.GetHasPendingWrites() {
+		// A later leader may give the version of a lost write to another write.
+		kept.Data = append([]byte{}, value.Data...)
 	}
+	observed.keys, observed.values = a.readKeys, append(observed.values, kept)
 }
 
 // findChangedKey returns an observed key whose value is not the one in current, which is parallel to keys, or nil.

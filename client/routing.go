@@ -31,6 +31,8 @@ type siteRoutes struct {
 	connections []*connection
 	// leaders has one element per shard, nil if the leader is unknown or not connected.
 	leaders []*connection
+	// replicas lists, for each shard, the nodes that can confirm a direct read.
+	replicas [][]*connection
 }
 
 func buildRoutingTable(nodes []*node, superseded map[uint64]bool, previous *routingTable) *routingTable {
@@ -76,7 +78,9 @@ func selectTimeline(nodes []*node, preferred uint64) uint64 {
 }
 
 func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) siteRoutes {
-	site := siteRoutes{timeline: selectTimeline(nodes, preferredTimeline), leaders: make([]*connection, shardCount)}
+	site := siteRoutes{
+		timeline: selectTimeline(nodes, preferredTimeline), leaders: make([]*connection, shardCount), replicas: make([][]*connection, shardCount),
+	}
 	// A node that is cut off from its peers may still claim its shards, so the
 	// claim that the most nodes confirm wins.
 	claimantIDs := make([]uint32, shardCount)
@@ -85,6 +89,11 @@ func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) si
 			continue
 		}
 		site.connections = append(site.connections, n.conn)
+		for _, shard := range n.topology.ReplicaShards {
+			if int(shard) < shardCount {
+				site.replicas[shard] = append(site.replicas[shard], n.conn)
+			}
+		}
 		for shard, leaderID := range n.topology.ShardLeaders {
 			if leaderID != n.topology.NodeId {
 				continue
@@ -146,6 +155,7 @@ type destination struct {
 type route struct {
 	conn     *connection
 	timeline uint64
+	site     *siteRoutes
 }
 
 func (table *routingTable) findRoute(target destination) route {
@@ -153,7 +163,7 @@ func (table *routingTable) findRoute(target destination) route {
 	if target.standby {
 		site = &table.standby
 	}
-	return route{conn: site.selectConnection(target.shard, target.excluded), timeline: site.timeline}
+	return route{conn: site.selectConnection(target.shard, target.excluded), timeline: site.timeline, site: site}
 }
 
 // selectRoute returns a route to target. If no node has the role, it waits up

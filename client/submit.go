@@ -3,10 +3,6 @@ package client
 import (
 	"context"
 	"slices"
-	"sync"
-
-	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // Handler is a transaction for Client.Submit. Its methods are called one at a
@@ -28,194 +24,108 @@ type Handler interface {
 // those of Update, except that the end of ctx is noticed after up to 50 ms, or
 // 400 ms behind a backlog of thousands of calls.
 //
-// A transaction whose first attempt succeeds uses no goroutine of its own, which
-// saves most of the client's CPU time at high rates. The caller bounds the
-// number of unfinished transactions.
+// A transaction whose first attempt succeeds uses no goroutine of its own. The
+// caller bounds the number of unfinished transactions.
 func (c *Client) Submit(ctx context.Context, key []byte, handler Handler) {
-	s := &submission{client: c, handler: handler, call: call{ctx: ctx}}
-	s.call.submission = s
-	if key != nil {
-		s.readKey = append(s.keyStorage[:0], key...)
+	u := c.acquireUpdate(ctx)
+	if u.onRead == nil {
+		u.onRead, u.onCommit = u.handleRead, u.handleCommit
 	}
-	switch {
-	case ctx.Err() != nil || key != nil && checkKey(key) != nil:
-		go s.continueBlocking(nil) // The blocking path reports the error.
-	case key == nil:
-		s.sendCommit(Value{})
-	default:
-		s.sendRead()
+	u.handler, u.hasKey, u.keys[0] = handler, key != nil, append(u.keys[0][:0], key...)
+	u.startAttempt()
+	if key == nil {
+		u.buildAndCommit(Value{})
+	} else if checkKey(key) != nil || !u.tryStartRead() {
+		go u.restartBlocking()
 	}
 }
 
-// submission is the first attempt of a submitted transaction. It handles only
-// success; anything else continues in the code of Update, on a new goroutine.
+// submission is the part of an update that only Submit uses. The first attempt runs
+// on the goroutines that receive its responses, for as long as no step would block.
 type submission struct {
-	call    call
-	client  *Client
 	handler Handler
-	readKey []byte
-	// conn carries call.
-	conn   *connection
-	result Result
-	// isCommitting tells whether call is the commit or the read.
-	isCommitting bool
-	// binding belongs to the read's timestamp, unless it is nil.
-	binding *pb.LeaderBinding
-	// encodedCommit is the request that was sent, which resolution repeats.
-	encodedCommit []byte
-	// keyStorage saves the allocation of a short readKey.
-	keyStorage [64]byte
-}
-
-// requestScratch is the memory in which a submission builds a request. Sharing
-// it keeps it in the CPU cache.
-type requestScratch struct {
-	request pb.Request
-	get     pb.GetRequest
-	commit  pb.CommitRequest
-	point   pb.ReadPoint
 	keys    [1][]byte
-	writes  OneShot
+	hasKey  bool
+	// These are method values, which are allocated once.
+	onRead, onCommit func()
 }
 
-var scratchPool = sync.Pool{New: func() any { return new(requestScratch) }}
-
-func (s *submission) sendRead() {
-	selected := s.client.pool.routes.Load().findRoute(destination{shard: s.client.ShardOfKey(s.readKey)})
-	if selected.conn == nil {
-		go s.continueBlocking(nil)
-		return
+func (u *update) tryStartRead() bool {
+	scratch := getScratchPool.Get().(*getScratch)
+	defer scratch.release()
+	shard := u.attempt.reader.buildGet(scratch, u.keys[:])
+	selected := u.client.pool.routes.Load().findRoute(destination{shard: shard})
+	if selected.conn != nil {
+		u.exchange.onComplete = u.onRead
+		u.attempt.reader.startRequest(&u.exchange, selected, shard, &scratch.request, &scratch.point)
 	}
-	scratch := scratchPool.Get().(*requestScratch)
-	defer scratchPool.Put(scratch)
-	scratch.keys[0] = s.readKey
-	scratch.point = pb.ReadPoint{Timeline: selected.timeline}
-	scratch.get = pb.GetRequest{Keys: scratch.keys[:], ReadPoint: &scratch.point, BindToLeader: true, ReadPendingWrites: s.client.config.ReadPendingWrites}
-	scratch.request = pb.Request{Get: &scratch.get}
-	s.send(selected.conn, &scratch.request)
+	return selected.conn != nil
 }
 
-func (s *submission) sendCommit(value Value) {
-	scratch := scratchPool.Get().(*requestScratch)
-	defer scratchPool.Put(scratch)
-	writes := &scratch.writes
-	writes.Reset()
-	err := s.handler.Build(value, writes)
-	if err == nil {
-		err = writes.failure.asError()
-	}
-	if err != nil || writes.isEmpty() {
-		s.finishWithoutCommit(err)
-		return
-	}
-	scratch.commit = pb.CommitRequest{Conditions: writes.conditions, Mutations: writes.mutations, ReadPoint: &scratch.point}
-	selected := s.client.pool.routes.Load().findRoute(destination{shard: s.client.findCoordinatorShard(&scratch.commit)})
-	idPoint, ok := ReadPoint{Timestamp: s.result.ReadTimestamp, Timeline: s.result.Timeline}, selected.conn != nil
-	if s.readKey != nil {
-		scratch.keys[0] = s.readKey
-		scratch.commit.ReadKeys = scratch.keys[:]
-	} else if ok {
-		idPoint, ok = selected.findRecentPoint()
-	}
-	if !ok || writes.byteCount+len(s.readKey) > MaxTransactionBytes {
-		go s.continueBlocking(nil)
-		return
-	}
-	s.isCommitting, s.result.Timeline, s.result.TransactionID = true, idPoint.Timeline, newTransactionID(idPoint.Timestamp)
-	scratch.point = pb.ReadPoint{Timestamp: uint64(s.result.ReadTimestamp), Timeline: uint64(idPoint.Timeline), Binding: s.binding}
-	scratch.commit.TransactionId, scratch.commit.Priority = s.result.TransactionID[:], uint64(idPoint.Timestamp)
-	s.encodedCommit, _ = scratch.commit.MarshalVT() // The message has no field that can fail to encode.
-	scratch.request = pb.Request{Commit: &scratch.commit}
-	s.send(selected.conn, &scratch.request)
-}
-
-// send passes ownership of s to conn.
-func (s *submission) send(conn *connection, request *pb.Request) {
-	s.conn = conn
-	if failure := conn.enqueue(request, &s.call); failure != nil {
-		go s.continueBlocking(failure)
-	}
-}
-
-func (s *submission) handleResponse(response *pb.Response) {
-	switch {
-	case response.Error != nil:
-		go s.continueBlocking(convertServerError(response.Error))
-	case s.isCommitting && response.Commit != nil:
-		s.result.CommitTimestamp = Timestamp(response.Commit.CommitTimestamp)
-		s.finish(nil)
-	case !s.isCommitting && len(response.Get.GetValues()) == 1:
-		s.handleRead(response.Get.ReadPoint, response.Get.Values[0])
+func (u *update) handleRead() {
+	switch response, failure := u.exchange.calls[0].getResult(); {
+	case failure == nil && len(response.Get.Values) == 1:
+		stored := response.Get.Values[0]
+		value := Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)}
+		u.attempt.reader.adoptReadPoint(response.Get.ReadPoint)
+		u.attempt.recordRead(u.keys[0], value)
+		u.buildAndCommit(value)
+	case failure == nil || failure.isUnconfirmed:
+		go u.restartBlocking()
 	default:
-		go s.continueBlocking(s.conn.newMismatchError())
+		go u.continueBlocking(func(*exchange) *Error { return failure })
 	}
 }
 
-func (s *submission) handleRead(point *pb.ReadPoint, stored *pb.Value) {
-	s.result.ReadTimestamp, s.result.Timeline, s.binding = Timestamp(point.GetTimestamp()), TimelineID(point.GetTimeline()), point.GetBinding()
-	s.sendCommit(Value{Data: slices.Clip(stored.Value), Found: stored.Found, Version: Timestamp(stored.Version)})
+func (u *update) buildAndCommit(value Value) {
+	u.exchange.onComplete = u.onCommit
+	switch {
+	case u.runFunction(func(txn *Txn) error { return u.handler.Build(value, &txn.writes) }):
+		if !u.tryStartCommit(&u.exchange) {
+			go u.continueBlocking(u.runCommit)
+		}
+	case u.failure != nil || u.hasUnprovenRead():
+		go u.continueBlocking(func(*exchange) *Error { return u.failure })
+	default:
+		u.finishSubmission()
+	}
 }
 
-// finishWithoutCommit reports err, the result of an attempt that wrote nothing, unless it has read a pending write.
-func (s *submission) finishWithoutCommit(err error) {
-	if !s.binding.GetHasPendingWrites() {
-		s.finish(err)
+func (u *update) handleCommit() {
+	if u.result.CommitTimestamp = findCommitTimestamp(u.exchange.calls); u.result.CommitTimestamp == 0 {
+		go u.continueBlocking(u.finishCommit)
 		return
 	}
-	s.isCommitting = false
-	go s.continueBlocking(newUnprovenReadError())
+	u.finishSubmission()
 }
 
-func (s *submission) finish(err error) {
-	s.result.AttemptCount = 1
-	s.handler.Finish(s.result, err)
+// continueBlocking takes the first attempt's failure from lastStep, and runs any further attempts.
+func (u *update) continueBlocking(lastStep func(*exchange) *Error) {
+	u.exchange.onComplete = nil
+	if u.failure = lastStep(&u.exchange); u.finishAttempt() {
+		u.finishSubmission()
+	} else {
+		u.restartBlocking()
+	}
 }
 
-// continueBlocking finishes the transaction after the failure of its first
-// attempt or, if failure is nil, in place of that attempt.
-func (s *submission) continueBlocking(failure *Error) {
-	ctx, state := s.call.ctx, s.client.newUpdateState()
-	if s.isCommitting {
-		// The ID's epoch is that of the attempt's priority.
-		id, _ := kv.DecodeTxnID(s.result.TransactionID[:])
-		state.recordPriority(Timestamp(id.Epoch().Timestamp()))
-		request := &pb.CommitRequest{}
-		_ = request.UnmarshalVTUnsafe(s.encodedCommit) // It decodes what MarshalVT has returned.
-		if s.result.CommitTimestamp, failure = state.settleFailure(ctx, request, s.conn, failure); failure == nil {
-			s.finish(nil)
-			return
+func (u *update) restartBlocking() {
+	u.exchange.onComplete = nil
+	u.runAttempts(func(txn *Txn) (err error) {
+		var value Value
+		if u.hasKey {
+			if value, err = txn.Get(u.keys[0]); err != nil {
+				return err
+			}
 		}
-		if failure.dependsOnReads() {
-			s.finishWithoutCommit(failure)
-			return
-		}
-	}
-	if s.binding.GetHasPendingWrites() {
-		state.mayReadPendingWrites = false
-	}
-	if failure != nil {
-		if failure = state.prepareRetry(ctx, failure, s.listReadKeys()); failure != nil {
-			s.finish(failure)
-			return
-		}
-	}
-	s.handler.Finish(state.runAttempts(ctx, s.buildAttempt))
+		return u.handler.Build(value, &txn.writes)
+	})
+	u.finishSubmission()
 }
 
-func (s *submission) buildAttempt(txn *Txn) error {
-	var value Value
-	if s.readKey != nil {
-		var err error
-		if value, err = txn.Get(s.readKey); err != nil {
-			return err
-		}
-	}
-	return s.handler.Build(value, &txn.writes)
-}
-
-func (s *submission) listReadKeys() [][]byte {
-	if s.readKey == nil {
-		return nil
-	}
-	return [][]byte{s.readKey}
+// finishSubmission releases u first, so that a transaction which the handler submits finds it in the CPU cache.
+func (u *update) finishSubmission() {
+	handler, result, err := u.handler, u.result, u.err
+	u.release()
+	handler.Finish(result, err)
 }

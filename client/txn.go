@@ -18,7 +18,10 @@ import (
 // The first error, of a read or a write, fails every later read and the attempt
 // itself, even if the function ignores it. A Txn is not safe for concurrent use,
 // and is valid only until the function returns.
-type Txn struct {
+type Txn struct{ *attempt }
+
+// attempt is the state of a Txn. An Update reuses its memory, so the Txn is detached from it when the function returns.
+type attempt struct {
 	ctx    context.Context
 	reader reader
 	// locks is nil in a read-only transaction, which records no reads either.
@@ -45,10 +48,11 @@ type scannedRange struct {
 
 // run calls fn. It returns the failure if a new attempt may succeed, and
 // otherwise the error that ends the transaction, if any.
-func (t *Txn) run(fn func(*Txn) error) (*Error, error) {
+func (a *attempt) run(fn func(*Txn) error) (*Error, error) {
+	t := &Txn{a}
+	defer func() { t.attempt = finishedAttempt }()
 	err := fn(t)
 	failure := t.getFailure()
-	t.failure = errTxnFinished
 	if failure != nil && (failure.is(ErrConflict) || failure.is(ErrSnapshotExpired)) {
 		return failure, nil
 	}
@@ -59,6 +63,16 @@ func (t *Txn) run(fn func(*Txn) error) (*Error, error) {
 }
 
 var errTxnFinished = newError(ErrClosed, "the Txn was used after its function returned")
+
+// finishedAttempt is never modified, because it has failed.
+var finishedAttempt = &attempt{locks: &advisoryLocks{}, failure: errTxnFinished, writes: OneShot{failure: errTxnFinished}}
+
+// reset empties a and keeps its memory.
+func (a *attempt) reset() {
+	a.writes.Reset()
+	clear(a.observed.values)
+	*a = attempt{writes: a.writes, readKeys: a.readKeys[:0], observed: observations{values: a.observed.values[:0]}}
+}
 
 func (t *Txn) getFailure() *Error {
 	switch {
@@ -83,7 +97,17 @@ func (t *Txn) fail(err error) error {
 // ReadPoint returns the snapshot of the transaction's reads. It is zero before the
 // first read. In an Update, a later read may advance it, and until the second read
 // it is an upper bound: a new shard leader may have committed a concurrent write below it.
-func (t *Txn) ReadPoint() ReadPoint { return t.reader.point }
+//
+// After only one read of an Update it may take a round trip, whose failure fails the attempt and returns zero.
+func (t *Txn) ReadPoint() ReadPoint {
+	if t.reader.binding.GetPendingFetch() != 0 && t.failure == nil {
+		t.failure = t.reader.begin(t.ctx)
+	}
+	if t.reader.binding.GetPendingFetch() != 0 {
+		return ReadPoint{}
+	}
+	return t.reader.point
+}
 
 // Get reads key.
 func (t *Txn) Get(key []byte) (Value, error) { return firstValue(t.get([][]byte{key}, false)) }
@@ -166,9 +190,8 @@ func (t *Txn) fetch(keys [][]byte, lock bool) ([]Value, error) {
 		return nil, t.fail(err)
 	}
 	if t.locks != nil {
-		t.recordObservations(keys, values)
-		for _, key := range keys {
-			t.readKeys = append(t.readKeys, t.writes.arena.copy(key))
+		for index, key := range keys {
+			t.recordRead(key, values[index])
 		}
 	}
 	return values, nil
@@ -225,19 +248,20 @@ func (t *Txn) trackScan(keyRange Range) *scannedRange {
 	return scanned
 }
 
-func (t *Txn) buildCommitRequest() (*pb.CommitRequest, *Error) {
-	t.readKeys = sortUniqueKeys(t.readKeys)
-	request := &pb.CommitRequest{ReadKeys: t.readKeys, Conditions: t.writes.conditions, Mutations: t.writes.mutations, LockOwner: t.locks.owner}
-	byteCount := t.writes.byteCount
-	for _, key := range t.readKeys {
+// buildCommitRequest fills request, and returns the size of its keys and values.
+func (a *attempt) buildCommitRequest(request *pb.CommitRequest) (int, *Error) {
+	a.readKeys = sortUniqueKeys(a.readKeys)
+	*request = pb.CommitRequest{ReadKeys: a.readKeys, Conditions: a.writes.conditions, Mutations: a.writes.mutations, LockOwner: a.locks.owner}
+	byteCount := a.writes.byteCount
+	for _, key := range a.readKeys {
 		byteCount += len(key)
 	}
-	for _, scanned := range t.readRanges {
+	for _, scanned := range a.readRanges {
 		if !scanned.complete {
 			scanned.bounds.End = kv.GetSuccessor(scanned.lastKey)
 		}
 		request.ReadRanges = append(request.ReadRanges, scanned.bounds)
 		byteCount += len(scanned.bounds.Start) + len(scanned.bounds.End)
 	}
-	return request, checkTransactionSize(len(request.ReadKeys)+len(request.ReadRanges), byteCount)
+	return byteCount, checkTransactionSize(len(request.ReadKeys)+len(request.ReadRanges), byteCount)
 }

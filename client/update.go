@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync"
 )
 
 // Update runs fn in a strictly serializable transaction and commits its writes.
@@ -20,78 +21,110 @@ func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 
 // UpdateWithResult is Update, and also describes the last attempt.
 func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Result, error) {
-	return c.newUpdateState().runAttempts(ctx, fn)
+	u := c.acquireUpdate(ctx)
+	defer u.release()
+	u.runAttempts(fn)
+	return u.result, u.err
 }
 
-// updateState holds what survives between the attempts of one Update.
-type updateState struct {
+// update is one read-write transaction. Update calls its steps in a loop, and Submit from the responses.
+type update struct {
 	committer
 	locks advisoryLocks
 	// mayReadPendingWrites is cleared when an attempt that read them has not committed.
 	mayReadPendingWrites bool
+
+	exchange exchange
+	attempt  attempt
+	// The attempt has a failure that may be retried, or a final error, or neither.
+	failure *Error
+	err     error
+
+	submission
 }
 
-func (c *Client) newUpdateState() *updateState {
-	return &updateState{committer: committer{retrier: retrier{client: c}}, mayReadPendingWrites: c.config.ReadPendingWrites}
+// maxRecycledBytes bounds the keys and values that a recycled update has held.
+const maxRecycledBytes = 16 << 10
+
+var updatePool = sync.Pool{New: func() any { return new(update) }}
+
+func (c *Client) acquireUpdate(ctx context.Context) *update {
+	u := updatePool.Get().(*update)
+	u.client, u.exchange.ctx, u.mayReadPendingWrites = c, ctx, c.config.ReadPendingWrites
+	return u
 }
 
-func (state *updateState) runAttempts(ctx context.Context, fn func(*Txn) error) (Result, error) {
-	defer state.locks.release(state.client)
-	for {
-		source := reader{client: state.client, mayBind: true, mayReadPendingWrites: state.mayReadPendingWrites}
-		txn := &Txn{ctx: ctx, reader: source, locks: &state.locks}
-		result, failure, err := state.runAttempt(txn, fn)
-		result.AttemptCount = state.failureCount + 1
-		if failure == nil {
-			return result, err
-		}
-		if failure = state.prepareRetry(ctx, failure, txn.readKeys); failure != nil {
-			return result, failure
+// release unlocks the remaining keys, and recycles u unless it is large or a scan's iterator may refer to it.
+func (u *update) release() {
+	u.locks.release(u.client)
+	if u.failureCount > 0 || u.attempt.observed.isIncomplete || cap(u.attempt.writes.arena) > maxRecycledBytes {
+		return
+	}
+	u.committer, u.locks, u.failure, u.err, u.handler = committer{}, advisoryLocks{}, nil, nil, nil
+	u.exchange.reset()
+	u.attempt.reset()
+	updatePool.Put(u)
+}
+
+func (u *update) runAttempts(fn func(*Txn) error) {
+	for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
+		if u.startAttempt(); u.runFunction(fn) {
+			u.failure = u.runCommit(&u.exchange)
 		}
 	}
 }
 
-// prepareRetry is waitForRetry for an attempt that read readKeys.
-func (state *updateState) prepareRetry(ctx context.Context, failure *Error, readKeys [][]byte) *Error {
-	if !failure.keepsLocks {
+func (u *update) startAttempt() {
+	if u.failureCount > 0 {
+		u.attempt, u.failure, u.err = attempt{}, nil, nil
+	}
+	u.attempt.ctx, u.attempt.locks = u.exchange.ctx, &u.locks
+	u.attempt.reader = reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites}
+	u.result = Result{AttemptCount: u.failureCount + 1}
+}
+
+// runFunction returns true if the attempt has a commit to send.
+func (u *update) runFunction(fn func(*Txn) error) bool {
+	u.failure, u.err = u.attempt.run(fn)
+	point := u.attempt.reader.point
+	u.recordPriority(point.Timestamp)
+	u.result.ReadTimestamp, u.result.Timeline = point.Timestamp, point.Timeline
+	if u.failure != nil || u.err != nil || u.attempt.writes.isEmpty() {
+		return false
+	}
+	u.point.Timestamp, u.point.Timeline, u.point.Binding = uint64(point.Timestamp), uint64(point.Timeline), u.attempt.reader.binding
+	u.byteCount, u.failure = u.attempt.buildCommitRequest(&u.commit)
+	return u.failure == nil
+}
+
+// hasUnprovenRead reports whether the attempt has read pending writes and not committed.
+func (u *update) hasUnprovenRead() bool {
+	return u.attempt.reader.binding.GetHasPendingWrites() && u.result.CommitTimestamp == 0
+}
+
+// finishAttempt returns true if result and err are final. Otherwise it waits until the next attempt may start.
+func (u *update) finishAttempt() bool {
+	if u.hasUnprovenRead() {
+		u.mayReadPendingWrites = false
+		if u.failure == nil || u.failure.dependsOnReads() {
+			u.failure = newUnprovenReadError()
+		}
+	}
+	if u.failure == nil {
+		if u.result.CommitTimestamp != 0 {
+			u.locks.recordCommit(u.commit.ReadKeys)
+		}
+		return true
+	}
+	if !u.failure.keepsLocks {
 		// A lock that is kept would idle its row during the backoff.
-		state.locks.release(state.client)
+		u.locks.release(u.client)
 	}
-	if failure.is(ErrConflict) {
-		state.locks.recordConflict(failure.Key, readKeys)
+	if u.failure.is(ErrConflict) {
+		u.locks.recordConflict(u.failure.Key, u.attempt.readKeys)
 	}
-	return state.waitForRetry(ctx, failure)
-}
-
-// runAttempt returns a failure that may be retried, or a final error, or neither.
-func (state *updateState) runAttempt(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
-	result, failure, err := state.runAndCommit(txn, fn)
-	if !txn.reader.binding.GetHasPendingWrites() || result.CommitTimestamp != 0 {
-		return result, failure, err
-	}
-	state.mayReadPendingWrites = false
-	if failure == nil || failure.dependsOnReads() {
-		return result, newUnprovenReadError(), nil
-	}
-	return result, failure, err
-}
-
-func (state *updateState) runAndCommit(txn *Txn, fn func(*Txn) error) (Result, *Error, error) {
-	failure, err := txn.run(fn)
-	point := txn.reader.point
-	state.recordPriority(point.Timestamp)
-	result := Result{ReadTimestamp: point.Timestamp, Timeline: point.Timeline}
-	if failure != nil || err != nil || txn.writes.isEmpty() {
-		return result, failure, err
-	}
-	request, failure := txn.buildCommitRequest()
-	if failure != nil {
-		return result, failure, nil
-	}
-	if result, failure = state.commit(txn.ctx, request, point, txn.reader.binding); failure == nil {
-		state.locks.recordCommit(request.ReadKeys)
-	}
-	return result, failure, nil
+	u.err = u.waitForRetry(u.exchange.ctx, u.failure).asError()
+	return u.err != nil
 }
 
 // View runs fn on the latest snapshot of the primary. It takes no locks, and runs
@@ -110,7 +143,7 @@ func (c *Client) ViewStandby(ctx context.Context, fn func(*Txn) error) error {
 func (c *Client) view(ctx context.Context, source reader, fn func(*Txn) error) error {
 	retries := retrier{client: c}
 	for {
-		failure, err := (&Txn{ctx: ctx, reader: source}).run(fn)
+		failure, err := (&attempt{ctx: ctx, reader: source}).run(fn)
 		if failure == nil {
 			return err
 		}
