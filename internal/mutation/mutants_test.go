@@ -27,6 +27,54 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "T1 each gateway chooses its own late participant", test: "TestSeeds",
+		original:    `call.timestamp = g.epochs.newest.Timestamp()`,
+		replacement: `call.timestamp = g.epochs.newest.Timestamp()
+			for index, all := 0, commit.transaction.participants; commit.isBlind && index < len(all); index++ {
+				all[index].isLate = index == int(g.config.NodeID)%len(all)
+			}`,
+	},
+	{
+		name: "T6 a direct read needs no confirmation", test: "TestSeeds",
+		original:    `count > len(response.Voters)/2`,
+		replacement: `count > 0`,
+	},
+	{
+		name: "T6 writes pass the barrier of a direct read", test: "TestSeeds",
+		original:    `if len(barriers) == 0 {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "T6 a commit does not wait for its read's epoch", test: "TestSeeds",
+		original:    `&& !isOwnFetchPending {`,
+		replacement: `&& (isOwnFetchPending || true) {`,
+	},
+	{
+		name: "T6 a direct read ignores undecided writes", test: "TestSeeds",
+		original:    `return isWritten || !l.direct`,
+		replacement: `return isWritten && false || !l.direct`,
+	},
+	{
+		name: "T6 a later fetch completes the read point", test: "TestSeeds",
+		original:    `rd.result.Timestamp = uint64(timestamp)`,
+		replacement: `rd.result.Timestamp = uint64(max(timestamp, l.getLatestFetch().timestamp))`,
+	},
+	{
+		name: "T6 a condition fails without a fresh epoch", test: "TestSeeds",
+		original:    `t.request.PendingFetch != 0 && t.request.LeaderToken == 0`,
+		replacement: `false`,
+	},
+	{
+		name: "C3 a client is told of votes that have not arrived", test: "TestSeeds",
+		original:    `if p.state != wire.TxnState_TXN_STATE_PREPARED { return }`,
+		replacement: `if p.state == wire.TxnState_TXN_STATE_ABORTED { return }`,
+	},
+	{
+		name: "P6 votes are reported beyond the lag limit", test: "TestSeeds",
+		original:    `g.admission.mayAcknowledge(kv.MaxTimestamp)`,
+		replacement: `true`,
+	},
+	{
 		name: "T2 reads do not raise max_ts", test: "TestSeeds",
 		original:    `round, max(l.maxTimestamp, rd.at)`,
 		replacement: `round, l.maxTimestamp`,
