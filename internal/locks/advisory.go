@@ -139,8 +139,11 @@ func (a *Advisory) EstimateWait(key []byte, owner Owner) time.Duration {
 	return a.keys[string(key)].queue.estimateWait(owner)
 }
 
-// HasWaiters reports whether an owner waits for key, which must be locked.
-func (a *Advisory) HasWaiters(key []byte) bool { return a.keys[string(key)].hasWaiters() }
+// HasWaiters reports whether an owner waits for key.
+func (a *Advisory) HasWaiters(key []byte) bool {
+	lock := a.keys[string(key)]
+	return lock != nil && lock.hasWaiters()
+}
 
 func (lock *advisoryLock) hasWaiters() bool {
 	return lock.successor != nil || len(lock.queue.waiters) > 0

@@ -50,17 +50,12 @@ var mutants = []mutant{
 		replacement: `&& (isOwnFetchPending || true) {`,
 	},
 	{
-		name: "T6 a direct read ignores undecided writes", test: "TestSeeds",
-		original:    `return isWritten || !l.direct`,
-		replacement: `return isWritten && false || !l.direct`,
-	},
-	{
 		name: "T6 a later fetch completes the read point", test: "TestSeeds",
 		original:    `rd.result.Timestamp = uint64(timestamp)`,
 		replacement: `rd.result.Timestamp = uint64(max(timestamp, l.getLatestFetch().timestamp))`,
 	},
 	{
-		name: "T6 a condition fails without a fresh epoch", test: "TestSeeds",
+		name: "T6 a condition fails without a fresh epoch", test: "TestFailedConditionAfterDirectReadOfOtherShardWaitsForFreshEpoch",
 		original:    `t.request.PendingFetch != 0 && t.request.LeaderToken == 0`,
 		replacement: `false`,
 	},

@@ -44,26 +44,31 @@ func (rd *read) extendVoteLimit(key []byte, voteLimit kv.Timestamp) kv.Timestamp
 	return rd.leader.maxTimestamp
 }
 
+// isDecidedFor reports whether rd may take t's pending writes as committed: a cross-shard
+// transaction is, whether or not this shard has replicated the decision. Its commit timestamp may
+// be above a later leader's votes, though, so it cannot be the position of a bound read of other keys.
+func (t *transaction) isDecidedFor(rd *read) bool {
+	return t.phase == phaseDeciding && (rd.request.FetchSequence == 0 || len(rd.request.Keys) == 1)
+}
+
 // includePendingWrite extends the snapshot to the newest write of key, if that is
-// a pending write and the request permits those.
+// a pending write, and it is decided or the request permits those.
 func (rd *read) includePendingWrite(key []byte) bool {
-	if !rd.request.ReadPendingWrites {
-		return false
-	}
 	writer, found := rd.leader.locks.FindWriter(key, kv.MaxTimestamp)
-	if !found {
+	if !found || !rd.request.ReadPendingWrites && !writer.isDecidedFor(rd) {
 		return false
 	}
 	_, isPending := writer.findPendingWrite(key)
 	if isPending {
-		rd.at, rd.result.HasPendingWrites = max(rd.at, writer.commitTimestamp), true
+		rd.at = max(rd.at, writer.commitTimestamp)
+		rd.result.HasPendingWrites = rd.result.HasPendingWrites || !writer.isDecidedFor(rd)
 	}
 	return isPending
 }
 
 // addPendingValue adds writer's pending write of key to the result, if it belongs to the snapshot.
 func (rd *read) addPendingValue(writer *transaction, key []byte) bool {
-	if !rd.result.HasPendingWrites || writer.commitTimestamp > rd.at {
+	if !rd.result.HasPendingWrites && !writer.isDecidedFor(rd) || writer.commitTimestamp > rd.at {
 		return false
 	}
 	mutation, isPending := writer.findPendingWrite(key)

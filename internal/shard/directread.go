@@ -137,7 +137,7 @@ func (l *leader) waitForFetch(resume func()) {
 	l.direct.waiters = append(l.direct.waiters, resume)
 }
 
-// startDirect reads at once if no write to the keys is in progress, and otherwise as a bound read after the fetch.
+// startDirect reads at once if it can place its barriers, and otherwise as a bound read after the fetch.
 func (rd *read) startDirect() {
 	l, request := rd.leader, rd.request
 	if !l.isCurrent() {
@@ -164,8 +164,8 @@ func (l *leader) tryPlaceBarriers(request *wire.Read) bool {
 		l.direct.barriers = readBarriers{}
 	}
 	return !slices.ContainsFunc(request.Keys, func(key []byte) bool {
-		_, isWritten := l.locks.FindWriter(key, kv.MaxTimestamp)
-		return isWritten || !l.direct.barriers.tryPlace(key, request.PendingFetch)
+		// A barrier on a row with a lock queue would delay every owner.
+		return l.advisory.HasWaiters(key) || !l.direct.barriers.tryPlace(key, request.PendingFetch)
 	})
 }
 
