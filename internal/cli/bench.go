@@ -63,7 +63,7 @@ standby lag of at most 1 s. The exit code is non-zero if verification fails.`,
 
 func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.SortFlags = false
-	flags.StringVar(&f.options.Workload.Name, "workload", "freight", "freight, freight-hot or freight-heavy")
+	flags.StringVar(&f.options.Workload.Name, "workload", "freight", "freight, freight-hot, freight-heavy, freight-scan or freight-blocking")
 	flags.Float64Var(&f.stage.Rate, "rate", 0, "read-write transactions per second; 0 searches for the headline rate")
 	flags.DurationVar(&f.stage.Duration, "duration", time.Minute, "length of the measured window")
 	flags.DurationVar(&f.stage.WarmUp, "warm-up", 10*time.Second, "unmeasured load before the window")

@@ -53,6 +53,7 @@ func TestBenchOnRunningCluster(t *testing.T) {
 	closeAtCleanup(t, c.directory)
 	c.run("local", "up", "--shards", "8", "--standby-nodes", "1", "--memory", "256MiB")
 	expectVerifiedReport(t, c.run(listBenchArguments("--workload", "freight-hot", "--rate", "30")...))
+	expectVerifiedReport(t, c.run(listBenchArguments("--workload", "freight-scan", "--rate", "30")...))
 	expectVerifiedReport(t, c.run(listBenchArguments("--workload", "freight-heavy", "--clients", "4")...))
 
 	var outputs [2]string

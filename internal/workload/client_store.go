@@ -72,7 +72,7 @@ func (s *ClientStore) SubmitLocking(ctx context.Context, readKey []byte, executi
 				return err
 			}
 		}
-		writer := lockingWriter{Txn: txn}
+		writer := txnWriter{Txn: txn, isLocking: true}
 		if err := execution.BuildWrites(current, &writer); err != nil {
 			return err
 		}
@@ -81,9 +81,42 @@ func (s *ClientStore) SubmitLocking(ctx context.Context, readKey []byte, executi
 	go func() { execution.Finish(s.pickClient().UpdateWithResult(ctx, runAttempt)) }()
 }
 
-// lockingWriter implements Writer with an interactive transaction.
-type lockingWriter struct {
+// SubmitBlocking implements Store.
+func (s *ClientStore) SubmitBlocking(ctx context.Context, readKey []byte, execution *Execution) {
+	go s.runBlocking(ctx, bytes.Clone(readKey), execution)
+}
+
+func (s *ClientStore) runBlocking(ctx context.Context, readKey []byte, execution *Execution) {
+	if readKey != nil {
+		execution.Finish(s.pickClient().UpdateWithResult(ctx, func(txn *client.Txn) error { return execution.runAttempt(txn, readKey) }))
+		return
+	}
+	transaction := s.oneShots.Get().(*client.OneShot)
+	defer s.oneShots.Put(transaction)
+	transaction.Reset()
+	_ = execution.BuildWrites(client.Value{}, transaction) // Only a value that was read can be wrong.
+	execution.Finish(s.pickClient().Commit(ctx, transaction))
+}
+
+func (e *Execution) runAttempt(txn *client.Txn, readKey []byte) (err error) {
+	eventCount := scannedEventCount
+	if e.workload.scansEvents && e.kind == updateStatus {
+		if eventCount, err = e.scanEvents(txn); err != nil {
+			return err
+		}
+	}
+	current, err := txn.Get(readKey)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(e.BuildWrites(current, &txnWriter{Txn: txn}), e.checkEventCount(eventCount))
+}
+
+// txnWriter implements Writer with an interactive transaction.
+type txnWriter struct {
 	*client.Txn
+	// isLocking turns every Add into a locking read and a Put.
+	isLocking bool
 	// absentKey is read last, so that the snapshot is taken after the first lock is granted.
 	absentKey []byte
 	// absentValue is the Put to absentKey, which is held back so that the read does not return it.
@@ -91,9 +124,9 @@ type lockingWriter struct {
 	err         error
 }
 
-func (w *lockingWriter) RequireAbsent(key []byte) { w.absentKey = bytes.Clone(key) }
+func (w *txnWriter) RequireAbsent(key []byte) { w.absentKey = bytes.Clone(key) }
 
-func (w *lockingWriter) Put(key, value []byte) {
+func (w *txnWriter) Put(key, value []byte) {
 	if bytes.Equal(key, w.absentKey) {
 		w.absentValue = bytes.Clone(value)
 		return
@@ -101,7 +134,11 @@ func (w *lockingWriter) Put(key, value []byte) {
 	w.Txn.Put(key, value)
 }
 
-func (w *lockingWriter) Add(key []byte, amount int64) {
+func (w *txnWriter) Add(key []byte, amount int64) {
+	if !w.isLocking {
+		w.Txn.Add(key, amount)
+		return
+	}
 	current, err := w.GetForUpdate(key)
 	balance, ok := kv.ParseInteger(current.Data)
 	if err == nil && !ok {
@@ -112,7 +149,7 @@ func (w *lockingWriter) Add(key []byte, amount int64) {
 }
 
 // checkCondition completes the attempt, and returns its first error.
-func (w *lockingWriter) checkCondition() error {
+func (w *txnWriter) checkCondition() error {
 	if w.err != nil || w.absentKey == nil {
 		return w.err
 	}

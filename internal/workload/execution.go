@@ -80,9 +80,12 @@ func (e *Execution) Start(ctx context.Context) {
 		s.key = w.keys.appendKey(s.key[:0], e.target)
 		readKey = s.key
 	}
-	if w.readModifyWrite && e.kind != track && e.kind != fileCustoms {
+	switch {
+	case w.readModifyWrite && e.kind != track && e.kind != fileCustoms:
 		w.store.SubmitLocking(ctx, readKey, e)
-	} else {
+	case w.isBlocking:
+		w.store.SubmitBlocking(ctx, readKey, e)
+	default:
 		w.store.Submit(ctx, readKey, e)
 	}
 }

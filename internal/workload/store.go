@@ -28,6 +28,8 @@ type Store interface {
 	Submit(ctx context.Context, readKey []byte, execution *Execution)
 	// SubmitLocking is Submit with locking reads, and with every Add turned into a read and a Put.
 	SubmitLocking(ctx context.Context, readKey []byte, execution *Execution)
+	// SubmitBlocking is Submit through the blocking calls of the client. It also makes the scans of freight-scan.
+	SubmitBlocking(ctx context.Context, readKey []byte, execution *Execution)
 	// PutRows writes rows in one transaction, and returns its commit timestamp.
 	PutRows(ctx context.Context, rows []client.Row) (client.Timestamp, error)
 	// Get reads from the primary.

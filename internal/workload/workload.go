@@ -50,6 +50,10 @@ type variant struct {
 	rewriteExponent float64
 	// readModifyWrite replaces Add by a locking read and a Put.
 	readModifyWrite bool
+	// isBlocking runs each operation on a goroutine of its own, through Update, Commit or Get.
+	isBlocking bool
+	// scansEvents makes update_status begin with a scan of the shipment's first events. It requires isBlocking.
+	scansEvents bool
 	// heavy selects more, larger and incompressible records.
 	heavy bool
 	// connectionCount is the minimum number of client connections.
@@ -60,11 +64,13 @@ var variants = []variant{
 	{name: "freight", commitsPerRead: 4, rewriteExponent: mildExponent},
 	{name: "freight-hot", commitsPerRead: 4, rewriteExponent: hotExponent, readModifyWrite: true},
 	{name: "freight-heavy", commitsPerRead: 1, rewriteExponent: mildExponent, heavy: true, connectionCount: 1000},
+	{name: "freight-scan", commitsPerRead: 4, rewriteExponent: mildExponent, isBlocking: true, scansEvents: true},
+	{name: "freight-blocking", commitsPerRead: 4, rewriteExponent: mildExponent, isBlocking: true},
 }
 
 // Config selects a workload and its data.
 type Config struct {
-	// Name is freight, freight-hot or freight-heavy.
+	// Name is that of freight or one of its variants.
 	Name string
 	// Scale multiplies the initial row counts. It may be a fraction.
 	Scale float64

@@ -96,6 +96,11 @@ func (s *Store) SubmitLocking(ctx context.Context, readKey []byte, execution *wo
 	s.Submit(ctx, readKey, execution)
 }
 
+// SubmitBlocking implements workload.Store.
+func (s *Store) SubmitBlocking(ctx context.Context, readKey []byte, execution *workload.Execution) {
+	s.Submit(ctx, readKey, execution)
+}
+
 func (s *Store) execute(readKey []byte, execution *workload.Execution) (client.Result, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
