@@ -34,6 +34,7 @@ func TestAgainstCluster(t *testing.T) {
 			"phantoms":        testScanPreventsPhantoms,
 			"hot row":         testHotRowLosesNoUpdate,
 			"lock sets":       testLockSetsAreNotStarved,
+			"slow scans":      testSlowScanIsNotStarved,
 			"standby":         testStandbyShowsWholeTransactions,
 			"snapshots":       testSnapshotOutlivesOrdinaryReadPoint,
 			"reserved keys":   testReservedKeysAreRefused,

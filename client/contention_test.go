@@ -219,3 +219,26 @@ func BenchmarkLockSets(b *testing.B) {
 		}
 	}
 }
+
+func testSlowScanIsNotStarved(t *testing.T, db *client.Client) {
+	// The second work time exceeds the default lifetime of a lock.
+	for prefix, workTime := range map[string]time.Duration{"range/all/": 100 * time.Millisecond, "range/{one}/": 700 * time.Millisecond} {
+		ctx, stop := context.WithCancel(t.Context())
+		var rivals sync.WaitGroup
+		rivals.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = scanAndInsert(ctx, db, prefix, 10*time.Millisecond) // Only the slow transaction's result matters.
+			}
+		})
+		rivals.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				_ = db.Update(ctx, increment([]byte(prefix+"counter"), (*client.Txn).GetForUpdate))
+			}
+		})
+		result, err := scanAndInsert(t.Context(), db, prefix, workTime)
+		stop()
+		rivals.Wait()
+		t.Logf("%s: %d attempts", prefix, result.AttemptCount)
+		checkError(t, err, nil)
+	}
+}

@@ -16,6 +16,9 @@ const (
 	// before it reads, so that it cannot starve.
 	escalationConflictCount = 2
 	maxContendedKeyCount    = 16
+	// A scan that ended early locks only the part that it covered, until wideningConflictCount shows that this moves.
+	wideningConflictCount = 4
+	maxLockRangeCount     = 16
 
 	// lateLockRetryDelay precedes the only retry of a lock queue that is too long for the caller's deadline.
 	// That can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
@@ -37,6 +40,10 @@ type advisoryLocks struct {
 	// contended has the keys that caused conflicts.
 	contended     [][]byte
 	conflictCount int
+	// ranges are the scanned ranges that have caused conflicts. They are locked with lockSet.
+	ranges []*pb.KeyRange
+	// holdTime keeps the locks of a slow function from expiring in every attempt.
+	holdTime time.Duration
 }
 
 // lockRequest asks a read to lock its first keyCount keys. The zero value locks nothing.
@@ -63,6 +70,18 @@ func (locks *advisoryLocks) recordRequest(keys [][]byte) [][]byte {
 	return requested
 }
 
+// addToRequest makes request, which starts at the key with index firstKey, take its share of the locks.
+func (lock lockRequest) addToRequest(request *pb.GetRequest, firstKey int) {
+	if lock.locks == nil || firstKey >= max(lock.keyCount, 1) {
+		return
+	}
+	request.LockOwner, request.LockPriority, request.LockHoldMs = lock.locks.owner, lock.locks.priority, uint32(lock.locks.holdTime.Milliseconds())
+	request.UnlockedKeyCount = uint32(max(0, firstKey+len(request.Keys)-lock.keyCount))
+	if request.LockRanges = lock.locks.ranges; len(request.LockRanges) > 0 {
+		request.Direct = false
+	}
+}
+
 // computeMaxLockWait leaves half of the time until the deadline of ctx for the rest of the transaction.
 func computeMaxLockWait(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
@@ -72,16 +91,39 @@ func computeMaxLockWait(ctx context.Context) time.Duration {
 	return min(max(time.Until(deadline)/2, time.Millisecond), kv.MaxLockWait)
 }
 
-// recordConflict notes the conflicting key or, if the server named none, the keys read.
-func (locks *advisoryLocks) recordConflict(key []byte, readKeys [][]byte) {
-	for _, readKey := range readKeys {
+// recordConflict notes what failed has read of the conflicting key or, if the server named none, all
+// its reads. priority is that of the transaction's commits, with which a shard compares a range lock.
+func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority uint64) {
+	for _, readKey := range failed.readKeys {
 		if len(locks.contended) < maxContendedKeyCount && (len(key) == 0 || bytes.Equal(key, readKey)) {
 			locks.contended = appendMissingKeys(locks.contended, [][]byte{bytes.Clone(readKey)})
 		}
 	}
-	if locks.conflictCount++; locks.conflictCount >= escalationConflictCount {
-		locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended)
+	if locks.conflictCount++; locks.conflictCount < escalationConflictCount {
+		return
 	}
+	locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended)
+	for _, scanned := range failed.readRanges {
+		if len(key) == 0 || (kv.Range{Start: scanned.bounds.Start, End: scanned.bounds.End}).Contains(key) {
+			locks.addRange(scanned)
+			locks.priority = priority
+		}
+	}
+	if !failed.grantTime.IsZero() {
+		locks.holdTime = max(locks.holdTime, 2*time.Since(failed.grantTime))
+	}
+}
+
+// addRange replaces a range with the same start or, if there are too many, the oldest.
+func (locks *advisoryLocks) addRange(scanned *scannedRange) {
+	added := scanned.bounds.CloneVT()
+	if locks.conflictCount >= wideningConflictCount {
+		added.End = scanned.requestedEnd
+	}
+	kept := slices.DeleteFunc(locks.ranges, func(other *pb.KeyRange) bool {
+		return bytes.Equal(other.Start, added.Start) && other.GetShard() == added.GetShard()
+	})
+	locks.ranges = append(slices.Delete(kept, 0, len(kept)/maxLockRangeCount), added)
 }
 
 // recordCommit forgets the locks that a commit with sortedReadKeys has released.
@@ -96,11 +138,11 @@ func (locks *advisoryLocks) release(c *Client) {
 	if locks.owner == 0 {
 		return
 	}
-	for keys := slices.Concat(locks.lockSet, locks.excess); len(keys) > 0; {
-		chunk := takeKeyChunk(keys)
-		keys = keys[len(chunk):]
-		if selected := c.pool.routes.Load().findRoute(destination{shard: c.ShardOfKey(chunk[0])}); selected.conn != nil {
-			_ = selected.conn.enqueue(&pb.Request{Get: &pb.GetRequest{Keys: chunk, LockOwner: locks.owner, Unlock: true}}, nil)
+	for keys, ranges := slices.Concat(locks.lockSet, locks.excess), locks.ranges; len(keys)+len(ranges) > 0; ranges = nil {
+		request := &pb.GetRequest{Keys: takeKeyChunk(keys), LockRanges: ranges, LockOwner: locks.owner, Unlock: true}
+		keys = keys[len(request.Keys):]
+		if selected := c.pool.routes.Load().findRoute(destination{shard: c.findShardOfGet(request)}); selected.conn != nil {
+			_ = selected.conn.enqueue(&pb.Request{Get: request}, nil)
 		}
 	}
 	locks.owner, locks.excess = 0, nil

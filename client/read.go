@@ -202,14 +202,12 @@ func (scratch *getScratch) release() {
 	getScratchPool.Put(scratch)
 }
 
-// buildGet fills scratch with a request for keys, and returns the shard of the first.
-func (r *reader) buildGet(scratch *getScratch, keys [][]byte) (shard int) {
-	shard = r.client.ShardOfKey(keys[0])
-	isOnOtherShard := func(key []byte) bool { return r.client.ShardOfKey(key) != shard }
+// buildGet fills scratch with a request for keys.
+func (r *reader) buildGet(scratch *getScratch, keys [][]byte) {
+	isOnOtherShard := func(key []byte) bool { return r.client.ShardOfKey(key) != r.client.ShardOfKey(keys[0]) }
 	scratch.request, scratch.point = pb.Request{Get: &scratch.get}, pb.ReadPoint{}
 	scratch.get = pb.GetRequest{Keys: keys, ReadPoint: &scratch.point, BindToLeader: r.mayBind, ReadPendingWrites: r.mayReadPendingWrites}
-	scratch.get.Direct = r.mayBind && r.point.Timestamp == 0 && !slices.ContainsFunc(keys[1:], isOnOtherShard)
-	return shard
+	scratch.get.Direct = r.mayBind && r.point.Timestamp == 0 && (len(keys) == 1 || !slices.ContainsFunc(keys, isOnOtherShard))
 }
 
 // get reads keys, after queueing for the advisory locks in lock. A non-nil error is an *Error.
@@ -220,18 +218,16 @@ func (r *reader) get(ctx context.Context, keys [][]byte, lock lockRequest) ([]Va
 	scratch := getScratchPool.Get().(*getScratch)
 	defer scratch.release()
 	values := make([]Value, 0, len(keys))
-	for len(values) < len(keys) {
+	// A request without keys locks only ranges.
+	for isFirst := len(keys) > 0 || lock.locks != nil; isFirst || len(values) < len(keys); isFirst = false {
 		chunk, request := takeKeyChunk(keys[len(values):]), &scratch.get
-		shard := r.buildGet(scratch, chunk)
-		if len(values) < lock.keyCount {
-			request.LockOwner, request.LockPriority = lock.locks.owner, lock.locks.priority
-			request.UnlockedKeyCount = uint32(max(0, len(values)+len(chunk)-lock.keyCount))
-		}
-		response, failure := r.send(ctx, shard, &scratch.request, &scratch.point)
+		r.buildGet(scratch, chunk)
+		lock.addToRequest(request, len(values))
+		response, failure := r.send(ctx, r.client.findShardOfGet(request), &scratch.request, &scratch.point)
 		if failure != nil {
 			return nil, failure
 		}
-		if count := len(response.Get.Values); count == 0 || count > len(chunk) {
+		if count := len(response.Get.Values); count < min(1, len(chunk)) || count > len(chunk) {
 			return nil, newError(ErrUnavailable, "the node returned %d values for %d keys", count, len(chunk))
 		}
 		r.adoptReadPoint(response.Get.ReadPoint)
@@ -325,6 +321,15 @@ func limitRows(rows iter.Seq2[Row, error], limit int) iter.Seq2[Row, error] {
 			}
 		}
 	}
+}
+
+// findShardOfGet returns the shard of the first key of request or, if it has none, of its first lock range.
+func (c *Client) findShardOfGet(request *pb.GetRequest) int {
+	if len(request.Keys) > 0 {
+		return c.ShardOfKey(request.Keys[0])
+	}
+	first := request.LockRanges[0]
+	return c.findShardOfRange(Range{Start: first.Start, End: first.End, shard: first.Shard})
 }
 
 func (c *Client) findShardOfRange(keyRange Range) int {

@@ -1,6 +1,9 @@
 package client
 
-import "bytes"
+import (
+	"bytes"
+	"time"
+)
 
 // maxRefreshedKeyCount bounds the keys that each locking read reads again.
 const maxRefreshedKeyCount = 64
@@ -51,9 +54,9 @@ func (t *Txn) readValues(keys [][]byte, lock bool) ([]Value, error) {
 	return t.reader.get(t.ctx, keys, lockRequest{})
 }
 
-// acquireLockSet locks the keys of earlier attempts before the first read, so that the snapshot is taken after the grant.
+// acquireLockSet locks the keys and ranges of earlier attempts before the first read, so that the snapshot is taken after the grant.
 func (t *Txn) acquireLockSet() error {
-	if t.locks == nil || len(t.locks.lockSet) == 0 || t.reader.point.Timestamp != 0 {
+	if t.locks == nil || len(t.locks.lockSet)+len(t.locks.ranges) == 0 || t.reader.point.Timestamp != 0 {
 		return nil
 	}
 	_, err := t.lockAndRead(nil)
@@ -76,7 +79,7 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 	if err != nil {
 		return nil, err
 	}
-	if isRefresh {
+	if t.grantTime = time.Now(); isRefresh {
 		if key := t.observed.findChangedKey(requested, values, source.point.Timeline == t.reader.point.Timeline); key != nil {
 			// A locked key changes if the node has released it for a wait. All locks are held again now.
 			return nil, &Error{

@@ -53,7 +53,8 @@ type submission struct {
 func (u *update) tryStartRead() bool {
 	scratch := getScratchPool.Get().(*getScratch)
 	defer scratch.release()
-	shard := u.attempt.reader.buildGet(scratch, u.keys[:])
+	u.attempt.reader.buildGet(scratch, u.keys[:])
+	shard := u.client.ShardOfKey(u.keys[0])
 	selected := u.client.pool.routes.Load().findRoute(destination{shard: shard})
 	if selected.conn != nil {
 		u.exchange.onComplete = u.onRead

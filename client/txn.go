@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -36,11 +37,14 @@ type attempt struct {
 
 	observed   observations
 	prefetched prefetchedRows
+	// grantTime is when the attempt last got locks.
+	grantTime time.Time
 }
 
 // scannedRange is the part of a scan's range that the caller has observed.
 type scannedRange struct {
-	bounds *pb.KeyRange
+	bounds       *pb.KeyRange
+	requestedEnd []byte
 	// lastKey is the last key returned. It ends the range unless the scan is complete.
 	lastKey  []byte
 	complete bool
@@ -98,13 +102,10 @@ func (t *Txn) fail(err error) error {
 // first read. In an Update, a later read may advance it, and until the second read
 // it is an upper bound: a new shard leader may have committed a concurrent write below it.
 //
-// After only one read of an Update it may take a round trip, whose failure fails the attempt and returns zero.
+// After only one read of an Update it may take a round trip, whose failure fails the attempt. It is then a lower bound.
 func (t *Txn) ReadPoint() ReadPoint {
 	if t.reader.binding.GetPendingFetch() != 0 && t.failure == nil {
 		t.failure = t.reader.begin(t.ctx)
-	}
-	if t.reader.binding.GetPendingFetch() != 0 {
-		return ReadPoint{}
 	}
 	return t.reader.point
 }
@@ -242,7 +243,7 @@ func (t *Txn) trackScan(keyRange Range) *scannedRange {
 	scanned := &scannedRange{}
 	if t.locks != nil && !keyRange.isEmpty() {
 		keyRange.Start, keyRange.End = bytes.Clone(keyRange.Start), bytes.Clone(keyRange.End)
-		scanned.bounds = keyRange.toProto()
+		scanned.bounds, scanned.requestedEnd = keyRange.toProto(), keyRange.End
 		t.readRanges = append(t.readRanges, scanned)
 	}
 	return scanned

@@ -121,7 +121,7 @@ func (u *update) finishAttempt() bool {
 		u.locks.release(u.client)
 	}
 	if u.failure.is(ErrConflict) {
-		u.locks.recordConflict(u.failure.Key, u.attempt.readKeys)
+		u.locks.recordConflict(u.failure.Key, &u.attempt, u.priority)
 	}
 	u.err = u.waitForRetry(u.exchange.ctx, u.failure).asError()
 	return u.err != nil

@@ -583,7 +583,11 @@ type GetRequest struct {
 	MaxLockWaitMs uint32 `protobuf:"varint,9,opt,name=max_lock_wait_ms,json=maxLockWaitMs,proto3" json:"max_lock_wait_ms,omitempty"`
 	// With bind_to_leader, on a Batch stream to the shard's leader: permits an answer without a round trip
 	// inside the site. If it has voters, the values may be stale until the caller has confirmed its term.
-	Direct        bool `protobuf:"varint,10,opt,name=direct,proto3" json:"direct,omitempty"`
+	Direct bool `protobuf:"varint,10,opt,name=direct,proto3" json:"direct,omitempty"`
+	// With lock_owner: up to 16 ranges to lock, or with unlock to release, beside keys. They are not read.
+	LockRanges []*KeyRange `protobuf:"bytes,11,rep,name=lock_ranges,json=lockRanges,proto3" json:"lock_ranges,omitempty"`
+	// With lock_owner: the locks do not expire for this long. It counts as at least 500 and at most 5,000.
+	LockHoldMs    uint32 `protobuf:"varint,12,opt,name=lock_hold_ms,json=lockHoldMs,proto3" json:"lock_hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -686,6 +690,20 @@ func (x *GetRequest) GetDirect() bool {
 		return x.Direct
 	}
 	return false
+}
+
+func (x *GetRequest) GetLockRanges() []*KeyRange {
+	if x != nil {
+		return x.LockRanges
+	}
+	return nil
+}
+
+func (x *GetRequest) GetLockHoldMs() uint32 {
+	if x != nil {
+		return x.LockHoldMs
+	}
+	return 0
 }
 
 type Value struct {
@@ -2363,7 +2381,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xf8\x02\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xd2\x03\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2378,7 +2396,11 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x13read_pending_writes\x18\b \x01(\bR\x11readPendingWrites\x12'\n" +
 	"\x10max_lock_wait_ms\x18\t \x01(\rR\rmaxLockWaitMs\x12\x16\n" +
 	"\x06direct\x18\n" +
-	" \x01(\bR\x06direct\"M\n" +
+	" \x01(\bR\x06direct\x126\n" +
+	"\vlock_ranges\x18\v \x03(\v2\x15.plimsoll.v1.KeyRangeR\n" +
+	"lockRanges\x12 \n" +
+	"\flock_hold_ms\x18\f \x01(\rR\n" +
+	"lockHoldMs\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -2616,63 +2638,64 @@ var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	4,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	9,  // 4: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
-	4,  // 5: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 6: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
-	4,  // 7: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 8: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
-	4,  // 9: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	1,  // 10: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	2,  // 11: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 12: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 13: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	16, // 14: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	15, // 15: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	17, // 16: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 17: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 18: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 19: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	24, // 20: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 21: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	6,  // 22: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	8,  // 23: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	12, // 24: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	17, // 25: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	19, // 26: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	21, // 27: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	23, // 28: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	7,  // 29: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	10, // 30: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	14, // 31: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	18, // 32: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	20, // 33: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	22, // 34: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	25, // 35: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	26, // 36: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	27, // 37: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	28, // 38: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	31, // 39: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
-	6,  // 40: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 41: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	12, // 42: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	17, // 43: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	19, // 44: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	21, // 45: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	23, // 46: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	29, // 47: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 48: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	10, // 49: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	14, // 50: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	18, // 51: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	20, // 52: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	22, // 53: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	25, // 54: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	30, // 55: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	48, // [48:56] is the sub-list for method output_type
-	40, // [40:48] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	11, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
+	9,  // 5: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
+	4,  // 6: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 7: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
+	4,  // 8: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	13, // 9: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
+	4,  // 10: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	1,  // 11: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
+	2,  // 12: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	4,  // 13: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 14: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	16, // 15: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	15, // 16: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	17, // 17: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	4,  // 18: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 19: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	0,  // 20: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	24, // 21: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	3,  // 22: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	6,  // 23: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	8,  // 24: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	12, // 25: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	17, // 26: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	19, // 27: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	21, // 28: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	23, // 29: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	7,  // 30: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	10, // 31: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	14, // 32: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	18, // 33: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	20, // 34: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	22, // 35: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	25, // 36: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	26, // 37: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	27, // 38: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	28, // 39: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	31, // 40: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	6,  // 41: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 42: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	12, // 43: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	17, // 44: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	19, // 45: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	21, // 46: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	23, // 47: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	29, // 48: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 49: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	10, // 50: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	14, // 51: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	18, // 52: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	20, // 53: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	22, // 54: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	25, // 55: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	30, // 56: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }

@@ -145,9 +145,14 @@ func (p planner) addReadShards(shards shardSet, request *pb.CommitRequest) (shar
 		}
 		shards = shards.addShard(kv.ShardOfKey(condition.Key, p.shardCount))
 	}
+	return p.planRanges(shards, request.ReadRanges)
+}
+
+// planRanges validates requestedRanges, and adds their shards to shards.
+func (p planner) planRanges(shards shardSet, requestedRanges []*pb.KeyRange) (shardSet, []shardRange, *pb.Error) {
 	var ranges []shardRange
 	copyCount := 0
-	for _, requested := range request.ReadRanges {
+	for _, requested := range requestedRanges {
 		planned, err := p.planRange(requested)
 		if err != nil {
 			return nil, nil, err

@@ -41,12 +41,14 @@ type getPart struct {
 	values []*pb.Value
 	// unlockedKeyCount is the number of keys at the end that need no lock.
 	unlockedKeyCount int
+	// rangeLocks are locked beside the keys.
+	rangeLocks [][]byte
 	// nextBytes is the size of the value of keys[0], or zero if it is unknown.
 	nextBytes int
 }
 
 func (part *getPart) listLockedKeys() [][]byte {
-	return part.keys[:len(part.keys)-part.unlockedKeyCount]
+	return append(slices.Clip(part.keys[:len(part.keys)-part.unlockedKeyCount]), part.rangeLocks...)
 }
 
 func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
@@ -70,15 +72,19 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
 	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock, partOfKey: make([]uint16, len(request.Keys))}
-	shards := make(shardSet, 0, 8)
+	shards, ranges, err := p.planLockRanges(make(shardSet, 0, 8), request)
+	if err != nil {
+		return err
+	}
 	for _, key := range request.Keys {
 		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
 	}
 	get.parts = make([]getPart, len(shards))
+	get.addRangeLocks(ranges, shards)
 	if len(shards) == 1 {
 		point := request.ReadPoint
 		get.parts[0].keys = request.Keys
-		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock
+		get.isBound = request.BindToLeader && point.GetTimestamp() == 0 && !point.GetStandby() && !request.Unlock && len(ranges) == 0
 		get.readsPendingWrites, get.isDirect = request.ReadPendingWrites, get.isBound && request.Direct
 	} else {
 		for keyIndex, key := range request.Keys {
@@ -111,6 +117,7 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		get.isDirect, g.boundReadShards = false, g.boundReadShards.addShard(call.requests[0].shard)
 		g.awaitFreshEpoch(call)
 	case get.lock.keyCount > 0:
+		call.fetch = g.epochs.requestFetch()
 		get.requestLocks(g, call, lockPhaseRequesting)
 	default:
 		g.acquireTimestamp(call)
@@ -148,13 +155,15 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 		return
 	}
 	g.startBindingCheck(call)
-	if len(get.parts) == 0 {
+	if len(get.partOfKey) == 0 {
 		get.collectValues(g, call)
 		return
 	}
 	byteLimit := get.reserveFirstRound(g, call)
 	for index, part := range get.parts {
-		g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: byteLimit})
+		if len(part.keys) > 0 {
+			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: byteLimit})
+		}
 	}
 }
 
@@ -165,7 +174,7 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.handleDirectFailure(g, call, result.Failure)
 		return
 	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
-		get.handleGrant(g, call)
+		get.handleGrant(g, call, kv.Timestamp(result.Timestamp))
 		return
 	case result.LeaderToken != 0:
 		get.lock.setPhase(g, call, lockPhaseDone)

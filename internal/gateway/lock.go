@@ -18,6 +18,12 @@ import (
 // lockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
 const lockRenewalAge = 100 * time.Millisecond
 
+const (
+	maxLockRangeCount = 16
+	// maxLockHoldMs is the lifetime of a snapshot, beyond which the owner cannot commit.
+	maxLockHoldMs = 5000
+)
+
 type lockPhase uint8
 
 const (
@@ -35,6 +41,9 @@ type lockState struct {
 	timeout         time.Duration
 	phase           lockPhase
 	phaseStart      time.Duration
+	holdMs          uint32
+	// grantTimestamp is at or above the commits of the previous owners of all granted locks.
+	grantTimestamp kv.Timestamp
 }
 
 func newLockState(request *pb.GetRequest) lockState {
@@ -43,8 +52,30 @@ func newLockState(request *pb.GetRequest) lockState {
 	}
 	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, kv.MaxLockWait), kv.MaxLockWait)
 	return lockState{
-		owner: request.LockOwner, priority: request.LockPriority,
+		owner: request.LockOwner, priority: request.LockPriority, holdMs: min(request.LockHoldMs, maxLockHoldMs),
 		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait),
+	}
+}
+
+// planLockRanges adds the shards of request's lock ranges to shards.
+func (p planner) planLockRanges(shards shardSet, request *pb.GetRequest) (shardSet, []shardRange, *pb.Error) {
+	switch count := len(request.LockRanges); {
+	case count > maxLockRangeCount:
+		return nil, nil, newError(pb.Error_LIMIT_EXCEEDED, "lock_ranges has %d elements, and the limit is %d", count, maxLockRangeCount)
+	case count > 0 && request.LockOwner == 0:
+		return nil, nil, newError(pb.Error_INVALID_ARGUMENT, "lock_ranges is set without lock_owner")
+	}
+	return p.planRanges(shards, request.LockRanges)
+}
+
+func (get *getOperation) addRangeLocks(ranges []shardRange, shards shardSet) {
+	for _, planned := range ranges {
+		name := kv.EncodeRangeLock(kv.Range{Start: planned.bounds.Start, End: planned.bounds.End})
+		for shard := planned.firstShard; shard < planned.endShard; shard++ {
+			part := &get.parts[shards.findIndex(shard)]
+			part.rangeLocks = append(part.rangeLocks, name)
+			get.lock.keyCount++
+		}
 	}
 }
 
@@ -85,18 +116,26 @@ func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]by
 	remaining := request.call.arrivalTime + lock.timeout - g.env.Now()
 	return &wire.Lock{
 		Shard: uint32(request.shard), RequestId: request.id, Owner: lock.owner, Priority: lock.priority,
-		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)),
+		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs,
 	}
 }
 
 // handleGrant continues after a Lock without a read has succeeded.
-func (get *getOperation) handleGrant(g *Gateway, call *Call) {
-	switch lock := &get.lock; {
+func (get *getOperation) handleGrant(g *Gateway, call *Call, leaderTimestamp kv.Timestamp) {
+	lock := &get.lock
+	// A leader of the first release reports none.
+	lock.grantTimestamp = max(lock.grantTimestamp, cmp.Or(leaderTimestamp, kv.MaxTimestamp))
+	switch {
 	case call.pendingCount > 0:
 	case lock.phase == lockPhaseQueued:
 		get.requestLocks(g, call, lockPhaseRequesting)
 	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > lockRenewalAge:
 		get.requestLocks(g, call, lockPhaseRenewing)
+	case call.readPoint.GetTimestamp() == 0 && g.epochs.isServed(call.fetch) && lock.grantTimestamp.Epoch() <= g.epochs.newest:
+		// The fetch that ran during the wait satisfies T1 and T4, so the rows are locked for one round trip less.
+		lock.setPhase(g, call, lockPhaseDone)
+		call.timestamp = max(lock.grantTimestamp, g.epochs.newest.Timestamp())
+		get.resume(g, call)
 	default:
 		lock.setPhase(g, call, lockPhaseDone)
 		g.acquireTimestamp(call)
@@ -125,6 +164,9 @@ func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, fa
 	}
 	if failure != wire.Failure_FAILURE_CONFLICT {
 		err := convertFailure(failure, key)
+		if keys, isRange := kv.DecodeRangeLock(key); isRange {
+			err.Key = kv.GetSuccessor(keys.Start)[:max(len(keys.Start), 1)]
+		}
 		err.LockPriority = get.lock.priority
 		g.finishCall(call, err)
 		return

@@ -22,6 +22,8 @@ type Advisory struct {
 	owners map[uint64][]string
 	// expiries has an element per grant or renewal, in time order.
 	expiries []advisoryExpiry
+	// ranges has the names of the range locks, ranked by their owners' priorities.
+	ranges intervalTree[string]
 }
 
 // Owner is a transaction that takes advisory locks.
@@ -32,6 +34,8 @@ type Owner struct {
 	Priority uint64
 	// Gateway sent the transaction's latest request.
 	Gateway kv.NodeID
+	// HoldTime is how long a turn lasts at least before it expires, if that is above the table's ttl.
+	HoldTime time.Duration
 }
 
 func (o Owner) isOlderThan(other Owner) bool {
@@ -46,6 +50,9 @@ type advisoryLock struct {
 	queue     waitQueue
 	// writers are resumed at the next release, ahead of successor.
 	writers []func()
+	// These are set while owner holds the lock for a range.
+	requestedRange []byte
+	covered        *interval[string]
 }
 
 type advisoryExpiry struct {
@@ -56,6 +63,8 @@ type advisoryExpiry struct {
 // Waiter waits for an advisory lock.
 type Waiter struct {
 	Owner Owner
+	// Requested is the argument of FindLockName.
+	Requested []byte
 	// Resume is called after the grant. It must not call the Advisory.
 	Resume      func()
 	isOvertaker bool
@@ -72,8 +81,8 @@ func (a *Advisory) IsEmpty() bool { return len(a.keys) == 0 }
 // IsHeld reports whether key is locked.
 func (a *Advisory) IsHeld(key []byte) bool { return a.keys[string(key)] != nil }
 
-// TryAcquire grants or renews owner's lock on key, unless another owner holds it.
-func (a *Advisory) TryAcquire(key []byte, owner Owner, now time.Duration) bool {
+// TryAcquire grants or renews owner's lock on key, the result of FindLockName for requested, unless another owner holds it.
+func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Duration) bool {
 	lock := a.keys[string(key)]
 	if lock != nil && lock.owner.Token != owner.Token {
 		return false
@@ -82,14 +91,15 @@ func (a *Advisory) TryAcquire(key []byte, owner Owner, now time.Duration) bool {
 	if lock == nil {
 		a.keys[name] = &advisoryLock{}
 	}
-	a.grant(name, owner, now)
+	a.grant(name, requested, owner, now)
 	return true
 }
 
-func (a *Advisory) grant(key string, owner Owner, now time.Duration) {
+func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Duration) {
 	lock := a.keys[key]
 	if lock.owner.Token != owner.Token {
-		a.owners[owner.Token], lock.turnStart = append(a.owners[owner.Token], key), now
+		a.owners[owner.Token], lock.owner, lock.turnStart = append(a.owners[owner.Token], key), owner, now
+		a.coverRange(key, requested)
 	}
 	lock.owner, lock.expiry = owner, now+a.ttl
 	a.expiries = append(a.expiries, advisoryExpiry{key, lock.expiry})
@@ -172,6 +182,10 @@ func (a *Advisory) Expire(now time.Duration) {
 		if lock == nil || lock.expiry > now {
 			continue
 		}
+		if now < lock.turnStart+lock.owner.HoldTime {
+			a.grant(key, nil, lock.owner, now)
+			continue
+		}
 		token := lock.owner.Token
 		if a.owners[token] = removeFirst(a.owners[token], slices.Index(a.owners[token], key)); len(a.owners[token]) == 0 {
 			delete(a.owners, token)
@@ -186,6 +200,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 	for _, resume := range lock.writers {
 		resume()
 	}
+	a.uncoverRange(lock)
 	next := lock.successor
 	lock.owner, lock.successor, lock.writers = Owner{}, nil, nil
 	lock.queue.recordTurn(now-lock.turnStart, next != nil)
@@ -197,7 +212,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 		delete(a.keys, key)
 		return
 	}
-	a.grant(key, next.Owner, now)
+	a.grant(key, next.Requested, next.Owner, now)
 	next.Resume()
 }
 

@@ -7,8 +7,7 @@ import (
 
 // hold is a holder's element of one holdList.
 type hold[H Holder] struct {
-	holder H
-	// lock is nil in the list of all holders.
+	holder  H
 	lock    *keyLock[H]
 	operand kv.Operand // if additive
 	mode    mode

@@ -6,9 +6,10 @@
 package locks
 
 import (
-	"slices"
+	"math"
 	"unsafe"
 
+	"github.com/jinhai-freight/plimsoll/internal/intrusive"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -55,11 +56,13 @@ type keyLock[H Holder] struct {
 // Table maps keys and ranges to the transactions that hold them.
 type Table[H Holder] struct {
 	keys map[string]*keyLock[H]
-	// holders has one hold, without a mode, for each holder.
-	holders      holdList[H]
-	rangeHolders []H
-	freeLocks    freeList[keyLock[H]]
-	freeGrants   freeList[Grant[H]]
+	// writes has the written keys, ranked by vote, of all holders but those in unindexed.
+	// A search moves them, so it costs nothing on a shard without scans.
+	writes     intervalTree[H]
+	unindexed  intrusive.List[*Grant[H]]
+	ranges     intervalTree[H]
+	freeLocks  freeList[keyLock[H]]
+	freeGrants freeList[Grant[H]]
 }
 
 // NewTable returns an empty table.
@@ -67,10 +70,11 @@ func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: map[string]*keyLock
 
 // Grant is the locks of one holder, from Acquire until Release.
 type Grant[H Holder] struct {
-	// member is in Table.holders.
-	member    holdNode[H]
-	keyHolds  []holdNode[H]
-	hasRanges bool
+	holder   H
+	keyHolds []holdNode[H]
+	// member is in Table.unindexed while its value is set.
+	member         intrusive.Node[*Grant[H]]
+	writes, ranges []*interval[H]
 }
 
 // Acquire takes the locks of holder's claim, which must not conflict.
@@ -92,11 +96,11 @@ func (t *Table[H]) Acquire(holder H) *Grant[H] {
 		node.Value.lock.updateSummary(&node.Value, +1)
 		node.Value.lock.holds.PushBack(node)
 	}
-	if grant.hasRanges = len(claim.ReadRanges) > 0; grant.hasRanges {
-		t.rangeHolders = append(t.rangeHolders, holder)
+	for _, keys := range claim.ReadRanges {
+		grant.ranges = append(grant.ranges, t.ranges.insert(span{Range: keys}, 0, holder))
 	}
-	grant.member.Value.holder = holder
-	t.holders.PushBack(&grant.member)
+	grant.holder, grant.member.Value = holder, grant
+	t.unindexed.PushBack(&grant.member)
 	return grant
 }
 
@@ -132,14 +136,18 @@ func (t *Table[H]) Release(grant *Grant[H]) {
 			t.freeLocks.put(lock)
 		}
 	}
-	if grant.hasRanges {
-		t.rangeHolders = slices.DeleteFunc(t.rangeHolders, func(other H) bool { return other == grant.member.Value.holder })
+	for _, element := range grant.ranges {
+		t.ranges.remove(element)
 	}
-	t.holders.Remove(&grant.member)
+	for _, element := range grant.writes {
+		t.writes.remove(element)
+	}
+	if grant.member.Value != nil {
+		t.unindexed.Remove(&grant.member)
+	}
 	// A recycled grant must not retain its holder.
-	grant.member = holdNode[H]{}
 	clear(grant.keyHolds)
-	if grant.keyHolds = grant.keyHolds[:0]; cap(grant.keyHolds) <= maxRecycledHoldCount {
+	if *grant = (Grant[H]{keyHolds: grant.keyHolds[:0]}); cap(grant.keyHolds) <= maxRecycledHoldCount {
 		t.freeGrants.put(grant)
 	}
 }
@@ -161,7 +169,7 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 		if holder, found = t.findKeyConflict(mutation.Key, getMode(mutation)); found {
 			return holder, mutation.Key, true
 		}
-		if holder, found = t.findRangeReader(mutation.Key); found {
+		if holder, found = t.ranges.find(newKeySpan(mutation.Key), math.MaxUint64, nil); found {
 			return holder, mutation.Key, true
 		}
 	}
@@ -182,15 +190,6 @@ func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found 
 	return holder, false
 }
 
-func (t *Table[H]) findRangeReader(key []byte) (holder H, found bool) {
-	for _, reader := range t.rangeHolders {
-		if reader.GetClaim().ReadRanges.Contains(key) {
-			return reader, true
-		}
-	}
-	return holder, false
-}
-
 // FindWriter returns a holder that writes key and may commit at or below at.
 func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool) {
 	if lock := t.keys[string(key)]; lock != nil {
@@ -205,16 +204,22 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 
 // FindRangeWriter returns a holder that writes into ranges and may commit at or below at.
 func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
-	for node := range t.holders.Backward {
-		writer := node.Value.holder
-		if writer.GetVote() > at {
-			continue
-		}
-		for mutation := range writer.GetClaim().Mutations.All() {
-			if ranges.Contains(mutation.Key) {
-				return writer, true
-			}
+	t.indexWrites()
+	for _, keys := range ranges {
+		if holder, found = t.writes.find(span{Range: keys}, uint64(at), nil); found {
+			break
 		}
 	}
-	return holder, false
+	return holder, found
+}
+
+func (t *Table[H]) indexWrites() {
+	for t.unindexed.Len() > 0 {
+		grant := t.unindexed.Front().Value
+		t.unindexed.Remove(&grant.member)
+		grant.member.Value = nil
+		for mutation := range grant.holder.GetClaim().Mutations.All() {
+			grant.writes = append(grant.writes, t.writes.insert(newKeySpan(mutation.Key), uint64(grant.holder.GetVote()), grant.holder))
+		}
+	}
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -64,24 +65,24 @@ func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
 // acquireAdvisoryLocks takes or renews the locks of received. After a wait it is called again from the start.
 func (l *leader) acquireAdvisoryLocks(received lockRequest) {
 	request, now := received.request, l.env.Now()
-	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from}
-	for _, key := range request.Keys {
-		switch {
-		case l.advisory.TryAcquire(key, owner, now):
+	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from, HoldTime: time.Duration(request.HoldMs) * time.Millisecond}
+	for _, requested := range request.Keys {
+		switch key := l.advisory.FindLockName(requested, owner); {
+		case l.advisory.TryAcquire(key, requested, owner, now):
 			if !request.HoldsLocks || !l.advisory.HasSuccessor(key) {
 				continue
 			}
-			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, key)
+			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
 		case request.HoldsLocks && l.advisory.CanSucceed(key, owner):
 			// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
 			received.deadline = max(received.deadline, now+advisoryLockTTL)
-			l.waitAsSuccessor(key, l.startAdvisoryWait(received, owner, key))
+			l.waitAsSuccessor(key, l.startAdvisoryWait(received, owner, key, requested))
 		case kv.ComputeLockTimeout(l.advisory.EstimateWait(key, owner)) > received.deadline-now:
-			l.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, key)
+			l.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, requested)
 		case request.HoldsLocks:
-			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, key)
+			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
 		default:
-			l.advisory.Enqueue(key, l.startAdvisoryWait(received, owner, key))
+			l.advisory.Enqueue(key, l.startAdvisoryWait(received, owner, key, requested))
 		}
 		return
 	}
@@ -89,21 +90,21 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest) {
 		l.serveRead(received.from, request.Read, received.round)
 		return
 	}
-	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
+	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Timestamp: uint64(l.maxTimestamp)})
 }
 
 // waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
 func (l *leader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
 	if current, replaced := l.advisory.SetSuccessor(key, waiter); replaced != nil {
-		l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, key)
+		l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
 	} else {
-		l.env.Send(current.Gateway, &wire.Wound{Shard: uint32(l.replica.shard), Owner: current.Token, Key: key})
+		l.env.Send(current.Gateway, &wire.Wound{Shard: uint32(l.replica.shard), Owner: current.Token, Key: l.advisory.GetRequested(key)})
 	}
 }
 
-func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key []byte) *locks.Waiter {
+func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key, requested []byte) *locks.Waiter {
 	wait := &advisoryWait{lockRequest: received, key: key}
-	wait.Owner = owner
+	wait.Owner, wait.Requested = owner, requested
 	wait.Resume = func() {
 		l.resumeLater(func() {
 			if l.isWaiting(wait) {
@@ -134,7 +135,7 @@ func (l *leader) refuseLock(received lockRequest, failure wire.Failure, failedKe
 func (l *leader) expireAdvisoryWaits() {
 	l.advisoryWaitOrder = slices.DeleteFunc(l.advisoryWaitOrder, func(wait *advisoryWait) bool {
 		if l.isWaiting(wait) && wait.deadline <= l.env.Now() {
-			l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.key)
+			l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
 		}
 		return !l.isWaiting(wait)
 	})
@@ -161,16 +162,22 @@ func (l *leader) expediteTurn(t *transaction) {
 // That transaction therefore waits only if it has failed before and the key has a
 // queue, which a retry would meet again.
 func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
-	// A transaction that has had its turn, or has locks of its own, goes ahead.
-	if l.advisory.IsEmpty() || t.hasQueued || t.request.LockOwner != 0 {
+	// A transaction that has had its turn goes ahead.
+	if l.advisory.IsEmpty() || t.hasQueued {
 		return false
 	}
 	for mutation := range t.claim.Mutations.All() {
-		if !l.advisory.IsHeld(mutation.Key) {
+		name, isLocked := l.findAdvisoryLock(t.request, mutation.Key)
+		if !isLocked {
 			continue
 		}
+		if t.request.LockOwner != 0 {
+			// The older owner may be waiting for one of t's locks.
+			l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+			return true
+		}
 		if t.isCrossShard() {
-			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || !l.advisory.HasWaiters(mutation.Key) {
+			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || !l.advisory.HasWaiters(name) {
 				l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
 				return true
 			}
@@ -179,11 +186,24 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 		t.hasQueued = true
 		l.startLockWait(t, mutation.Key)
 		l.waiterCount++
-		l.advisory.AwaitRelease(mutation.Key, func() {
+		l.advisory.AwaitRelease(name, func() {
 			l.waiterCount--
 			l.resumeLater(func() { l.tryVote(t, nil) })
 		})
 		return true
 	}
 	return false
+}
+
+// findAdvisoryLock returns the name of a lock that holds back request's write of key.
+// A transaction with locks of its own yields only to the range of an older one.
+func (l *leader) findAdvisoryLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
+	switch {
+	case request.LockOwner != 0:
+		return l.advisory.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
+	case l.advisory.IsHeld(key):
+		return key, true
+	default:
+		return l.advisory.FindRangeLock(key, 0, math.MaxUint64)
+	}
 }

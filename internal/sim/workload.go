@@ -166,7 +166,14 @@ func (c *client) updateRange() {
 	s := c.sim
 	prefix := c.drawKeys(rangePrefix, 1)[0]
 	keys := kv.PrefixRange(drawElement(s, prefix, []byte(rangePrefix)))
-	rows, point := c.scanRange(nil, keys, drawElement[uint32](s, 0, 3))
+	ranges := []*pb.KeyRange{{Start: keys.Start, End: keys.End}}
+	var point *pb.ReadPoint
+	var lockOwner uint64
+	if s.drawChance(0.3) {
+		lockOwner = s.random.Uint64()
+		point = c.callPrimary(&pb.Request{Get: &pb.GetRequest{LockRanges: ranges, LockOwner: lockOwner}}).GetGet().GetReadPoint()
+	}
+	rows, point := c.scanRange(point, keys, drawElement[uint32](s, 0, 3))
 	if point == nil {
 		return
 	}
@@ -175,7 +182,7 @@ func (c *client) updateRange() {
 	if len(rows) > 0 && s.drawChance(0.4) {
 		mutation = &pb.Mutation{Kind: pb.Mutation_DELETE, Key: drawElement(s, rows...).Key}
 	}
-	c.commit(&pb.CommitRequest{ReadPoint: point, ReadRanges: []*pb.KeyRange{{Start: keys.Start, End: keys.End}}, Mutations: []*pb.Mutation{mutation}})
+	c.commit(&pb.CommitRequest{ReadPoint: point, ReadRanges: ranges, Mutations: []*pb.Mutation{mutation}, LockOwner: lockOwner})
 }
 
 // readSnapshot reads some keys or everything but the markers, and returns the read point or nil.

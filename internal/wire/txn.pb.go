@@ -608,7 +608,8 @@ func (x *ReadResult) GetNextBytes() uint32 {
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
-// answers with an empty ReadResult on the grant, or after a bounded wait.
+// answers on the grant, with its highest timestamp, or after a bounded wait.
+// A result of kv.EncodeRangeLock among the keys stands for a range.
 type Lock struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Shard     uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -624,7 +625,9 @@ type Lock struct {
 	// The lower value is the older owner, and goes first.
 	Priority uint64 `protobuf:"varint,8,opt,name=priority,proto3" json:"priority,omitempty"`
 	// The longest wait. Beyond it, the answer is FAILURE_LOCK_QUEUE_FULL.
-	TimeoutMs     uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// plimsoll.v1.GetRequest.lock_hold_ms.
+	HoldMs        uint32 `protobuf:"varint,10,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +721,13 @@ func (x *Lock) GetPriority() uint64 {
 func (x *Lock) GetTimeoutMs() uint32 {
 	if x != nil {
 		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *Lock) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
 	}
 	return 0
 }
@@ -1884,7 +1894,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06leader\x18  \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\v \x01(\rR\tnextBytes\"\x82\x02\n" +
+	"next_bytes\x18\v \x01(\rR\tnextBytes\"\x9b\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1897,7 +1907,9 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"holdsLocks\x12\x1a\n" +
 	"\bpriority\x18\b \x01(\x04R\bpriority\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\"E\n" +
+	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x17\n" +
+	"\ahold_ms\x18\n" +
+	" \x01(\rR\x06holdMs\"E\n" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
