@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -43,15 +44,22 @@ func (h *harness) refuseLock(lock *wire.Lock, failure wire.Failure) {
 	h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Failure: failure, FailedKey: lock.Keys[0]})
 }
 
-func TestGetTakesAllLocksBeforeItsTimestamp(t *testing.T) {
-	h := newHarness(t)
-	h.submitLockSet()
-	locks := h.requireLocks("request 1, request 3")
-	h.grantLocks(locks[0], locks[0])
-	takeMessages[*wire.EpochRequest](h, 0)
-	h.grantLocks(locks[1])
-	h.answerEpochFetch()
-	requireEqual(t, "read timestamp", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp, uint64(h.epoch.Timestamp()))
+func TestGetReadsAtOrAboveTimestampsOfAllGrants(t *testing.T) {
+	// The fetch that runs beside the lock requests returns the epoch 102.
+	known, next := kv.Epoch(102).Timestamp(), kv.Epoch(103).Timestamp()
+	for grant, expected := range map[kv.Timestamp]kv.Timestamp{known - 9: known, known + 9: known + 9, next: next, 0: next} {
+		h := newHarness(t)
+		h.submitLockSet()
+		locks := h.requireLocks("request 1, request 3")
+		h.answerEpochFetch()
+		for range 2 {
+			h.deliver(2, &wire.ReadResult{Shard: locks[0].Shard, RequestId: locks[0].RequestId, Timestamp: 1})
+		}
+		takeMessages[*wire.Read](h, 0)
+		h.deliver(2, &wire.ReadResult{Shard: locks[1].Shard, RequestId: locks[1].RequestId, Timestamp: uint64(grant)})
+		h.answerEpochFetch()
+		requireEqual(t, "read timestamp", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp, uint64(expected))
+	}
 }
 
 func TestGetYieldsItsLocksWhileQueuedAndKeepsItsAgeAndDeadline(t *testing.T) {
