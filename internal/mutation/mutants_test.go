@@ -28,7 +28,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "T1 each gateway chooses its own late participant", test: "TestSeeds",
-		original:    `call.timestamp = g.epochs.newest.Timestamp()`,
+		original: `call.timestamp = g.epochs.newest.Timestamp()`,
 		replacement: `call.timestamp = g.epochs.newest.Timestamp()
 			for index, all := 0, commit.transaction.participants; commit.isBlind && index < len(all); index++ {
 				all[index].isLate = index == int(g.config.NodeID)%len(all)
