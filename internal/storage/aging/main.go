@@ -11,6 +11,7 @@ import (
 	"log"
 	"math"
 	"os"
+	"runtime/pprof"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,6 +34,7 @@ var (
 	formatVersion   = flag.Uint("format", uint(version.Latest), "1 for Pebble's levels, 2 for partitioned tiers")
 	cacheDivisor    = flag.Float64("cache-divisor", 300, "final size divided by the memory for indexes, filters and blocks")
 	writeRate       = flag.Float64("write-rate", math.MaxFloat32, "limit on writes in MB/s, to add compaction load to another benchmark")
+	profilePath     = flag.String("cpu-profile", "", "file for a CPU profile, in which the label \"probe\" names each read measurement")
 	probeDuration   = flag.Duration("probe", 2*time.Second, "duration of each read measurement; 0 skips them")
 )
 
@@ -103,11 +105,11 @@ func (r *replica) ageUntil(endBytes, shipmentBytes float64) error {
 	rowFileBytes, compactedBytes := float64(r.rowFileBytes.Load()-startRowFileBytes), float64(end.CompactedBytes-start.CompactedBytes)
 	// A model's state files are as large as those of the real replica.
 	writtenBytes := rowFileBytes + (float64(end.WrittenBytes-start.WrittenBytes)-rowFileBytes)/divisor
-	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %8.3f\n",
+	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %7.3f %7.3f\n",
 		liveBytes*divisor/1e9, writtenBytes/(rowFileBytes-compactedBytes), maxSpaceAmplification, writtenBytes/commitCount, compactedBytes/commitCount,
 		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
 		runCount/checkpointCount, float64(end.CompactionDebtBytes)*divisor/1e6, 100*float64(end.UpperRunBytes)/liveBytes,
-		float64(end.IndexBytes+end.FilterBytes)/float64(r.workload.rowCount))
+		float64(end.IndexBytes)/float64(r.workload.rowCount), float64(end.FilterBytes)/float64(r.workload.rowCount))
 	return nil
 }
 
@@ -121,7 +123,7 @@ func (r *replica) age() error {
 	loaded := r.waitForCompactions()
 	fmt.Printf("loaded %.2f GB in %.0f s with write amplification %.2f\n",
 		float64(loaded.TableBytes)/1e9, time.Since(startTime).Seconds(), float64(r.rowFileBytes.Load())/float64(loaded.TableBytes))
-	fmt.Println("                            ------ per commit on the replica -\nlive-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% memory-B/key")
+	fmt.Println("                            ------ per commit on the replica -                       --- B per key -\nlive-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% indexes filters")
 	shipmentBytes := float64(loaded.TableBytes) / float64(r.workload.shipmentCount)
 	for period := range *periodCount {
 		gigabytes := *startGigabytes + (*endGigabytes-*startGigabytes)*float64(period+1)/float64(*periodCount)
@@ -133,6 +135,17 @@ func (r *replica) age() error {
 }
 
 func run() (err error) {
+	if *profilePath != "" {
+		profile, err := os.Create(*profilePath)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	r := new(replica)
 	if r.directory, err = os.MkdirTemp(*parentDirectory, "aging"); err != nil {
 		return err

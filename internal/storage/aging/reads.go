@@ -2,10 +2,12 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -42,6 +44,7 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 	startTime, startCPUTime, startReadCount := time.Now(), getCPUTime(), r.engine.GetStats().DiskReadCount
 	for range concurrency {
 		group.Go(func() error {
+			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("probe", fmt.Sprint(name, " ", concurrency))))
 			for {
 				count, err := read()
 				if unitCount.Add(int64(count)); err != nil || time.Since(startTime) >= duration {

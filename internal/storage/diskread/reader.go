@@ -18,6 +18,9 @@ import (
 // maxParallelReadCount bounds the threads that block in ordinary reads on behalf of other goroutines.
 const maxParallelReadCount = 64
 
+// minSoloCallCount is how many reads in a row must overlap no other before the next one skips the queue.
+const minSoloCallCount = 4
+
 // Request is a read of Length bytes of File from Offset.
 type Request struct {
 	File   *File
@@ -84,6 +87,9 @@ type Reader struct {
 	// queue is set before bypassesPageCache, and stays nil without asynchronous I/O.
 	queue *queue
 
+	// callCount is the running calls of Read, and soloCallCount those since one last overlapped another.
+	callCount, soloCallCount atomic.Int64
+
 	readCount, readBytes atomic.Uint64
 }
 
@@ -110,6 +116,15 @@ func (reader *Reader) Close() error {
 	return reader.queue.stop()
 }
 
+// beginCall reports whether reads are too rare to form batches. Handing one to the queue would then only add wake-ups.
+func (reader *Reader) beginCall() bool {
+	if reader.callCount.Add(1) > 1 {
+		reader.soloCallCount.Store(0)
+		return false
+	}
+	return reader.soloCallCount.Add(1) > minSoloCallCount
+}
+
 // Read completes all requests, and returns the first error.
 func (reader *Reader) Read(requests ...*Request) (err error) {
 	if len(requests) == 0 {
@@ -120,7 +135,11 @@ func (reader *Reader) Read(requests ...*Request) (err error) {
 		direct    []*Request
 		byteCount int
 	)
-	isCold := reader.bypassesPageCache.Load()
+	isCold, isAlone := reader.bypassesPageCache.Load(), false
+	if isCold {
+		isAlone = reader.beginCall() && len(requests) == 1
+		defer reader.callCount.Add(-1)
+	}
 	for index, request := range requests {
 		if request.prepare(); request.err != nil {
 			continue
@@ -129,7 +148,7 @@ func (reader *Reader) Read(requests ...*Request) (err error) {
 		done.Add(1)
 		byteCount += len(request.target)
 		switch {
-		case isCold && reader.queue != nil && request.handle.enableDirectReads():
+		case isCold && reader.queue != nil && request.handle.enableDirectReads() && !isAlone:
 			direct = append(direct, request)
 		case isCold && index < len(requests)-1 && reader.parallelReads.TryAcquire(1):
 			go func() {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
@@ -77,13 +78,13 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	if tableCount := plan.inputBytes/builder.targetBytes + 1; plan.isFull && tableCount > 1 {
 		builder.targetBytes = plan.inputBytes / tableCount
 	}
-	older := resolver{isComplete: !options.HasOlderRows, readBudget: minResolverReadCount + plan.inputBytes/inputBytesPerResolverRead}
+	running := merge{
+		isFull: plan.isFull, builder: builder, poll: options.Poll,
+		older:     resolver{isComplete: !options.HasOlderRows, readBudget: minResolverReadCount + plan.inputBytes/inputBytesPerResolverRead},
+		hotRanges: hotRangeDetector{windowKeyCount: int(max(tree.environment.scaleSize(hotWindowKeyCount), minHotWindowKeyCount))},
+	}
 	for _, input := range plan.inputs {
-		err := input.writeTo(builder, &older, options.Poll)
-		if err == nil && !plan.isFull && builder.hasTableOf(tree.environment.scaleSize(sharedTableBytes)) {
-			err = builder.finishTable()
-		}
-		if err != nil {
+		if err := running.addInput(input); err != nil {
 			return true, err
 		}
 	}
@@ -94,26 +95,45 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	return true, options.Apply(edit)
 }
 
-func (input mergeInput) writeTo(builder *Builder, older *resolver, poll func() error) error {
+// merge is the execution of a mergePlan.
+type merge struct {
+	isFull    bool
+	builder   *Builder
+	poll      func() error
+	changes   merger
+	older     resolver
+	hotRanges hotRangeDetector
+}
+
+func (m *merge) addInput(input mergeInput) error {
 	if err := input.load(); err != nil {
 		return err
 	}
-	older.open(input.runs[input.end:], input.End)
-	defer older.close()
-	var changes merger
-	changes.open(input.runs[input.start:input.end], input.Range, table.SequentialAccess)
-	defer changes.close()
-	for change, ok := changes.next(); ok; change, ok = changes.next() {
-		isNeeded, err := true, poll()
-		if err == nil && change.Kind != kv.Put {
-			change, isNeeded, err = older.resolve(change)
-		}
-		if err == nil && isNeeded {
-			err = builder.Add(change)
-		}
-		if err != nil {
+	m.older.open(input.runs[input.end:], input.End)
+	defer m.older.close()
+	m.changes.open(input.runs[input.start:input.end], input.Range, table.SequentialAccess)
+	defer m.changes.close()
+	for change, ok := m.changes.next(); ok; change, ok = m.changes.next() {
+		if err := m.addChange(change); err != nil {
 			return err
 		}
 	}
-	return changes.err
+	if m.changes.err == nil && !m.isFull && m.builder.hasTableOf(m.builder.edit.tree.environment.scaleSize(sharedTableBytes)) {
+		return m.builder.finishTable()
+	}
+	return m.changes.err
+}
+
+func (m *merge) addChange(change storage.Change) error {
+	isNeeded, err := true, m.poll()
+	if err == nil && m.isFull && m.hotRanges.isAtBoundary(m.changes.entryCount) {
+		err = m.builder.finishTable()
+	}
+	if err == nil && change.Kind != kv.Put {
+		change, isNeeded, err = m.older.resolve(change)
+	}
+	if err != nil || !isNeeded {
+		return err
+	}
+	return m.builder.Add(change)
 }

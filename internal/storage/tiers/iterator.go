@@ -16,7 +16,9 @@ type merger struct {
 	// key is that of the last change. The first iterator is still at it if isKeyCurrent is set.
 	key          []byte
 	isKeyCurrent bool
-	err          error
+	// entryCount counts the entries that have been passed.
+	entryCount int
+	err        error
 }
 
 type mergeSource struct {
@@ -81,7 +83,7 @@ func (m *merger) siftDown(index int) {
 
 // skipEntry moves past the entry of the first iterator.
 func (m *merger) skipEntry() {
-	if !m.heap[0].Next() {
+	if m.entryCount++; !m.heap[0].Next() {
 		m.closeSource(m.heap[0])
 		m.heap[0], m.heap = m.heap[len(m.heap)-1], m.heap[:len(m.heap)-1]
 	}

@@ -13,7 +13,9 @@ const (
 
 	// Full merges hold the upper runs at this share of the bottoms. That bounds the
 	// space of overwritten rows, and the memory of filters.
-	upperPercent = 20
+	upperPercent = 15
+	// maxWeighedRowBytes caps the average row in weighRun. With larger rows, filters take little memory anyway.
+	maxWeighedRowBytes = 256
 	// minUpperBudgetBytes saves a small Tree from rewriting its bottoms at the end of each epoch.
 	minUpperBudgetBytes = 128 << 20
 	// maxOpenEpochBytes of the current epoch do not count as upper runs.
@@ -96,11 +98,17 @@ func (version *Version) findDueRuns(p *partition) (start, end int) {
 	return 0, 0
 }
 
-// weighRun returns the size of an upper run of p, plus that of the rows that it may delete.
-func (p *partition) weighRun(r run) int64 {
+// countEntries estimates the entries of r.
+func (r run) countEntries() float64 {
+	return float64(r.EntryCount) * float64(r.byteCount) / float64(r.BlockBytes)
+}
+
+// weighRun returns what an upper run of p takes of the budget. That is the mean of its size and the size of as
+// many average rows, since disk space depends on the one and filters on the other, plus the rows that it may delete.
+func (version *Version) weighRun(p *partition, r run) int64 {
 	bottom := p.runs[len(p.runs)-1]
-	deletionCount := float64(r.DeletionCount) * float64(r.byteCount) / float64(r.BlockBytes)
-	return r.byteCount + min(int64(deletionCount*float64(bottom.BlockBytes)/float64(bottom.EntryCount)), bottom.byteCount)
+	deletedShare := min(r.countEntries()*float64(r.DeletionCount)/float64(r.EntryCount)/bottom.countEntries(), 1)
+	return (r.byteCount+int64(r.countEntries()*version.averageRowBytes))/2 + int64(deletedShare*float64(bottom.byteCount))
 }
 
 // getExcessBytes returns by how much the upper runs exceed their budget.
@@ -108,7 +116,7 @@ func (version *Version) getExcessBytes(bottomBytes int64) int64 {
 	var upperBytes, openEpochBytes int64
 	for _, p := range version.partitions {
 		for _, r := range p.getUpperRuns() {
-			weight := p.weighRun(r)
+			weight := version.weighRun(&p, r)
 			if upperBytes += weight; version.getEpoch(r).tier == 0 {
 				openEpochBytes += weight
 			}
@@ -116,6 +124,16 @@ func (version *Version) getExcessBytes(bottomBytes int64) int64 {
 	}
 	scale := version.tree.environment.scaleSize
 	return max(upperBytes-min(openEpochBytes, scale(maxOpenEpochBytes))-max(bottomBytes*upperPercent/100, scale(minUpperBudgetBytes)), 0)
+}
+
+func (l *layout) computeAverageRowBytes() float64 {
+	var byteCount, entryCount float64
+	for _, p := range l.partitions {
+		for _, bottom := range p.runs[len(p.getUpperRuns()):] {
+			byteCount, entryCount = byteCount+float64(bottom.byteCount), entryCount+bottom.countEntries()
+		}
+	}
+	return min(byteCount/max(entryCount, 1), maxWeighedRowBytes)
 }
 
 func (version *Version) computeStats() Stats {
@@ -175,7 +193,7 @@ func (version *Version) choosePartition() (bestIndex int) {
 		var score float64
 		for _, r := range p.getUpperRuns() {
 			bottom := p.runs[len(p.runs)-1]
-			score += float64(p.weighRun(r)) * float64(version.sequence-bottom.Sequence+1) / float64(bottom.byteCount)
+			score += float64(version.weighRun(&p, r)) * float64(version.sequence-bottom.Sequence+1) / float64(bottom.byteCount)
 		}
 		if score > bestScore {
 			bestIndex, bestScore = index, score
@@ -184,16 +202,23 @@ func (version *Version) choosePartition() (bestIndex int) {
 	return bestIndex
 }
 
-// planFullMerge takes the partition at index, and as many neighbours as fit in one partition with it.
+// planFullMerge takes the partition at index, and smaller neighbours that fit in one partition with it.
 func (version *Version) planFullMerge(index int) mergePlan {
-	partitions := version.partitions
-	spareBytes := version.tree.getTargetPartitionBytes(version.stats) - sumBytes(partitions[index].runs)
-	start, end := index, index+1
-	for ; start > 0 && sumBytes(partitions[start-1].runs) <= max(spareBytes, 0); start-- {
-		spareBytes -= sumBytes(partitions[start-1].runs)
+	partitions, targetBytes := version.partitions, version.tree.getTargetPartitionBytes(version.stats)
+	start, end, totalBytes := index, index+1, sumBytes(partitions[index].runs)
+	tryJoin := func(neighbour partition) bool {
+		byteCount := sumBytes(neighbour.runs)
+		if byteCount > max(min(totalBytes, targetBytes-totalBytes), 0) {
+			return false
+		}
+		totalBytes += byteCount
+		return true
 	}
-	for ; end < len(partitions) && sumBytes(partitions[end].runs) <= max(spareBytes, 0); end++ {
-		spareBytes -= sumBytes(partitions[end].runs)
+	for start > 0 && tryJoin(partitions[start-1]) {
+		start--
+	}
+	for end < len(partitions) && tryJoin(partitions[end]) {
+		end++
 	}
 	plan := mergePlan{isFull: true, sequence: version.sequence}
 	for _, p := range partitions[start:end] {

@@ -41,6 +41,8 @@ type Version struct {
 	// liveBytes is the sum of the runs of each of files.
 	liveBytes map[*file]int64
 	stats     Stats
+	// averageRowBytes is that of the bottoms.
+	averageRowBytes float64
 	// isLoaded is set if no partition needs load.
 	isLoaded       atomic.Bool
 	referenceCount atomic.Int32
@@ -60,7 +62,7 @@ type Stats struct {
 }
 
 func (tree *Tree) newVersion(content layout) *Version {
-	version := &Version{layout: content, tree: tree, liveBytes: map[*file]int64{}}
+	version := &Version{layout: content, tree: tree, averageRowBytes: content.computeAverageRowBytes(), liveBytes: map[*file]int64{}}
 	for _, p := range content.partitions {
 		for _, r := range p.runs {
 			if _, isListed := version.liveBytes[r.file]; !isListed {
