@@ -25,7 +25,7 @@ import (
 )
 
 var (
-	parentDirectory = flag.String("directory", "", "where to create the replica, which is deleted at the end")
+	keptDirectory   = flag.String("directory", "", "directory in which the replica is kept, and from which a later run continues; the default is a temporary one")
 	startGigabytes  = flag.Float64("from", 3, "size of the initial rows, in GB")
 	endGigabytes    = flag.Float64("to", 6, "size at which aging ends, in GB")
 	periodCount     = flag.Int("periods", 4, "number of periods to report")
@@ -35,6 +35,8 @@ var (
 	cacheDivisor    = flag.Float64("cache-divisor", 300, "final size divided by the memory for indexes, filters and blocks")
 	writeRate       = flag.Float64("write-rate", math.MaxFloat32, "limit on writes in MB/s, to add compaction load to another benchmark")
 	profilePath     = flag.String("cpu-profile", "", "file for a CPU profile, in which the label \"probe\" names each read measurement")
+	probePattern    = flag.String("reads", "", "text that the names of the read measurements to run contain")
+	intervalSeconds = flag.Int("interval", 10, "seconds between two checkpoints")
 	probeDuration   = flag.Duration("probe", 2*time.Second, "duration of each read measurement; 0 skips them")
 )
 
@@ -82,8 +84,8 @@ func getCPUTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// ageUntil applies checkpoints until the live rows take endBytes, and prints a line. One shipment and its other rows take shipmentBytes.
-func (r *replica) ageUntil(endBytes, shipmentBytes float64) error {
+// ageUntil applies checkpoints until the live rows take endBytes, and prints a line.
+func (r *replica) ageUntil(endBytes float64) error {
 	divisor := float64(*sizeDivisor)
 	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getCPUTime()
 	var (
@@ -97,7 +99,7 @@ func (r *replica) ageUntil(endBytes, shipmentBytes float64) error {
 			return err
 		}
 		checkpointCPUTime += getCPUTime()
-		end, liveBytes = r.waitForCompactions(), float64(r.workload.shipmentCount)*shipmentBytes
+		end, liveBytes = r.waitForCompactions(), r.workload.getLiveBytes()
 		maxSpaceAmplification = max(maxSpaceAmplification, float64(end.TableBytes)/liveBytes)
 		runCount += float64(end.MaxReadAmplification)
 	}
@@ -109,25 +111,39 @@ func (r *replica) ageUntil(endBytes, shipmentBytes float64) error {
 		liveBytes*divisor/1e9, writtenBytes/(rowFileBytes-compactedBytes), maxSpaceAmplification, writtenBytes/commitCount, compactedBytes/commitCount,
 		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
 		runCount/checkpointCount, float64(end.CompactionDebtBytes)*divisor/1e6, 100*float64(end.UpperRunBytes)/liveBytes,
-		float64(end.IndexBytes)/float64(r.workload.rowCount), float64(end.FilterBytes)/float64(r.workload.rowCount))
+		float64(end.IndexBytes)/float64(r.workload.RowCount), float64(end.FilterBytes)/float64(r.workload.RowCount))
+	return nil
+}
+
+// prepareRows loads the initial rows, unless an earlier run has left some.
+func (r *replica) prepareRows() error {
+	divisor := int(*sizeDivisor)
+	r.workload = newWorkload(int(*startGigabytes*1e9/nominalShipmentBytes)/divisor, commitsPerSecond**intervalSeconds/divisor)
+	if isResumed, err := r.workload.resume(r.base); isResumed || err != nil {
+		return err
+	}
+	startTime := time.Now()
+	if err := r.workload.loadRows(r.base, loadBatchBytes/divisor); err != nil {
+		return err
+	}
+	tableBytes := float64(r.waitForCompactions().TableBytes)
+	fmt.Printf("loaded %.2f GB in %.0f s with write amplification %.2f\n", tableBytes/1e9, time.Since(startTime).Seconds(), float64(r.rowFileBytes.Load())/tableBytes)
+	r.workload.ShipmentBytes = tableBytes / float64(r.workload.ShipmentCount)
 	return nil
 }
 
 func (r *replica) age() error {
-	divisor := float64(*sizeDivisor)
-	r.workload = newWorkload(int(*startGigabytes*1e9/divisor/nominalShipmentBytes), commitsPerCheckpoint/int(*sizeDivisor))
-	startTime := time.Now()
-	if err := r.workload.loadRows(r.base, loadBatchBytes/int(*sizeDivisor)); err != nil {
+	if err := r.prepareRows(); err != nil {
 		return err
 	}
-	loaded := r.waitForCompactions()
-	fmt.Printf("loaded %.2f GB in %.0f s with write amplification %.2f\n",
-		float64(loaded.TableBytes)/1e9, time.Since(startTime).Seconds(), float64(r.rowFileBytes.Load())/float64(loaded.TableBytes))
-	fmt.Println("                            ------ per commit on the replica -                       --- B per key -\nlive-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% indexes filters")
-	shipmentBytes := float64(loaded.TableBytes) / float64(r.workload.shipmentCount)
+	startBytes, endBytes := r.workload.getLiveBytes(), *endGigabytes*1e9/float64(*sizeDivisor)
+	if startBytes >= endBytes {
+		return nil
+	}
+	fmt.Println("                            ------ per commit on the replica -                       --- B per key -")
+	fmt.Println("live-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% indexes filters")
 	for period := range *periodCount {
-		gigabytes := *startGigabytes + (*endGigabytes-*startGigabytes)*float64(period+1)/float64(*periodCount)
-		if err := r.ageUntil(gigabytes*1e9/divisor, shipmentBytes); err != nil {
+		if err := r.ageUntil(startBytes + (endBytes-startBytes)*float64(period+1)/float64(*periodCount)); err != nil {
 			return err
 		}
 	}
@@ -146,11 +162,13 @@ func run() (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	r := new(replica)
-	if r.directory, err = os.MkdirTemp(*parentDirectory, "aging"); err != nil {
-		return err
+	r := &replica{directory: *keptDirectory}
+	if r.directory == "" {
+		if r.directory, err = os.MkdirTemp("", "aging"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(r.directory)
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(r.directory)) }()
 	if err := r.open(); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -36,6 +37,10 @@ func checkRow(row kv.Row) error {
 
 // measure repeats read, which returns how many units it has read, and prints the cost of one unit.
 func (r *replica) measure(name string, concurrency int, duration time.Duration, read func() (int, error)) error {
+	label := fmt.Sprint(name, " ", concurrency)
+	if !strings.Contains(label, *probePattern) {
+		return nil
+	}
 	if err := evictFiles(r.directory); err != nil {
 		return err
 	}
@@ -44,7 +49,7 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 	startTime, startCPUTime, startReadCount := time.Now(), getCPUTime(), r.engine.GetStats().DiskReadCount
 	for range concurrency {
 		group.Go(func() error {
-			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("probe", fmt.Sprint(name, " ", concurrency))))
+			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("probe", label)))
 			for {
 				count, err := read()
 				if unitCount.Add(int64(count)); err != nil || time.Since(startTime) >= duration {
@@ -61,9 +66,9 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 
 // lookUp reads a uniformly random row. For a declaration, it reads an absent key among existing ones.
 func (r *replica) lookUp(view storage.View, kind rowKind) (int, error) {
-	id := rand.IntN(r.workload.shipmentCount)
+	id := rand.IntN(r.workload.ShipmentCount)
 	if kind == account {
-		id = rand.IntN(r.workload.accountCount)
+		id = rand.IntN(r.workload.AccountCount)
 	}
 	var rowErr error
 	key, isFound := appendKey(make([]byte, 0, 64), kind, id), false
@@ -107,8 +112,9 @@ func (r *replica) measureReads() error {
 	if err != nil {
 		return err
 	}
+	r.waitForIndexes()
 	changedKeys, err := listChangedKeys(view)
-	drawKey := func(kind rowKind) []byte { return appendKey(nil, kind, rand.IntN(r.workload.shipmentCount)) }
+	drawKey := func(kind rowKind) []byte { return appendKey(nil, kind, rand.IntN(r.workload.ShipmentCount)) }
 	scanOnce := func(keys kv.Range) (int, error) {
 		_, err := scanRows(view, keys, 50)
 		return 1, err
@@ -146,6 +152,20 @@ func (r *replica) measureRestart() error {
 	if err == nil {
 		_, err = r.lookUp(view, shipment)
 	}
-	fmt.Printf("restart: open after %v, first row after %v\n", openDuration.Round(time.Microsecond), time.Since(startTime).Round(time.Microsecond))
+	firstRowDuration := time.Since(startTime)
+	fmt.Printf("restart: open after %.1f ms, first row after %.1f ms, all indexes after %d ms\n",
+		openDuration.Seconds()*1000, firstRowDuration.Seconds()*1000, r.waitForIndexes().Sub(startTime).Milliseconds())
 	return err
+}
+
+// waitForIndexes returns when the resident indexes and filters stopped growing.
+func (r *replica) waitForIndexes() time.Time {
+	var lastBytes int64
+	changeTime := time.Now()
+	for ; time.Since(changeTime) < 300*time.Millisecond; time.Sleep(5 * time.Millisecond) {
+		if stats := r.engine.GetStats(); stats.IndexBytes+stats.FilterBytes != lastBytes {
+			lastBytes, changeTime = stats.IndexBytes+stats.FilterBytes, time.Now()
+		}
+	}
+	return changeTime
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/binary"
+	"encoding/json"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,10 +15,10 @@ import (
 
 const (
 	shardCount         = 64
-	checkpointInterval = 10e9 // In the nanoseconds of a timestamp.
-	// commitsPerCheckpoint counts the transactions whose shipment is on the shard.
-	commitsPerCheckpoint = 10 * 150_000 / shardCount
-	shipmentsPerAccount  = 50
+	checkpointInterval = 10e9 // The difference between the timestamps of two checkpoints.
+	// commitsPerSecond counts the transactions whose shipment is on the shard.
+	commitsPerSecond    = 150_000 / shardCount
+	shipmentsPerAccount = 50
 	// nominalShipmentBytes is about what a shipment, its invoice, 2.6 events and 0.4 declarations take on disk.
 	nominalShipmentBytes = 700
 	// loadBatchBytes is the size of a piece of a full copy.
@@ -61,16 +62,40 @@ func appendKey(key []byte, kind rowKind, id int) []byte {
 type workload struct {
 	random               *rand.Rand
 	commitsPerCheckpoint int
+	population
+	timestamp  kv.Timestamp
+	key, value []byte
+}
+
+// population describes the rows. Each checkpoint stores it as its metadata.
+type population struct {
 	// The IDs of shipments and accounts count from zero.
-	shipmentCount, accountCount, rowCount int
-	timestamp                             kv.Timestamp
-	key, value                            []byte
+	ShipmentCount, AccountCount, RowCount int
+	// ShipmentBytes is the measured counterpart of nominalShipmentBytes.
+	ShipmentBytes float64
+}
+
+func (p population) getLiveBytes() float64 { return float64(p.ShipmentCount) * p.ShipmentBytes }
+
+// resume continues from the last checkpoint of base, and returns false if there is none.
+func (w *workload) resume(base storage.Base) (bool, error) {
+	view, err := base.NewView()
+	if err != nil {
+		return false, err
+	}
+	defer view.Close()
+	meta, err := view.ReadMeta()
+	if len(meta) == 0 {
+		return false, err
+	}
+	w.timestamp, w.random = view.Timestamp(), rand.New(rand.NewPCG(1, uint64(view.Timestamp())))
+	return true, json.Unmarshal(meta[0].Value, &w.population)
 }
 
 func newWorkload(shipmentCount, commitsPerCheckpoint int) *workload {
 	return &workload{
 		random: rand.New(rand.NewPCG(1, 0)), commitsPerCheckpoint: commitsPerCheckpoint,
-		shipmentCount: shipmentCount, accountCount: shipmentCount/shipmentsPerAccount + 1, timestamp: 1.8e18,
+		population: population{ShipmentCount: shipmentCount, AccountCount: shipmentCount/shipmentsPerAccount + 1}, timestamp: 1.8e18,
 	}
 }
 
@@ -90,8 +115,8 @@ func (w *workload) newChange(kind rowKind, id int) storage.Change {
 		change.Kind, change.Key, change.Amount = kv.Add, w.key, w.random.Int64N(2_000_000)-1_000_000
 		return change
 	case declaration, event:
-		w.rowCount++
-		w.key = appendNumber(append(w.key, '/'), w.rowCount*512+w.random.IntN(512))
+		w.RowCount++
+		w.key = appendNumber(append(w.key, '/'), w.RowCount*512+w.random.IntN(512))
 	}
 	value := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(w.value[:0], xxhash.Sum64(w.key)), 1)
 	for offset := 0; len(value) < valueBytes[kind]; offset = (offset + 24) % len(fieldLabels) {
@@ -107,9 +132,9 @@ func (w *workload) loadRows(base storage.Base, batchBytes int) error {
 	batch, err := base.NewBatch(false)
 	byteCount := 0
 	for kind := range rowKindCount {
-		idCount := w.shipmentCount
+		idCount := w.ShipmentCount
 		if kind == account {
-			idCount = w.accountCount
+			idCount = w.AccountCount
 		}
 		for index := 0; index < idCount*rowsPerFiveIDs[kind]/5 && err == nil; index++ {
 			change := w.newChange(kind, index*5/rowsPerFiveIDs[kind])
@@ -121,7 +146,7 @@ func (w *workload) loadRows(base storage.Base, batchBytes int) error {
 			}
 		}
 	}
-	if w.rowCount += w.accountCount + 2*w.shipmentCount; err != nil {
+	if w.RowCount += w.AccountCount + 2*w.ShipmentCount; err != nil {
 		return err
 	}
 	return batch.Commit(w.timestamp, nil)
@@ -138,21 +163,21 @@ func (w *workload) drawTransactions() (ids [rowKindCount][]int) {
 		percentile := w.random.IntN(100)
 		switch {
 		case percentile < 55:
-			add(w.drawZipf(w.shipmentCount, 0.6), shipment, event)
+			add(w.drawZipf(w.ShipmentCount, 0.6), shipment, event)
 		case percentile < 65:
-			add(w.random.IntN(w.shipmentCount), declaration, event)
+			add(w.random.IntN(w.ShipmentCount), declaration, event)
 		case percentile < 90:
-			add(w.shipmentCount, shipment, invoice)
-			if w.shipmentCount++; w.shipmentCount%shipmentsPerAccount == 0 {
-				add(w.accountCount, account)
-				w.accountCount++
+			add(w.ShipmentCount, shipment, invoice)
+			if w.ShipmentCount++; w.ShipmentCount%shipmentsPerAccount == 0 {
+				add(w.AccountCount, account)
+				w.AccountCount++
 			}
 		default:
-			add(w.drawZipf(w.shipmentCount, 0.6), invoice)
+			add(w.drawZipf(w.ShipmentCount, 0.6), invoice)
 		}
 		// The shard gets as many postings from other shards' transactions as its own make there.
 		for count := 2 + w.random.IntN(4); percentile >= 65 && count > 0; count-- {
-			add(w.drawZipf(w.accountCount, 0.99), account)
+			add(w.drawZipf(w.AccountCount, 0.99), account)
 		}
 	}
 	return ids
@@ -176,5 +201,9 @@ func (w *workload) writeCheckpoint(base storage.Base) error {
 			}
 		}
 	}
-	return batch.Commit(w.timestamp, nil)
+	encoded, err := json.Marshal(w.population)
+	if err != nil {
+		return err
+	}
+	return batch.Commit(w.timestamp, []storage.Meta{{Key: "population", Value: encoded}})
 }

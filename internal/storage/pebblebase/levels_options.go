@@ -45,6 +45,7 @@ const (
 )
 
 func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.CompactionScheduler) *pebble.Options {
+	scale := engine.environment.ScaleSize
 	options := &pebble.Options{
 		FS:        yieldingFS{engine.environment.FS, &engine.levelsReadCount},
 		Cache:     engine.levelsCache,
@@ -61,7 +62,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 		// Pebble compacts at half of this depth.
 		L0CompactionThreshold: 2 * (compactionRunCount + int(shard)%compactionRunSpread),
 		L0StopWritesThreshold: 4 * stallRunCount,
-		LBaseMaxBytes:         baseLevelBytes,
+		LBaseMaxBytes:         scale(baseLevelBytes),
 		// The manifest is replayed at startup.
 		MaxManifestFileSize: 1 << 20,
 		EventListener: &pebble.EventListener{
@@ -77,7 +78,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 	// Reads must not trigger rewrites: the row cache absorbs repeated reads.
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
-		options.TargetFileSizes[level] = tableBytes
+		options.TargetFileSizes[level] = scale(tableBytes)
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      blockBytes,
 			IndexBlockSize: indexBlockBytes,
@@ -86,7 +87,7 @@ func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.Compac
 		}
 	}
 	// These indexes count from the level below L0, whichever that is.
-	options.TargetFileSizes[1], options.TargetFileSizes[2] = baseLevelTableBytes, 4*baseLevelTableBytes
+	options.TargetFileSizes[1], options.TargetFileSizes[2] = scale(baseLevelTableBytes), scale(4*baseLevelTableBytes)
 	options.Levels[0].IndexBlockSize = checkpointIndexBlockBytes
 	options.EnsureDefaults()
 	return options

@@ -46,7 +46,7 @@ func (w *levelsWriter) Add(change storage.Change) error {
 
 // prepareTable makes sure that there is a table with room.
 func (w *levelsWriter) prepareTable() (err error) {
-	if w.table != nil && w.tableRowBytes < 2*tableBytes {
+	if w.table != nil && int64(w.tableRowBytes) < w.base.engine.environment.ScaleSize(2*tableBytes) {
 		return nil
 	}
 	if err := w.finishTable(); err != nil {

@@ -30,7 +30,7 @@ func (g historyGenerator) formatKey(index int) []byte {
 	if index == 0 {
 		return []byte{}
 	}
-	return fmt.Appendf(nil, "%05d%s", index/3, strings.Repeat("/a long suffix that keys share", index%3))
+	return fmt.Appendf(nil, "{%05d}%s", index/3, strings.Repeat("/a long suffix with a } in it", index%3))
 }
 
 func (g historyGenerator) drawKeys(maxCount int) (keys [][]byte) {
@@ -94,6 +94,10 @@ func (g historyGenerator) compareViews(t *testing.T, views []storage.View) {
 	if g.IntN(4) > 0 {
 		start := g.IntN(g.keyCount)
 		r, rowLimit = kv.Range{Start: g.formatKey(start), End: g.formatKey(start + g.IntN(g.keyCount/4))}, 1+g.IntN(300)
+	}
+	if g.IntN(2) == 0 {
+		r.Start = g.formatKey(1 + g.IntN(g.keyCount))
+		r.End = kv.PrefixRange(r.Start[:len("{00000}")]).End
 	}
 	expected := describeReads(t, views[0], r, rowLimit, keys)
 	for viewIndex, v := range views[1:] {

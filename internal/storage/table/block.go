@@ -19,7 +19,7 @@ import (
 //	payload: the version less that of the block as a varint, then a Put's value or an Add's amount as a varint
 const (
 	// A lookup decompresses a block and searches it from its start, so both bounds limit its CPU time.
-	targetBlockBytes   = 8 << 10
+	targetBlockBytes   = 10 << 10
 	maxBlockEntryCount = 128
 	blockHeaderBytes   = 8
 	kindCount          = 4

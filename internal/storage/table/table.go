@@ -129,7 +129,13 @@ func (t *Table) DropFilter() {
 // PassesFilter returns false only if no key of t has hash. Without a resident filter it returns true.
 func (t *Table) PassesFilter(hash KeyHash) bool {
 	resident := t.filter.Load()
-	return resident == nil || resident.mayContain(hash)
+	return resident == nil || resident.mayContain(hash, keyProbeCount)
+}
+
+// PassesPrefixFilter is PassesFilter for a result of HashTagPrefix.
+func (t *Table) PassesPrefixFilter(hash KeyHash) bool {
+	resident := t.filter.Load()
+	return resident == nil || resident.mayContain(hash, prefixProbeCount)
 }
 
 // GetBounds returns the lowest and the highest key, which the caller must not change.

@@ -13,14 +13,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
-// Writer encodes one table. Its memory is four bytes per entry, and one block.
+// Writer encodes one table. Its memory is four to eight bytes per entry, and one block.
 type Writer struct {
 	output    io.Writer
 	byteCount int64
 
 	block      blockBuilder
 	index      indexBuilder
-	hashes     []KeyHash
+	filter     filterBuilder
 	compressor compressor
 	// separator is that of the open block. frame is a buffer.
 	lastKey, separator, frame []byte
@@ -36,7 +36,7 @@ func (writer *Writer) GetWrittenBytes() int64 { return writer.byteCount }
 
 // Add copies change into the table. Keys must be strictly ascending.
 func (writer *Writer) Add(change storage.Change) error {
-	isFirst := len(writer.hashes) == 0
+	isFirst := len(writer.filter.keys) == 0
 	if !isFirst && bytes.Compare(change.Key, writer.lastKey) <= 0 {
 		return fmt.Errorf("key %q is not above the previous key %q", change.Key, writer.lastKey)
 	}
@@ -55,7 +55,8 @@ func (writer *Writer) Add(change storage.Change) error {
 		writer.separator = append(writer.separator[:0], change.Key[:crbytes.CommonPrefix(writer.lastKey, change.Key)+1]...)
 	}
 	writer.block.add(change, writer.lastKey)
-	writer.lastKey, writer.hashes = append(writer.lastKey[:0], change.Key...), append(writer.hashes, HashKey(change.Key))
+	writer.filter.add(change.Key, writer.lastKey)
+	writer.lastKey = append(writer.lastKey[:0], change.Key...)
 	if writer.block.isFull() {
 		return writer.finishBlock()
 	}
@@ -85,7 +86,7 @@ func (writer *Writer) Finish(filterBitsPerKey int) error {
 	err := writer.finishBlock()
 	var sections footer
 	if err == nil {
-		sections.filter, err = writer.writeFrame(buildFilter(writer.hashes, filterBitsPerKey), nil)
+		sections.filter, err = writer.writeFrame(writer.filter.build(filterBitsPerKey), nil)
 	}
 	if err == nil {
 		sections.index, err = writer.writeFrame(writer.index.encode(writer.lastKey), nil)

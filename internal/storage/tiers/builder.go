@@ -46,7 +46,7 @@ type Builder struct {
 func (tree *Tree) NewBuilder(category vfs.DiskWriteCategory) *Builder {
 	return &Builder{
 		edit: Edit{tree: tree}, category: category,
-		targetBytes: tree.getTargetPartitionBytes(tree.GetStats()), maxSmallBytes: tree.environment.scaleSize(largeBatchBytes),
+		targetBytes: tree.getTargetPartitionBytes(tree.GetStats()), maxSmallBytes: tree.environment.ScaleSize(largeBatchBytes),
 	}
 }
 

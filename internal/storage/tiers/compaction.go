@@ -81,7 +81,7 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	running := merge{
 		isFull: plan.isFull, builder: builder, poll: options.Poll,
 		older:     resolver{isComplete: !options.HasOlderRows, readBudget: minResolverReadCount + plan.inputBytes/inputBytesPerResolverRead},
-		hotRanges: hotRangeDetector{windowKeyCount: int(max(tree.environment.scaleSize(hotWindowKeyCount), minHotWindowKeyCount))},
+		hotRanges: hotRangeDetector{windowKeyCount: int(max(tree.environment.ScaleSize(hotWindowKeyCount), minHotWindowKeyCount))},
 	}
 	for _, input := range plan.inputs {
 		if err := running.addInput(input); err != nil {
@@ -118,7 +118,7 @@ func (m *merge) addInput(input mergeInput) error {
 			return err
 		}
 	}
-	if m.changes.err == nil && !m.isFull && m.builder.hasTableOf(m.builder.edit.tree.environment.scaleSize(sharedTableBytes)) {
+	if m.changes.err == nil && !m.isFull && m.builder.hasTableOf(m.builder.edit.tree.environment.ScaleSize(sharedTableBytes)) {
 		return m.builder.finishTable()
 	}
 	return m.changes.err

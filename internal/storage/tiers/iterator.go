@@ -35,8 +35,9 @@ func (source mergeSource) precedes(other mergeSource) bool {
 func (m *merger) open(runs []run, keys kv.Range, access table.Access) {
 	var batch table.Batch
 	sources := make([]mergeSource, 0, len(runs))
+	prefix, hasPrefix := table.HashTagPrefix(keys)
 	for runIndex, r := range runs {
-		if r.Overlaps(keys) {
+		if (!hasPrefix || r.PassesPrefixFilter(prefix)) && r.Overlaps(keys) {
 			iterator := r.NewIterator(keys.End, access)
 			batch.Add(iterator, keys.Start)
 			sources = append(sources, mergeSource{iterator, runIndex})

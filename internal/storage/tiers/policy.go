@@ -52,7 +52,7 @@ const (
 )
 
 func (tree *Tree) getTargetPartitionBytes(stats Stats) int64 {
-	scale := tree.environment.scaleSize
+	scale := tree.environment.ScaleSize
 	return min(max(stats.BottomBytes/targetPartitionCount, scale(minPartitionBytes)), scale(maxPartitionBytes))
 }
 
@@ -122,7 +122,7 @@ func (version *Version) getExcessBytes(bottomBytes int64) int64 {
 			}
 		}
 	}
-	scale := version.tree.environment.scaleSize
+	scale := version.tree.environment.ScaleSize
 	return max(upperBytes-min(openEpochBytes, scale(maxOpenEpochBytes))-max(bottomBytes*upperPercent/100, scale(minUpperBudgetBytes)), 0)
 }
 
@@ -246,7 +246,7 @@ func (version *Version) planTierMerge() (plan mergePlan) {
 	for _, p := range version.partitions {
 		if start, end := version.findDueRuns(&p); start < end && version.getEpoch(p.runs[start]) == version.getEpoch(*newest) {
 			plan.sequence = newest.Sequence
-			if plan.addInput(&p, start, end); plan.inputBytes >= version.tree.environment.scaleSize(tierMergeBytes) {
+			if plan.addInput(&p, start, end); plan.inputBytes >= version.tree.environment.ScaleSize(tierMergeBytes) {
 				break
 			}
 		}

@@ -47,7 +47,8 @@ type Environment struct {
 	lastNumber atomic.Uint64
 }
 
-func (environment *Environment) scaleSize(byteCount int64) int64 {
+// ScaleSize applies SizeDivisor.
+func (environment *Environment) ScaleSize(byteCount int64) int64 {
 	return byteCount / cmp.Or(environment.SizeDivisor, 1)
 }
 
