@@ -1,5 +1,5 @@
-// Package fsutil makes changes to directories durable. A new, renamed or deleted
-// file survives a crash only once its directory has been synced.
+// Package fsutil makes changes to directories durable, and lets writes outlast a full disk.
+// A new, renamed or deleted file survives a crash only once its directory has been synced.
 package fsutil
 
 import (

@@ -22,6 +22,8 @@ import (
 	"net"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/connlimit"
@@ -29,6 +31,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/diskpacer"
 	"github.com/jinhai-freight/plimsoll/internal/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/heap"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/machine"
@@ -36,6 +39,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -233,6 +237,7 @@ func (s *server) openStorage(options Options) error {
 
 	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
+		FS:          fsutil.WithSpaceWaits(s.runtime.Context(), vfs.Default, tiers.CompactionWrites, s.logger),
 		WaitToWrite: pacer.WaitToWrite, Gate: s.directory.gate,
 		// The default budget leaves as much memory again to the operating system.
 		PageCacheBytes: int64(s.budgets.Memory),

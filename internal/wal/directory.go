@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -91,10 +90,6 @@ func wrapSyncError(path string, err error) error {
 		return nil
 	}
 	return &syncError{path: path, cause: err}
-}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // writeDurably writes data at offset and syncs it.

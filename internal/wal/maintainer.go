@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
@@ -70,7 +71,7 @@ func (m *maintainer) runPass() error {
 	shortage := m.computeShortage()
 	pinningGroups := m.dropSegments(shortage)
 	err := m.updateFiles(shortage > 0)
-	if m.isDiskFull = isDiskFull(err); m.isDiskFull {
+	if m.isDiskFull = fsutil.IsDiskFull(err); m.isDiskFull {
 		select {
 		case l.allocationErrors <- err:
 		default:
@@ -149,7 +150,7 @@ func (m *maintainer) updateFiles(isSpaceShort bool) error {
 	}
 	if first := l.getFirstSequence(); first != m.manifestFirst || time.Since(m.manifestTime) >= manifestInterval {
 		if err := l.updateManifest(); err != nil {
-			if isDiskFull(err) {
+			if fsutil.IsDiskFull(err) {
 				// Only a copy-on-write file system gets here, and no segment can go before this succeeds.
 				return errors.Join(err, m.removeReserve())
 			}
@@ -172,7 +173,7 @@ func (m *maintainer) removeObsolete(isSpaceShort bool) error {
 	}
 	for {
 		err := m.prepareSpare()
-		if len(m.obsolete) <= keptCount || (err != nil && !isDiskFull(err)) {
+		if len(m.obsolete) <= keptCount || (err != nil && !fsutil.IsDiskFull(err)) {
 			return err
 		}
 		if err := m.log.directory.remove(formatSegmentName(m.obsolete[0].sequence)); err != nil {

@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 )
 
 // logTail is the end of the valid frames in the last segment.
@@ -229,7 +231,7 @@ func (l *FileLog) resumeLastSegment(tail logTail) (*segmentWriter, error) {
 	}
 	segment.offset, segment.hasBatches = tail.endOffset, tail.lastFrameOffset > 0
 	err = l.persistRecovery(segment, tail)
-	if isDiskFull(err) {
+	if fsutil.IsDiskFull(err) {
 		// A copy-on-write file system needs free space even to overwrite.
 		if err = l.directory.remove(reserveName); err == nil {
 			err = l.persistRecovery(segment, tail)

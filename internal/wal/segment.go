@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 )
 
 // initialSegmentBytes is the capacity of the first segment. Capacities double from
@@ -93,7 +95,7 @@ func (l *FileLog) allocateSegment(sequence uint64) (*segmentWriter, error) {
 		return nil, err
 	}
 	// On a full disk the segment is still usable: each write allocates what it needs.
-	if err = allocateFile(segment.file, segment.capacity); err == nil || isDiskFull(err) {
+	if err = allocateFile(segment.file, segment.capacity); err == nil || fsutil.IsDiskFull(err) {
 		segment.isAllocated = err == nil
 		err = wrapSyncError(segment.path, segment.file.Sync())
 	}

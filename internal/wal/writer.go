@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
@@ -177,13 +178,13 @@ func (w *writer) rotateSegment() error {
 func (w *writer) retryWhileDiskFull(operation func() error) error {
 	l := w.log
 	err := operation()
-	if !isDiskFull(err) {
+	if !fsutil.IsDiskFull(err) {
 		return err
 	}
 	l.options.Logger.Warn("write-ahead log is waiting for disk space", "error", err)
 	l.isWriterBlocked.Store(true)
 	defer l.isWriterBlocked.Store(false)
-	for isDiskFull(err) {
+	for fsutil.IsDiskFull(err) {
 		wakeup.Notify(l.maintainerSignal)
 		select {
 		case <-l.closing:

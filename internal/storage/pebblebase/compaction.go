@@ -3,16 +3,19 @@ package pebblebase
 import (
 	"errors"
 	"fmt"
+	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/background"
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
 const (
-	stallPollInterval = 50 * time.Millisecond
+	stallPollInterval  = 50 * time.Millisecond
+	fullDiskRetryDelay = 30 * time.Second
 	// maxMigrationDebtBytes is the most that a migration adds to a base's debt, and so sets its rate.
 	maxMigrationDebtBytes = 128 << 20
 )
@@ -74,10 +77,29 @@ func (b *base) runCompactionStep() (hasRun bool) {
 		if !hasRun {
 			hasRun, err = b.runMigrationStep()
 		}
+		if isTableWriteRefused(err) {
+			// The output has been deleted, which leaves the space to the log and to checkpoints.
+			b.engine.options.Logger.Warn("the disk is too full for a compaction", "directory", b.directory)
+			hasRun, err = false, nil
+			time.AfterFunc(fullDiskRetryDelay, b.retryCompaction)
+		}
 		b.compactionFailure.Store(&err)
 		return err
 	})
 	return hasSucceeded && hasRun
+}
+
+// isTableWriteRefused reports whether a full disk has ended a step before it changed the base.
+func isTableWriteRefused(err error) bool {
+	cause, isPathError := errors.AsType[*os.PathError](err)
+	return isPathError && fsutil.IsDiskFull(cause) && hasExtension(cause.Path, tiers.TableExtension)
+}
+
+func (b *base) retryCompaction() {
+	if b.beginUse() {
+		defer b.endUse()
+		b.compactor.requestStep()
+	}
 }
 
 // newPoll returns the function that a long job calls for each row.
