@@ -19,20 +19,26 @@ const maxShortAuditRowCount = 2 * accountsAtUnitScale
 // only if the scan fails.
 func (w *Workload) Audit(ctx context.Context, site Site) error {
 	accounts := kv.PrefixRange(w.keys.tablePrefixes[accountTable])
+	var sum int64
+	var rowCount uint64
+	addRow := func(row client.Row) { sum, rowCount = sum+w.parseBalance(row), rowCount+1 }
 	// The limit lets the store allocate once, and still exposes a surplus row.
-	rows, err := w.store.Scan(ctx, ScanRequest{
-		Site: site, Start: accounts.Start, End: accounts.End, Shard: AllShards, Limit: int(w.accounts.count()) + 1,
-		IsLong: w.accounts.count() > maxShortAuditRowCount,
-	})
+	request := ScanRequest{Site: site, Start: accounts.Start, End: accounts.End, Shard: AllShards, Limit: int(w.accounts.count()) + 1}
+	var rows []client.Row
+	var err error
+	if w.accounts.count() > maxShortAuditRowCount {
+		err = w.store.ScanPinned(ctx, request, addRow)
+	} else {
+		rows, err = w.store.Scan(ctx, request)
+	}
 	if err != nil {
 		return fmt.Errorf("audit the %s: %w", site, err)
 	}
-	var sum int64
 	for _, row := range rows {
-		sum += w.parseBalance(row)
+		addRow(row)
 	}
-	if sum != 0 || uint64(len(rows)) != w.accounts.count() {
-		w.violations.add(failedAudit, "the %s has %d accounts that sum to %d, expected %d that sum to 0", site, len(rows), sum, w.accounts.count())
+	if sum != 0 || rowCount != w.accounts.count() {
+		w.violations.add(failedAudit, "the %s has %d accounts that sum to %d, expected %d that sum to 0", site, rowCount, sum, w.accounts.count())
 	}
 	return nil
 }

@@ -198,36 +198,44 @@ func (s *ClientStore) CompareDigests(ctx context.Context) ([]string, error) {
 
 // Scan implements Store.
 func (s *ClientStore) Scan(ctx context.Context, request ScanRequest) ([]client.Row, error) {
-	keyRange := client.Range{Start: request.Start, End: request.End, Limit: request.Limit}
-	if request.Shard != AllShards {
-		keyRange = keyRange.InShard(request.Shard)
-	}
-	rows := make([]client.Row, 0, request.Limit)
-	collectRows := func(scanned iter.Seq2[client.Row, error]) error {
-		rows = rows[:0]
-		for row, err := range scanned {
-			if err != nil {
-				return err
-			}
-			rows = append(rows, row)
-		}
-		return nil
-	}
-	if request.IsLong {
-		snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby, Label: "audit"})
-		if err != nil {
-			return nil, err
-		}
-		defer snapshot.Close()
-		err = collectRows(snapshot.Scan(ctx, keyRange))
-		return rows, err
-	}
 	view := s.scanner.View
 	if request.Site == Standby {
 		view = s.scanner.ViewStandby
 	}
-	err := view(ctx, func(txn *client.Txn) error { return collectRows(txn.Scan(keyRange)) })
+	rows := make([]client.Row, 0, request.Limit)
+	err := view(ctx, func(txn *client.Txn) error {
+		rows = rows[:0]
+		return visitRows(txn.Scan(request.getRange()), func(row client.Row) { rows = append(rows, row) })
+	})
 	return rows, err
+}
+
+// ScanPinned implements Store.
+func (s *ClientStore) ScanPinned(ctx context.Context, request ScanRequest, visit func(client.Row)) error {
+	snapshot, err := s.scanner.OpenSnapshot(ctx, client.SnapshotOptions{Standby: request.Site == Standby, Label: "audit"})
+	if err != nil {
+		return err
+	}
+	defer snapshot.Close()
+	return visitRows(snapshot.Scan(ctx, request.getRange()), visit)
+}
+
+func (request ScanRequest) getRange() client.Range {
+	keyRange := client.Range{Start: request.Start, End: request.End, Limit: request.Limit}
+	if request.Shard != AllShards {
+		keyRange = keyRange.InShard(request.Shard)
+	}
+	return keyRange
+}
+
+func visitRows(rows iter.Seq2[client.Row, error], visit func(client.Row)) error {
+	for row, err := range rows {
+		if err != nil {
+			return err
+		}
+		visit(row)
+	}
+	return nil
 }
 
 // WaitForStandby implements Store.

@@ -36,6 +36,8 @@ type Store interface {
 	Get(ctx context.Context, key []byte) (client.Value, error)
 	// Scan returns rows in key order, all from one snapshot.
 	Scan(ctx context.Context, request ScanRequest) ([]client.Row, error)
+	// ScanPinned visits the rows of Scan at a pinned snapshot, for however long that takes.
+	ScanPinned(ctx context.Context, request ScanRequest, visit func(client.Row)) error
 	// WaitForStandby returns once standby scans include the commits up to timestamp.
 	WaitForStandby(ctx context.Context, timestamp client.Timestamp) error
 	// ProbeStandby calls onVisible as soon as the standby offers a snapshot that
@@ -63,6 +65,4 @@ type ScanRequest struct {
 	Shard      int
 	// Limit is the maximum row count. Zero means no limit.
 	Limit int
-	// IsLong pins the snapshot, for a scan that may outlast an ordinary one.
-	IsLong bool
 }

@@ -84,7 +84,7 @@ type accountSampler struct {
 	shardOfAccount []kv.ShardID
 	// accountsByShard has no empty element.
 	accountsByShard [][]uint32
-	// weightsByPhase caches computeWeights: Phase to func() [][]float32.
+	// weightsByPhase caches computeWeights: Phase to *phaseWeights.
 	weightsByPhase sync.Map
 }
 
@@ -108,13 +108,26 @@ func (s *accountSampler) count() uint64 { return uint64(len(s.shardOfAccount)) }
 // drawInShard draws from the distribution conditioned on shard. Rejection
 // sampling would take about as many draws as there are shards.
 func (s *accountSampler) drawInShard(source *random, phase Phase, shard kv.ShardID) uint64 {
-	getWeights, ok := s.weightsByPhase.Load(phase)
-	if !ok {
-		getWeights, _ = s.weightsByPhase.LoadOrStore(phase, sync.OnceValue(func() [][]float32 { return s.computeWeights(phase) }))
-	}
-	cumulative := getWeights.(func() [][]float32)()[shard]
+	weights := s.findWeights(phase)
+	// With millions of accounts, computing them on demand would stall the load for 300 ms.
+	weights.prefetch.Do(func() { go s.findWeights(phase + 1).get() })
+	cumulative := weights.get()[shard]
 	index, _ := slices.BinarySearch(cumulative, float32(source.nextFloat())*cumulative[len(cumulative)-1])
 	return uint64(s.accountsByShard[shard][index])
+}
+
+// phaseWeights computes the weights of one phase once. Their first use starts to compute the next phase's.
+type phaseWeights struct {
+	get      func() [][]float32
+	prefetch sync.Once
+}
+
+func (s *accountSampler) findWeights(phase Phase) *phaseWeights {
+	weights, ok := s.weightsByPhase.Load(phase)
+	if !ok {
+		weights, _ = s.weightsByPhase.LoadOrStore(phase, &phaseWeights{get: sync.OnceValue(func() [][]float32 { return s.computeWeights(phase) })})
+	}
+	return weights.(*phaseWeights)
 }
 
 // computeWeights returns the cumulative weights of accountsByShard during phase.

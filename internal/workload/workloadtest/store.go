@@ -207,3 +207,12 @@ func (s *Store) Scan(_ context.Context, request workload.ScanRequest) ([]client.
 
 // WaitForStandby implements workload.Store. The standby never lags.
 func (*Store) WaitForStandby(context.Context, client.Timestamp) error { return nil }
+
+// ScanPinned implements workload.Store.
+func (s *Store) ScanPinned(ctx context.Context, request workload.ScanRequest, visit func(client.Row)) error {
+	rows, err := s.Scan(ctx, request)
+	for _, row := range rows {
+		visit(row)
+	}
+	return err
+}
