@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -43,8 +44,15 @@ func (t *transition) advanceLimit() {
 	}
 }
 
+// minCaughtUpLag is above the steady lag of a distant standby, and below half of the lowest lag limit.
+const minCaughtUpLag = 450 * time.Millisecond
+
+func (t *transition) getCaughtUpLag() time.Duration {
+	return max(t.LagLimit/caughtUpDivisor, minCaughtUpLag)
+}
+
 func (t *transition) hasStandbyCaughtUp() bool {
-	return t.IsLagMeasured && t.Lag <= t.LagLimit/caughtUpDivisor && t.LinkSilence < LinkTimeout
+	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < LinkTimeout
 }
 
 func (t *transition) suspendStandby(*pb.ProcedureRequest) (*pb.Procedure, error) {
@@ -71,7 +79,7 @@ func (t *transition) resumeStandby(*pb.ProcedureRequest) (*pb.Procedure, error) 
 	case wire.LimitState_LIMIT_SUSPENDED:
 		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "resumed, and the standby has not caught up yet")
 	}
-	return newSuccess("the lag limit returns as soon as the standby lags by at most %v", t.LagLimit/caughtUpDivisor), nil
+	return newSuccess("the lag limit returns as soon as the standby lags by at most %v", t.getCaughtUpLag()), nil
 }
 
 // attachStandby adds a standby site, or replaces one that is lost.

@@ -1,11 +1,10 @@
 package transport
 
 import (
+	"crypto/tls"
 	"errors"
-	"io"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -13,21 +12,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// closedHandshakeLimit is the number of handshakes in a row that a peer must close
-// without a reply before that counts as a refusal. A node that stops closes one.
-const closedHandshakeLimit = 3
-
 // refusalLifetime drops the refusal of a node that is no longer dialed.
 const refusalLifetime = 5 * rejectedRedialDelay
 
-const closedHandshakeReason = "it closes the connection during the handshake: " +
-	"security.tls_directory must be set on all nodes or on none, and all must trust the same authority"
+const tlsMismatchReason = "security.tls_directory must be set on all nodes or on none"
 
 // compatibility records what handshakes have shown about the peers. It is safe for concurrent use.
 type compatibility struct {
-	mutex                 sync.Mutex
-	refusals              map[kv.NodeID]refusal
-	closedHandshakeCounts map[kv.NodeID]int
+	mutex    sync.Mutex
+	refusals map[kv.NodeID]refusal
 	// olderSockets has the latest socket of each connection with a node of the previous release.
 	olderSockets map[socketKey]net.Conn
 }
@@ -43,24 +36,24 @@ type socketKey struct {
 }
 
 func newCompatibility() *compatibility {
-	return &compatibility{refusals: map[kv.NodeID]refusal{}, closedHandshakeCounts: map[kv.NodeID]int{}, olderSockets: map[socketKey]net.Conn{}}
+	return &compatibility{refusals: map[kv.NodeID]refusal{}, olderSockets: map[socketKey]net.Conn{}}
 }
 
 // recordDial takes the result of opening a control connection to node.
 func (c *compatibility) recordDial(node kv.NodeID, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case errors.Is(err, errRejected):
+	if errors.Is(err, errRejected) {
 		c.refusals[node] = refusal{err.Error(), time.Now()}
-	case errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET):
-		if c.closedHandshakeCounts[node]++; c.closedHandshakeCounts[node] >= closedHandshakeLimit {
-			c.refusals[node] = refusal{closedHandshakeReason, time.Now()}
-		}
-	default:
+	} else {
 		delete(c.refusals, node)
-		delete(c.closedHandshakeCounts, node)
 	}
+}
+
+// isPlaintextError reports whether a TLS handshake has failed because the peer does not use TLS.
+func isPlaintextError(err error) bool {
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	return isPlaintext
 }
 
 // recordHandshake takes a socket whose handshake has succeeded.

@@ -128,6 +128,10 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 		stream = newTLSStream(tls.Server, socket, authenticator.PeerServerConfig())
 	}
 	request, err := readHandshake[hello](stream)
+	if isPlaintextError(err) || errors.Is(err, errProtocol) && t.config.Authenticator == nil {
+		// A dialer with TLS cannot read the reply, but recognizes it as plaintext.
+		_ = writeHandshake(socket, helloReply{Refusal: tlsMismatchReason})
+	}
 	if err != nil {
 		return inboundKey{}, nil, err
 	}

@@ -267,6 +267,8 @@ func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 		if err := secured.Handshake(); err != nil {
 			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
 				err = fmt.Errorf("%w: %w", errRejected, err)
+			} else if isPlaintextError(err) {
+				err = fmt.Errorf("%w: %s", errRejected, tlsMismatchReason)
 			}
 			return nil, err
 		}
