@@ -3,7 +3,8 @@ package mutation
 // mutant breaks one rule. The prefixes of the names refer to docs/architecture.md and docs/guarantees.md.
 type mutant struct {
 	name string
-	// test is the test function that must fail.
+	// test is the test function that must fail. Any change of the code changes what a seed
+	// does, so a sweep qualifies only if at least one of 100 seeds catches the mutant.
 	test string
 	// original occurs exactly once in the non-test code of the module. A space matches any whitespace.
 	original    string
@@ -17,7 +18,7 @@ var mutants = []mutant{
 		replacement: `f.requested = f.finished + 1`,
 	},
 	{
-		name: "T1 trust the sequencer without a majority", test: "TestSeeds",
+		name: "T1 trust the sequencer without a majority", test: "TestFetchNeedsMajorityWithoutHigherTerm",
 		original:    `> len(leader.Voters)/2`,
 		replacement: `> 0`,
 	},
@@ -80,22 +81,22 @@ var mutants = []mutant{
 		replacement: `l.maxTimestamp`,
 	},
 	{
-		name: "T2 a new leader votes without a fresh epoch", test: "TestSeeds",
+		name: "T2 a new leader votes without a fresh epoch", test: "TestVoteIsAboveEveryReadEvenOnNewLeader",
 		original:    `!ok || !l.hasFreshEpoch`,
 		replacement: `!ok`,
 	},
 	{
-		name: "T2 reads do not confirm the leadership", test: "TestSeeds",
+		name: "T2 reads do not confirm the leadership", test: "TestDeposedLeaderServesNoRead",
 		original:    `return q.round`,
 		replacement: `return 0`,
 	},
 	{
-		name: "T5 a bound read does not confirm the leadership", test: "TestSeeds",
+		name: "T5 a bound read does not confirm the leadership", test: "TestDeposedLeaderAnswersNoBoundRead",
 		original:    `return notice.round`,
 		replacement: `return 0`,
 	},
 	{
-		name: "T5 any leader accepts a bound read point", test: "TestSeeds",
+		name: "T5 any leader accepts a bound read point", test: "TestOtherLeaderRefusesBoundReadPoint",
 		original:    `token == 0 || token == l.token`,
 		replacement: `true`,
 	},
@@ -145,7 +146,7 @@ var mutants = []mutant{
 		replacement: `at = max(at, s.checkpointTimestamp)`,
 	},
 	{
-		name: "S1 a validation below the checkpoint succeeds", test: "TestSeeds",
+		name: "S1 a validation below the checkpoint succeeds", test: "TestValidationBelowTheCheckpointExpires",
 		original:    `start < store.CheckpointTimestamp()`,
 		replacement: `false`,
 	},
@@ -203,6 +204,11 @@ var mutants = []mutant{
 		name: "P10 a deposed leader gets an acknowledgment", test: "TestDeposedLeaderGetsNoAcknowledgmentOfAnOverwrittenEntry",
 		original:    `isForDeposedLeader := message.Term < v.Term`,
 		replacement: `isForDeposedLeader := false`,
+	},
+	{
+		name: "P10 a rolled-back majority repeats a term", test: "TestMajorityThatWasRolledBackUnnoticedRepeatsNoTerm",
+		original:    `+ m.random()%maxSkippedTermCount`,
+		replacement: ``,
 	},
 	{
 		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",

@@ -78,11 +78,13 @@ func TestMutantsAreCaught(t *testing.T) {
 			if !strings.Contains(output, "--- FAIL: "+m.test) {
 				t.Fatalf("%s %v did not catch the mutant (error %v):\n%s", m.test, flags, err, output)
 			}
-			if match := failedSeedPattern.FindStringSubmatch(output); match != nil {
+			match := failedSeedPattern.FindStringSubmatch(output)
+			if match != nil {
 				t.Log(m.name+":", match[0])
 				flags = []string{"-first-seed", match[1], "-seeds", "1"}
 			}
-			if output, err := original.runTest(t, m.test, flags...); err != nil {
+			// A single seed may also fail for lack of the events that a whole sweep must have.
+			if output, err := original.runTest(t, m.test, flags...); err != nil && (match == nil || failedSeedPattern.MatchString(output)) {
 				t.Fatalf("%s %v fails without the mutant too: %v\n%s", m.test, flags, err, output)
 			}
 		})

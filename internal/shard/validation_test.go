@@ -1,0 +1,19 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// Validation consults only the delta, which no longer has the conflicting write (S1).
+func TestValidationBelowTheCheckpointExpires(t *testing.T) {
+	c := newCluster(t, 1)
+	readTimestamp := c.issueTimestamp()
+	c.commit(newPut("key", "overwritten"), newPut("padding", string(make([]byte, 100<<10))))
+	c.advance(75 * time.Second)
+	request := c.newPrepare(newPut("key", "lost update"))
+	request.StartTimestamp, request.ReadKeys = uint64(readTimestamp), [][]byte{[]byte("key")}
+	c.requireVote(c.requestVote(request), aborted, wire.Failure_FAILURE_EXPIRED)
+}
