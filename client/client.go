@@ -114,6 +114,7 @@ func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
 
 // GetMany reads the latest values of keys at one read point, in the order of keys.
 func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
+	reserveStack(false)
 	// A second request at a bound read point could fail with ErrConflict.
 	return (&reader{client: c, mayBind: len(keys) <= maxKeysPerResponse}).get(ctx, keys, lockRequest{})
 }

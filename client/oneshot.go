@@ -116,6 +116,7 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	if transaction.isEmpty() {
 		return Result{}, nil
 	}
+	reserveStack(false)
 	u := c.acquireUpdate(ctx)
 	defer u.release()
 	for {

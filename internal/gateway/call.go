@@ -77,8 +77,9 @@ type Call struct {
 }
 
 // NewCall validates request and splits it by shard. Submit reports a validation
-// error through sink. The call aliases request, which must not be modified
-// afterwards. Any goroutine may call NewCall, which keeps its cost off the loop.
+// error through sink. The caller may reuse request, its Get or Commit message and the
+// Mutation messages. The call aliases all else, which must not be modified afterwards.
+// Any goroutine may call NewCall, which keeps its cost off the loop.
 func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *Call {
 	call := &Call{sink: sink, byteCount: measureRequest(request), arrivalTime: options.ArrivalTime, ignoresLag: options.IgnoresLag}
 	call.response.Id = request.GetId()

@@ -32,6 +32,13 @@ type getOperation struct {
 	// receivedBytes is the size of all values that shards have returned.
 	receivedBytes int
 	response      pb.GetResponse
+	// inline saves the allocations of a Get of one key.
+	inline struct {
+		parts     [1]getPart
+		partOfKey [1]uint16
+		requests  [1]shardRequest
+		values    [1]*pb.Value
+	}
 }
 
 // getPart is one shard's share of a Get.
@@ -71,7 +78,8 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	if request.LockOwner != 0 && request.ReadPoint.GetStandby() {
 		return newError(pb.Error_INVALID_ARGUMENT, "lock_owner cannot be used with read_point.standby")
 	}
-	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock, partOfKey: make([]uint16, len(request.Keys))}
+	get := &getOperation{lock: newLockState(request), isUnlock: request.Unlock}
+	get.partOfKey = allocateSlice(get.inline.partOfKey[:], len(request.Keys))
 	shards, ranges, err := p.planLockRanges(make(shardSet, 0, 8), request)
 	if err != nil {
 		return err
@@ -79,7 +87,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	for _, key := range request.Keys {
 		shards = shards.addShard(kv.ShardOfKey(key, p.shardCount))
 	}
-	get.parts = make([]getPart, len(shards))
+	get.parts = allocateSlice(get.inline.parts[:], len(shards))
 	get.addRangeLocks(ranges, shards)
 	if len(shards) == 1 {
 		point := request.ReadPoint
@@ -95,6 +103,7 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	for _, index := range get.partOfKey[len(request.Keys)-int(request.UnlockedKeyCount):] {
 		get.parts[index].unlockedKeyCount++
 	}
+	call.requests = get.inline.requests[:]
 	call.allocateRequests(shards)
 	call.operation, call.readPoint, call.priority = get, request.ReadPoint, getReadPriority(request.ReadPoint)
 	if request.Unlock {
@@ -203,7 +212,7 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 // collectValues extends the answered prefix. It replies, or reads on.
 func (get *getOperation) collectValues(g *Gateway, call *Call) {
 	if get.values == nil {
-		get.values = make([]*pb.Value, 0, len(get.partOfKey))
+		get.values = allocateSlice(get.inline.values[:], len(get.partOfKey))[:0]
 	}
 	for len(get.values) < len(get.partOfKey) && get.byteCount <= maxGetResponseBytes {
 		part := &get.parts[get.partOfKey[len(get.values)]]

@@ -22,9 +22,17 @@ type resultHandler interface {
 	handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult)
 }
 
+// allocateSlice returns length zero elements: those of unused if it has enough, and otherwise new ones.
+func allocateSlice[Element any](unused []Element, length int) []Element {
+	if length <= len(unused) {
+		return unused[:length]
+	}
+	return make([]Element, length)
+}
+
 // allocateRequests gives call one shardRequest for each of shards.
 func (call *Call) allocateRequests(shards []kv.ShardID) {
-	call.requests = make([]shardRequest, len(shards))
+	call.requests = allocateSlice(call.requests, len(shards))
 	for index, shard := range shards {
 		request := &call.requests[index]
 		request.shard, request.call, request.index = shard, call, index

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
@@ -47,6 +48,8 @@ type batchStream struct {
 	frontend *frontend
 	stream   *limitedStream
 	caller   *caller
+	// decoder belongs to the receiver.
+	decoder grpccodec.RequestDecoder
 
 	// unansweredCount counts the requests that were read and whose response is not yet sent.
 	unansweredCount atomic.Int64

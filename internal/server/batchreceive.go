@@ -47,6 +47,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 	if err := b.caller.revalidate(); err != nil {
 		return err
 	}
+	defer b.decoder.Reset()
 	options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
 	for len(encoded) > 0 {
 		if err := b.waitForClient(b.stream.ctx); err != nil {
@@ -79,8 +80,8 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 		reservation = messageReservation.split(len(encoded))
 	}
 	var response *pb.Response
-	request := &pb.Request{}
-	if failure := b.frontend.requests.decode(encoded, request, &reservation); failure != nil {
+	request, failure := b.decodeRequest(encoded, &reservation)
+	if failure != nil {
 		response = &pb.Response{Id: findRequestID(encoded), Error: failure}
 	} else {
 		response = b.answerDirectly(request)
@@ -96,6 +97,17 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	}
 	call := b.frontend.newCall(request, sink, options)
 	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
+}
+
+// decodeRequest returns a request that is valid until the next call.
+func (b *batchStream) decodeRequest(encoded []byte, reservation *requestReservation) (*pb.Request, *pb.Error) {
+	if len(encoded) <= maxSmallMessageBytes {
+		if request, err := b.decoder.Decode(encoded); err == nil {
+			return request, nil
+		}
+	}
+	request := &pb.Request{}
+	return request, b.frontend.requests.decode(encoded, request, reservation)
 }
 
 func (b *batchStream) submitGroup(group callGroup) error {
