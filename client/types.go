@@ -77,8 +77,8 @@ type ReadPoint struct {
 type Result struct {
 	// CommitTimestamp is zero if nothing was committed.
 	CommitTimestamp Timestamp
-	// ReadTimestamp is zero if the attempt read nothing. Without a commit it may be
-	// an upper bound, as Txn.ReadPoint describes.
+	// ReadTimestamp is zero if the attempt read nothing. After a single read it is only a bound,
+	// as Txn.ReadPoint describes, and may be below an earlier commit to other keys.
 	ReadTimestamp Timestamp
 	// TransactionID is zero if the attempt sent no commit request.
 	TransactionID TransactionID

@@ -55,3 +55,27 @@ checkpoint is always at a mark's timestamp. An old prepare then cannot pin the l
 **Long snapshots do not wait for a checkpoint.** They hold a Pebble snapshot and the delta's append-only
 segments. A wrong guess: that the timestamp could name the snapshot. Two clients that share an epoch fetch
 get the same timestamp, and one's release would have dropped the other's snapshot, so pins carry an ID.
+
+## One request at two gateways
+
+[Early prepares](latency.md#sequential-round-trips) need one vote above a fresh epoch. Each gateway chose its own node's shard
+for that, since the fetch then overlaps the remote prepares. With the same request at two gateways, each sent the other's late
+shard an early prepare, and no vote was fresh. On running processes, 576 of 1,000 such commits were ordered before a commit that
+had been acknowledged before they were sent; now none is (`go test ./internal/e2e -run TwoGateways -duplicate-rounds 1000`).
+
+The simulator had only repeated a request after its first call had ended. With 15% of all requests sent to other gateways at
+the same time, 1 of 200 seeds failed.
+
+| Option | Verdict |
+|---|---|
+| No early prepare without a condition | Safe, but a blind cross-shard commit takes a round trip more. |
+| Record in each vote whether it is fresh | A new record format, and a resolver that finds only stale votes would have to abort a transaction with all yes votes. |
+| The lowest shard is late | Safe, but usually remote, which loses the overlap. |
+| **The shard of the first mutation is late** | Chosen. It is part of the fingerprint, and the client already sends the commit to its leader. |
+
+A gateway of the first release still chooses by its routes, so beside it any fixed choice is wrong. A new gateway therefore sends no
+blind commit early until it has finished a fetch at version 2. Commits with a condition or bound always had a fixed choice.
+
+The other things that a gateway decides alone were checked too. Admission and the expiry of an ID can only refuse, and a refusal that
+binds other gateways is replicated. A read's notice and fetch belong to one call. A duplicated lock or pin lasts until it expires.
+What a caller could not know was whether one copy's error binds the others; `Error.aborted` now says so.
