@@ -39,7 +39,7 @@ func TestPromises(t *testing.T) {
 	repeatInit := func(r *run) { r.loseDiskOfWitness((*run).reinitializeDisk) }
 	for _, injectFault := range []func(*run){
 		(*run).killCoordinator, (*run).pauseNode, (*run).impairNode, (*run).stallMajority, repeatInit,
-		(*run).cutLink, failOver, (*run).switchOver,
+		(*run).cutLink, failOver, (*run).switchOver, (*run).restorePrimary,
 	} {
 		injectFault(r)
 		r.waitForRecovery()
@@ -78,6 +78,7 @@ var randomFaults = []struct {
 	{"failover-during-refill", 1, (*run).failOverDuringRefill},
 	{"failover-damaged-standby", 1, (*run).promoteDamagedStandby},
 	{"failover-then-disk", 1, (*run).loseDiskAfterPromotion},
+	{"restore-primary", 1, (*run).restorePrimary},
 	{"long-outage", 1, (*run).outlastCloseRecords},
 	{"reform-standby", 1, (*run).restoreDiskBetweenReforms},
 	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},

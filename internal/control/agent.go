@@ -107,6 +107,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.changedMember = a.findChangedMember()
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
 	a.detector.markNeighbors(a.state)
+	a.loadRestoreMark()
 	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
@@ -192,6 +193,7 @@ func (a *Agent) Tick() {
 	a.host.Tick()
 	a.retryCalls()
 	a.maybeConfirmState()
+	a.maybeClearRestoreMark()
 	a.followPlacement()
 	a.maybeReformGroup()
 	if a.group != nil {

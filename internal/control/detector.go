@@ -34,6 +34,9 @@ const (
 // Its clock advances only while the agent runs. A pause or CPU starvation of
 // this node therefore never looks like a peer's silence.
 type detector struct {
+	// hasUncheckedRestore is as in wire.Liveness.
+	hasUncheckedRestore bool
+
 	env  actor.Env
 	log  wal.Log
 	self kv.NodeID
@@ -180,10 +183,11 @@ func (d *detector) updateLiveness() bool {
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
 	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || isWithdrawn
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
-	if d.liveness.Withdrawn == isWithdrawn && hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
+	if d.liveness.Withdrawn == isWithdrawn && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
+		hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
 		return false
 	}
-	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn}
+	d.liveness = &wire.Liveness{Dead: dead, Draining: isDraining, DrainingPeers: draining, Withdrawn: isWithdrawn, HasUncheckedRestore: d.hasUncheckedRestore}
 	d.controlLiveness = &wire.Liveness{Dead: dead, Draining: isControlDraining, DrainingPeers: controlDraining}
 	return true
 }

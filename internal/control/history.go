@@ -43,12 +43,3 @@ func (l *leader) listDivergedShards() []uint32 {
 	}
 	return l.shards.Histories.DivergedShards
 }
-
-// hasPrimaryLostHistory reports whether either site is fenced for that cause, and no operator has chosen a history yet.
-func hasPrimaryLostHistory(state *wire.SiteState) bool {
-	fence := state.Fence
-	if isStandby(state) {
-		fence = state.Remote.GetFence()
-	}
-	return fence.GetCause() == wire.Fence_LOST_HISTORY
-}

@@ -22,7 +22,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	status.ReplicaCount, status.Watermark, status.FenceReason = state.ReplicaCount, a.progress.Watermark, failover.DescribeFence(state)
 	status.Nodes, status.OtherSiteConflict = a.listNodeStatuses(), a.link.describeConflict(state, a.env.Now())
 	status.DeploymentVersion = uint32(wire.ToDeploymentVersion(state.DeploymentVersion))
-	status.PrimaryLostHistory = hasPrimaryLostHistory(state)
+	status.PrimaryLostHistory = failover.HasPrimaryLostHistory(state)
 	status.SiteProcedure = mergeProcedure(state.SiteProcedure, status.SiteProcedure)
 	status.MembershipProcedure = mergeProcedure(state.MembershipProcedure, status.MembershipProcedure)
 	if remote := state.ListMembers(false); len(remote) > 0 {
@@ -30,6 +30,9 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	}
 	if state.IsAwaitingStandby() && state.Fence == nil {
 		status.Available, status.FenceReason = false, wire.AwaitingStandbyReason
+	}
+	if a.detector.hasUncheckedRestore && state.Mode.Role == wire.Role_ROLE_PRIMARY {
+		status.Available, status.FenceReason = false, fmt.Sprintf("node %d refuses clients: %s", a.config.Self, wire.UncheckedRestoreReason)
 	}
 	if !a.hasState {
 		status.Role, status.FenceReason = pb.SiteRole_SITE_ROLE_UNSPECIFIED, "the node has an empty disk and has not heard from its site"

@@ -6,6 +6,8 @@ import (
 	"strings"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
@@ -59,6 +61,12 @@ func (s historyScenario) expectDivergence() {
 	s.expectFailure("has a different history", "status", "--check")
 	s.expectFailure("different histories", "verify")
 	s.expectFailure("is fenced", "switchover", "--site", "east")
+	for _, node := range observers {
+		waitUntil(s.t, func() (bool, string) {
+			value, err := s.cluster.FetchMetric(node, "plimsoll_finding", "diverged_history")
+			return value == 1, fmt.Sprintf("plimsoll_finding of node %d is %v, error %v", node, value, err)
+		})
+	}
 }
 
 // expectRepair requires equal sites that serve expectedKeys after a switchover, and exportedKeys in the reconciliation log.
@@ -101,9 +109,13 @@ func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
 	s.saveDisks(s.east...)
 	requireNoError(t, s.cluster.Resume(s.east...))
 	s.putInBothSites("later")
+	s.run("local", "link", "--cut")
 	s.restoreDisks(s.east...)
+	requireNoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
+	s.expectFailure("is a copy or was restored", "get", "later", "--timeout", "3s")
+	s.run("local", "link", "--heal")
 	s.expectDivergence()
-	s.expectOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
+	s.waitForOutput("go to the reconciliation log", "promote", "--force", "--site", "east")
 	s.expectRepair([]string{"common"}, []string{"later"})
 }
 
@@ -118,7 +130,7 @@ func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
 	s.expectDivergence()
 	// The fenced site now closes timestamps above the standby's cut.
 	requireNoError(t, s.cluster.Restart(t.Context(), s.east...))
-	s.run("promote", "--force")
+	s.waitForOutput("is the primary", "promote", "--force")
 	s.waitForOutput("has caught up", "rejoin")
 	s.expectRepair([]string{"common", "later"}, nil)
 }
@@ -132,4 +144,67 @@ func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
 	requireNoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
 	s.run("node", "recover", "--lost", "2,3", "--force")
 	s.expectRepair([]string{"common"}, []string{"later"})
+}
+
+func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
+	s := startHistoryScenario(t)
+	s.waitForOutput("no commit was lost", "switchover", "--site", "east")
+	s.putInBothSites("common")
+	s.run("local", "link", "--cut")
+	s.run("put", "unshipped", "1")
+	s.run("promote", "--force", "--site", "east")
+	requireNoError(t, s.cluster.Pause(s.east...))
+	s.saveDisks(s.east...)
+	requireNoError(t, s.cluster.Resume(s.east...))
+	s.run("local", "link", "--heal")
+	s.waitForOutput("has caught up", "rejoin", "--site", "west")
+	requireNoError(t, s.cluster.WaitUntil(t.Context(), s.west, func(status *pb.SiteStatus) error {
+		if status.LostBatchCount > 0 {
+			return errors.New("still has lost batches")
+		}
+		return nil
+	}))
+	s.restoreDisks(s.east...)
+	s.expectDivergence()
+	s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
+	s.expectRepair([]string{"common"}, []string{"unshipped"})
+}
+
+// The previous release records no incarnations, so nothing proves which rows the sites have in common.
+func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
+	previous, current := startRelease(t, "--standby-replicas", "3")
+	cluster, err := localcluster.Open(current.directory, localclustertest.BuildBinary(t))
+	requireNoError(t, err)
+	s := historyScenario{current, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
+	s.putInBothSites("common")
+	s.putInBothSites("deleted")
+	waitUntil(t, func() (bool, string) {
+		for _, node := range s.east {
+			if count, err := cluster.FetchMetric(node, "plimsoll_checkpoints_total"); count < 4 {
+				return false, fmt.Sprintf("node %d has %v checkpoints, error %v", node, count, err)
+			}
+		}
+		return true, ""
+	})
+	requireNoError(t, cluster.Pause(s.east...))
+	s.saveDisks(s.east...)
+	requireNoError(t, cluster.Resume(s.east...))
+	s.run("delete", "deleted")
+	s.putInBothSites("later")
+	previous.run("local", "kill", "east", "west")
+	for _, node := range s.east {
+		requireNoError(t, cluster.RestoreDisk(node))
+	}
+	current.run("local", "restart", "west", "east")
+	s.expectDivergence()
+	s.waitForOutput("is the primary", "promote", "--force")
+	var rejoin errgroup.Group
+	rejoin.Go(func() error {
+		_, err := s.tryRun("rejoin", "--site", "east")
+		return err
+	})
+	s.waitForOutput("run `plimsoll upgrade finalize`, after which", "status")
+	s.run("upgrade", "finalize")
+	requireNoError(t, rejoin.Wait())
+	s.expectRepair([]string{"common", "later"}, []string{"deleted"})
 }

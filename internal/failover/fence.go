@@ -103,6 +103,9 @@ func DescribeFence(state *wire.SiteState) string {
 	if relation, _ := compareHistories(state.Timelines, state.Remote.GetTimelines()); state.Fence != nil && state.IsAwaitingStandby() && relation == same {
 		return "the site has been initialized again, and the standby holds its earlier commits; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	}
+	if state.Fence != nil && HasPrimaryLostHistory(state) {
+		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
+	}
 	switch state.Fence.GetCause() {
 	case wire.Fence_SWITCHOVER:
 		return "a switchover is draining the last commits"
@@ -112,8 +115,6 @@ func DescribeFence(state *wire.SiteState) string {
 		return "the other site is being promoted"
 	case wire.Fence_SUPERSEDED:
 		return "the other site has a later history; run `plimsoll rejoin` to become its standby"
-	case wire.Fence_LOST_HISTORY:
-		return "the site has lost commits that the standby holds; run `plimsoll promote --force` there, then `plimsoll rejoin` here"
 	case wire.Fence_SIBLING:
 		return "both sites started a timeline; run `plimsoll rejoin` on the site whose recent commits should go to the reconciliation log"
 	default:

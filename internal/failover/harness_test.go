@@ -27,11 +27,13 @@ type testSite struct {
 	other *testSite
 
 	// shardMode is the Mode that the shard has applied. A stuck shard applies none.
-	shardMode                      *wire.Mode
-	isShardStalled                 bool
-	complete, lastCommit, cut      kv.Timestamp
-	inDoubtCount                   int
-	deficientGroupCount            int
+	shardMode                 *wire.Mode
+	isShardStalled            bool
+	complete, lastCommit, cut kv.Timestamp
+	inDoubtCount              int
+	deficientGroupCount       int
+	// historyCheck is the shard's verdict on the first timeline.
+	historyCheck                   wire.HistoryCheck
 	dropsInbound                   bool
 	remote                         *wire.SiteSummary
 	silence, lag, procedureTime    time.Duration
@@ -41,7 +43,7 @@ type testSite struct {
 func newUnconnectedSites(t reporter) (primary, standby *testSite) {
 	newSite := func(name string, role wire.Role, firstTimelineID uint64) *testSite {
 		mode := &wire.Mode{Version: 1, Role: role, Timeline: 1}
-		return &testSite{t: t, shardMode: mode, firstTimelineID: firstTimelineID, state: &wire.SiteState{
+		return &testSite{t: t, shardMode: mode, historyCheck: wire.HistoryCheck_HISTORY_PROVEN, firstTimelineID: firstTimelineID, state: &wire.SiteState{
 			Version: 1, Site: name, Mode: mode, Timelines: []*wire.Timeline{{Id: 1}}, Shards: []*wire.Placement{{}}, ReplicaCount: 3,
 		}}
 	}
@@ -64,6 +66,9 @@ func (s *testSite) observe() Observation {
 		Cut:        s.cut, RemoteCut: s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
 		WallTime: time.Unix(0, 0).Add(time.Hour + time.Second),
 		Random:   func() uint64 { s.timelineCount++; return s.firstTimelineID + s.timelineCount },
+	}
+	if len(s.state.Timelines) == 1 {
+		observation.Shards.Histories.AddVerdict(0, s.historyCheck)
 	}
 	if s.shardMode.Version != s.state.Mode.Version {
 		observation.Shards = Shards{PendingCount: 1}

@@ -49,6 +49,14 @@ func (checks *HistoryChecks) newError() error {
 	return fmt.Errorf("%d shards have not compared their history with the standby's yet", checks.PendingCount)
 }
 
+// countUnprovenShards returns how many standby shards deployment version 2 could send into a comparison of all rows.
+func (t *transition) countUnprovenShards() int {
+	if t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+		return 0
+	}
+	return t.Shards.Histories.AssumedCount + t.Shards.Histories.PendingCount
+}
+
 // hasLostHistory reports whether the standby holds a part of this primary's timeline that the primary lacks.
 func (t *transition) hasLostHistory() bool {
 	hasUnissuedEpoch := t.NextEpoch != 0 && t.RemoteCut.Epoch() >= t.NextEpoch
@@ -68,4 +76,14 @@ func (t *transition) fenceForLostHistory() {
 	if isAccepted {
 		t.beginProcedure(pb.ProcedureKind_PROMOTE, "the site starts a timeline without the commits that `node recover` has given up")
 	}
+}
+
+// HasPrimaryLostHistory reports, on either site, whether the primary is fenced because the standby
+// has commits or timelines that it has lost, so that an operator must promote one of them.
+func HasPrimaryLostHistory(state *wire.SiteState) bool {
+	fence, otherRole := state.Fence, state.Remote.GetRole()
+	if state.Mode.Role.IsStandby() {
+		fence, otherRole = state.Remote.GetFence(), state.Mode.Role
+	}
+	return fence.GetCause() == wire.Fence_LOST_HISTORY || fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
 }

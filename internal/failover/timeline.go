@@ -58,7 +58,7 @@ func (t *transition) compareWithRemote() (relation, kv.Timestamp) {
 // everything that is complete on all shards.
 func (t *transition) startTimeline(isLossless bool) {
 	fork := t.Shards.Complete
-	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless}
+	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless, FollowsLostHistory: HasPrimaryLostHistory(t.state)}
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING
 	}

@@ -72,6 +72,7 @@ type Gateway struct {
 	progress, latestProgress *wire.SiteProgress
 	deadNodes                []uint32
 	isMember                 bool
+	hasUncheckedRestore      bool
 	isCutOff, isWithdrawn    bool
 	nextActivityReport       time.Duration
 

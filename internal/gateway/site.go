@@ -74,6 +74,7 @@ func (g *Gateway) applyProgress() {
 func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	previouslyDead := g.deadNodes
 	g.deadNodes = liveness.Dead
+	g.hasUncheckedRestore = liveness.HasUncheckedRestore
 	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {
 		err := g.newWithdrawnError()
 		g.calls.drain(func(call *Call) { g.abandonCall(call, err) })
@@ -149,6 +150,9 @@ func (g *Gateway) checkSite(call *Call) *pb.Error {
 	}
 	if g.site.IsAwaitingStandby() {
 		return newError(pb.Error_UNAVAILABLE, "site %q is unavailable: %s", g.site.Site, wire.AwaitingStandbyReason)
+	}
+	if g.hasUncheckedRestore {
+		return newError(pb.Error_UNAVAILABLE, "node %d is unavailable: %s", g.config.NodeID, wire.UncheckedRestoreReason)
 	}
 	if g.isWithdrawn {
 		return g.newWithdrawnError()

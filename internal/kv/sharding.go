@@ -12,6 +12,9 @@ import (
 // scans end before it.
 const SystemKeyPrefix = "\xff\xff"
 
+// ReconciliationKeyPrefix starts the keys of the reconciliation log.
+const ReconciliationKeyPrefix = SystemKeyPrefix + "lost/"
+
 // IsSystemKey reports whether key is in the reserved range.
 func IsSystemKey(key []byte) bool { return bytes.HasPrefix(key, []byte(SystemKeyPrefix)) }
 

@@ -71,6 +71,31 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
+		name: "H1 incarnations are not random", test: "TestLostHistory",
+		original:    `wire.Incarnation{Id: w.env.Random() | 1,`,
+		replacement: `wire.Incarnation{Id: 1,`,
+	},
+	{
+		name: "H2 a deposed leader reports lost history", test: "TestDeposedLeaderReportsNoLoss",
+		original:    `c.lossRound > c.leadership.ConfirmedRound()`,
+		replacement: `false`,
+	},
+	{
+		name: "H4 diverged commits count as part of the timeline", test: "TestLostHistory",
+		original:    `!lost.Diverged && failover.IsInHistory`,
+		replacement: `failover.IsInHistory`,
+	},
+	{
+		name: "H4 diverged rows are not exported", test: "TestLostHistory",
+		original:    `s.staleness.LostTimeline, s.staleness.IsDiverged = rollback.Timeline, true`,
+		replacement: ``,
+	},
+	{
+		name: "H4 shared commits are exported", test: "TestLostHistory",
+		original:    `return incarnation.ContainsCommit(rollback.SharedCommits, commit)`,
+		replacement: `return false`,
+	},
+	{
 		name: "T2 reads do not raise max_ts", test: "TestSeeds",
 		original:    `round, max(l.maxTimestamp, rd.at)`,
 		replacement: `round, l.maxTimestamp`,

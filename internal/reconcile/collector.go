@@ -246,7 +246,10 @@ func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.T
 		}
 		for _, commit := range commits {
 			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
-			if !isLive && !IsOwnTransaction(commit.ID) {
+			switch isOwn := IsOwnTransaction(commit.ID) || writesLog(commit); {
+			case isOwn && lost.Diverged:
+				rows = appendMergedRows(rows, commit)
+			case !isOwn && !isLive:
 				rows = appendRows(rows, shard, lost, commit)
 			}
 		}

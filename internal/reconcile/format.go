@@ -21,6 +21,7 @@
 package reconcile
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"encoding/hex"
@@ -37,7 +38,7 @@ import (
 // A row's key is keyPrefix, the entry's hash tag in hexadecimal, a closing brace,
 // a shard and a chunk index. So entries are in commit order, and each is on one shard.
 const (
-	keyPrefix = kv.SystemKeyPrefix + "lost/{"
+	keyPrefix = kv.ReconciliationKeyPrefix + "{"
 	tagBytes  = 8 + kv.TxnIDBytes + 8
 	// entryPrefixBytes is the length of the part of a key that an entry's rows share.
 	entryPrefixBytes = len(keyPrefix) + 2*tagBytes + 1
@@ -121,6 +122,25 @@ func decodeKey(key []byte) (entryID, error) {
 		}
 	}
 	return entryID{}, fmt.Errorf("key %q of the reconciliation log is malformed", key)
+}
+
+// writesLog reports whether commit starts with a key of the log, as the export of such a row does.
+func writesLog(commit kv.Commit) bool {
+	for mutation := range commit.Mutations.All() {
+		return bytes.HasPrefix(mutation.Key, []byte(keyPrefix))
+	}
+	return false
+}
+
+// appendMergedRows appends the writes by which commit has added entries to the log of another history.
+// It leaves out the marks, because that history's applies are lost too.
+func appendMergedRows(rows []*pb.Mutation, commit kv.Commit) []*pb.Mutation {
+	for mutation := range commit.Mutations.All() {
+		if mutation.Kind == kv.Put && KeyRange().Contains(mutation.Key) && !bytes.HasSuffix(mutation.Key, []byte(markSuffix)) {
+			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: mutation.Payload})
+		}
+	}
+	return rows
 }
 
 // appendRows appends the writes that store shard's part of a commit of lost.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/jinhai-freight/plimsoll/internal/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -8,11 +10,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// requiresHistoryProof is false while nodes of the first release, which record no incarnations, may take part.
-func (w *Worker) requiresHistoryProof() bool { return w.site.Allows(version.V2) }
+// requiresHistoryProof is false while nodes of the first release, which record no
+// incarnations, may take part, unless the sites are known to have had different histories.
+func (w *Worker) requiresHistoryProof() bool {
+	return w.site.Allows(version.V2) || slices.ContainsFunc(w.site.Timelines, (*wire.Timeline).GetFollowsLostHistory)
+}
 
 func (w *Worker) newIncarnation() *wire.Incarnation {
-	return &wire.Incarnation{Id: w.env.Random() | 1, IsAlwaysRecorded: w.requiresHistoryProof()}
+	return &wire.Incarnation{Id: w.env.Random() | 1, IsAlwaysRecorded: w.site.Allows(version.V2)}
 }
 
 // isCommonHistory reports whether target may continue from source without a comparison of rows.
@@ -24,7 +29,7 @@ func (w *Worker) isCommonHistory(target, source *wire.History) bool {
 // maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises.
 func (l *leader) maybeBeginIncarnation() {
 	w := l.replica.worker
-	if l.sender != nil && !l.isForking() && (l.incarnation == nil || w.requiresHistoryProof() && !l.incarnation.IsAlwaysRecorded) {
+	if l.sender != nil && !l.isForking() && (l.incarnation == nil || w.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
 		l.incarnation = w.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.replica.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
 	}
@@ -69,7 +74,7 @@ func (l *leader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	switch verdict := l.historyChecker.CheckAck(ack, primary); {
 	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
 		l.sender.ReceiveAck(subscriber, ack)
-	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && primary.RequiresProof:
+	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && r.worker.site.Allows(version.V2):
 		l.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
 	}
 }
@@ -79,7 +84,7 @@ func (l *leader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	r, w := l.replica, l.replica.worker
 	// The plan must describe the state to which its record is applied.
 	isLogApplied := l.entry.Len() == 0 && r.raft.UnappliedCount() == 0
-	if !isLogApplied || !l.isInRole(wire.Role_ROLE_STANDBY) || mismatch.Timeline != l.mode.Timeline || !w.requiresHistoryProof() {
+	if !isLogApplied || !l.isInRole(wire.Role_ROLE_STANDBY) || mismatch.Timeline != l.mode.Timeline || !w.site.Allows(version.V2) {
 		return
 	}
 	own := r.state.GetHistory()

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -84,7 +86,7 @@ func (rows *lostRows) startPageJob(sequence uint64) {
 	scratch := rows.leader.replica.worker.scratch.Clone()
 	rows.leader.replica.runJob(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
-		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes)), more
+		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, rows.staleness.IsDiverged)), more
 		return err
 	}, func() {
 		rows.page, rows.hasMore = rows.newBatch(sequence, commits), hasMore
@@ -131,11 +133,12 @@ func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
 	l.env.Send(from, &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId})
 }
 
-func encodeLostChanges(changes []storage.Change) (commits []byte) {
+// encodeLostChanges leaves out system keys, except those of the reconciliation log if includesEntries is set.
+func encodeLostChanges(changes []storage.Change, includesEntries bool) (commits []byte) {
 	// No shard reports for this participant, which marks an entry as incomplete.
 	participants := kv.ShardList(nil).Append(kv.ControlGroup)
 	for _, change := range changes {
-		if !kv.IsSystemKey(change.Key) {
+		if !kv.IsSystemKey(change.Key) || includesEntries && bytes.HasPrefix(change.Key, []byte(kv.ReconciliationKeyPrefix)) && change.Kind == kv.Put {
 			commits = kv.AppendCommit(commits, kv.Commit{
 				Timestamp: change.Version, ID: kv.TxnID{High: uint64(change.Version), Low: xxhash.Sum64(change.Key)}, Participants: participants,
 				Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: change.Kind, Key: change.Key, Payload: change.Value}),

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 )
 
@@ -50,7 +50,7 @@ func (l diskLoss) replaceDisk() {
 	case diskLogLost:
 		m.disk.Log = memlog.New()
 	case diskRestored:
-		l.backup.appendDurably(multiraft.MarkRestored(l.backup))
+		l.backup.appendDurably(control.MarkRestored(l.backup))
 		m.disk = l.backup
 	default:
 		m.disk = l.backup

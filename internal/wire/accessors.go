@@ -53,6 +53,10 @@ func (state *SiteState) IsAwaitingStandby() bool {
 const AwaitingStandbyReason = "the site is newly initialized and has not heard from its standby that it holds no earlier primary's commits; " +
 	"start all of the standby's nodes or, if the deployment is new, run `plimsoll standby suspend`"
 
+// UncheckedRestoreReason explains Liveness.HasUncheckedRestore.
+const UncheckedRestoreReason = "its data directory is a copy or was restored, and the standby has not confirmed that it holds no later commits; " +
+	"start all of the standby's nodes, or run `plimsoll standby suspend`"
+
 // ListLocalNodes returns the members of the state's own site.
 func (state *SiteState) ListLocalNodes() []kv.NodeID { return state.listNodes(true) }
 

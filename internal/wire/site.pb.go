@@ -404,10 +404,12 @@ type Timeline struct {
 	// Zero for the first timeline.
 	ForkTimestamp uint64 `protobuf:"varint,2,opt,name=fork_timestamp,json=forkTimestamp,proto3" json:"fork_timestamp,omitempty"`
 	// It began with a switchover, so it contains every commit of its parent.
-	Lossless      bool                    `protobuf:"varint,3,opt,name=lossless,proto3" json:"lossless,omitempty"`
-	Tombstones    Timeline_TombstoneState `protobuf:"varint,4,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Lossless   bool                    `protobuf:"varint,3,opt,name=lossless,proto3" json:"lossless,omitempty"`
+	Tombstones Timeline_TombstoneState `protobuf:"varint,4,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
+	// A primary had lost history, so the sites are not assumed to agree up to the fork, even at deployment version 1.
+	FollowsLostHistory bool `protobuf:"varint,100,opt,name=follows_lost_history,json=followsLostHistory,proto3" json:"follows_lost_history,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Timeline) Reset() {
@@ -466,6 +468,13 @@ func (x *Timeline) GetTombstones() Timeline_TombstoneState {
 		return x.Tombstones
 	}
 	return Timeline_NONE
+}
+
+func (x *Timeline) GetFollowsLostHistory() bool {
+	if x != nil {
+		return x.FollowsLostHistory
+	}
+	return false
 }
 
 type Member struct {
@@ -1432,9 +1441,11 @@ type Liveness struct {
 	// Live peers that are draining, and should not become leaders.
 	DrainingPeers []uint32 `protobuf:"varint,3,rep,packed,name=draining_peers,json=drainingPeers,proto3" json:"draining_peers,omitempty"`
 	// This node cannot reach a peer that goes on serving. It drains, and refuses clients.
-	Withdrawn     bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Withdrawn bool `protobuf:"varint,4,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// This node's disk was restored, and the standby may have later commits than the whole site. It refuses clients.
+	HasUncheckedRestore bool `protobuf:"varint,100,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Liveness) Reset() {
@@ -1491,6 +1502,13 @@ func (x *Liveness) GetDrainingPeers() []uint32 {
 func (x *Liveness) GetWithdrawn() bool {
 	if x != nil {
 		return x.Withdrawn
+	}
+	return false
+}
+
+func (x *Liveness) GetHasUncheckedRestore() bool {
+	if x != nil {
+		return x.HasUncheckedRestore
 	}
 	return false
 }
@@ -2131,14 +2149,15 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x12\x1a\n" +
 	"\btimeline\x18\x03 \x01(\x06R\btimeline\x12%\n" +
 	"\x0efork_timestamp\x18\x04 \x01(\x04R\rforkTimestamp\x12)\n" +
-	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\xde\x01\n" +
+	"\x10exports_prepares\x18\x05 \x01(\bR\x0fexportsPrepares\"\x90\x02\n" +
 	"\bTimeline\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x12\x1a\n" +
 	"\blossless\x18\x03 \x01(\bR\blossless\x12F\n" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
-	"tombstones\"7\n" +
+	"tombstones\x120\n" +
+	"\x14follows_lost_history\x18d \x01(\bR\x12followsLostHistory\"7\n" +
 	"\x0eTombstoneState\x12\b\n" +
 	"\x04NONE\x10\x00\x12\f\n" +
 	"\bOBSOLETE\x10\x01\x12\r\n" +
@@ -2241,12 +2260,13 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\"B\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\x7f\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xb3\x01\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
-	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\"\n" +
+	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x122\n" +
+	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\n" +
 	"\n" +
 	"\bActivity\"\x1e\n" +
 	"\bIdleness\x12\x12\n" +
