@@ -43,7 +43,8 @@ func newRecoverCommand(a *app) *cobra.Command {
 
 Each such group continues from its most current surviving replica. Commits that
 only the lost nodes had are gone, and a cross-shard transaction among them can be
-left partial. If the standby works, "plimsoll promote --force" is safer: it keeps
+left partial. Those that the standby has go to the reconciliation log.
+If the standby works, "plimsoll promote --force" is safer: it keeps
 whole transactions and names the loss.
 
 A lost node must never start with its old disk again. Wipe it, or remove it with

@@ -26,7 +26,7 @@ func (w *Worker) isCommonHistory(target, source *wire.History) bool {
 	return relation == incarnation.Prefix || relation == incarnation.Unknown && !w.requiresHistoryProof()
 }
 
-// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises.
+// maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1).
 func (l *leader) maybeBeginIncarnation() {
 	w := l.replica.worker
 	if l.sender != nil && !l.isForking() && (l.incarnation == nil || w.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
@@ -48,7 +48,7 @@ func (w *Worker) findProvenTimestamp(target, source *wire.History) kv.Timestamp 
 }
 
 // isShippingHeld is true until every shard of a starting primary has checked its standby.
-// Otherwise the standby's cut could combine shards of two histories.
+// Otherwise the standby's cut could combine shards of two histories (H3).
 func (r *replica) isShippingHeld() bool {
 	progress := r.getProgress()
 	return progress == nil || progress.AwaitsHistoryCheck
@@ -79,7 +79,7 @@ func (l *leader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	}
 }
 
-// receiveHistoryMismatch rolls a standby shard back to the history that it has in common with the primary.
+// receiveHistoryMismatch rolls a standby shard back to the history that it has in common with the primary (H4).
 func (l *leader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	r, w := l.replica, l.replica.worker
 	// The plan must describe the state to which its record is applied.
