@@ -63,7 +63,7 @@ func (s historyScenario) expectDivergence() {
 	s.expectFailure("is fenced", "switchover", "--site", "east")
 	for _, node := range observers {
 		waitUntil(s.t, func() (bool, string) {
-			value, err := s.cluster.FetchMetric(node, "plimsoll_finding", "diverged_history")
+			value, err := s.cluster.FetchMetric(node, "finding", "diverged_history")
 			return value == 1, fmt.Sprintf("plimsoll_finding of node %d is %v, error %v", node, value, err)
 		})
 	}
@@ -180,7 +180,7 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	s.putInBothSites("deleted")
 	waitUntil(t, func() (bool, string) {
 		for _, node := range s.east {
-			if count, err := cluster.FetchMetric(node, "plimsoll_checkpoints_total"); count < 4 {
+			if count, err := cluster.FetchMetric(node, "checkpoints_total"); count < 4 {
 				return false, fmt.Sprintf("node %d has %v checkpoints, error %v", node, count, err)
 			}
 		}
