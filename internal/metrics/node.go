@@ -72,7 +72,15 @@ func (s scrape) collectEngine(stats pebblebase.Stats) {
 	s.addGauge("base_read_amplification", "Highest number of sorted runs in one shard.", float64(stats.MaxReadAmplification))
 	s.addCounter("block_cache_hits_total", "Block reads served from memory.", float64(stats.CacheHits))
 	s.addCounter("block_cache_misses_total", "Block reads passed to the file system.", float64(stats.CacheMisses))
-	s.addCounter("base_disk_reads_total", "Block reads that missed the page cache too.", float64(stats.DiskReadCount))
+	s.addCounter("base_disk_reads_total", "Reads of tables.", float64(stats.DiskReadCount))
+	s.addCounter("base_disk_read_bytes_total", "Bytes read from tables.", float64(stats.DiskReadBytes))
+	s.addFlag("base_direct_reads", "1 once reads of tables bypass the page cache.", stats.BypassesPageCache)
+	s.addCounter("base_compacted_bytes_total", "Bytes written by compactions.", float64(stats.CompactedBytes))
+	s.addGauge("base_upper_run_bytes", "Size of the runs that have yet to be merged with the oldest ones.", float64(stats.UpperRunBytes))
+	s.addGauge("base_unmigrated_bytes", "Size of the tables that have the format of deployment version 1.", float64(stats.UnmigratedBytes))
+	for part, byteCount := range map[string]int64{"indexes": stats.IndexBytes, "filters": stats.FilterBytes, "blocks": stats.BlockCacheBytes} {
+		s.addGauge("base_memory_bytes", "Memory that holds parts of tables.", float64(byteCount), "part", part)
+	}
 }
 
 func (s scrape) collectTransport(source *transport.Transport) {

@@ -127,6 +127,7 @@ func (s *Source) closeExports(shouldClose func(*export) bool) {
 		if !shouldClose(e) {
 			return false
 		}
+		e.rows.Close()
 		e.Snapshot.Close()
 		return true
 	})

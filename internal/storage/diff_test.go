@@ -20,6 +20,7 @@ import (
 func stageDiff(t testContext, source *storage.Snapshot, importer *storage.Import) (byteCount int) {
 	t.Helper()
 	export := source.NewExport()
+	defer export.Close()
 	for step := 0; !importer.IsComplete(); step++ {
 		request, err := importer.NextRequest()
 		requireNoError(t, err)
@@ -100,6 +101,7 @@ func TestDiffMatchesSource(t *testing.T) {
 				target := drawReplica(t, newEngine, targetCommits, drawTimestamp(t, 0, kv.Timestamp(len(targetCommits))))
 				importer := target.NewImport(fork)
 				importer.ResponseBytes = rapid.SampledFrom([]uint32{1 << 20, 500, 1}).Draw(t, "responseBytes")
+				importer.MinImageBytes = rapid.SampledFrom([]int64{1, 1 << 30}).Draw(t, "minImageBytes")
 				stageDiff(t, snapshot, importer)
 				installDiff(t, target, importer)
 				requireEqual(t, "CheckpointTimestamp", target.CheckpointTimestamp(), snapshot.Timestamp())

@@ -20,13 +20,15 @@ const (
 )
 
 // Export is the source of a row diff. It answers the requests of one Import.
-// It is not safe for concurrent use, and lasts as long as the snapshot that made it.
+// It is not safe for concurrent use, and lasts as long as the snapshot that made it. It must be closed.
 type Export struct {
 	openSnapshot func() *Snapshot
 	// snapshot is open during a request.
 	snapshot *Snapshot
 	// changed continues where the last request ended.
 	changed *changedKeys
+	// imageView is the view whose image was offered, or nil.
+	imageView *sharedView
 }
 
 // NewExport returns a source for the state of snapshot.
@@ -54,7 +56,11 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 	var err error
 	switch step := request.Step.(type) {
 	case *diffpb.Request_Meta:
-		err = export.serveMeta(step.Meta, response)
+		if err = export.serveMeta(step.Meta, response); step.Meta.AcceptsImage {
+			export.offerImage(response)
+		}
+	case *diffpb.Request_Image:
+		err = export.serveImage(step.Image, response)
 	case *diffpb.Request_Ranges:
 		err = export.serveRanges(step.Ranges, response)
 	case *diffpb.Request_ChangedRows:

@@ -46,6 +46,8 @@ type Import struct {
 	ResponseBytes uint32
 	// MinPieceBytes is the least that is committed to an empty base at a time. It may be lowered.
 	MinPieceBytes uint64
+	// MinImageBytes is the smallest image that a full copy fetches. It may be lowered.
+	MinImageBytes int64
 
 	base  Base
 	own   *Snapshot
@@ -61,7 +63,9 @@ type Import struct {
 	metaStart     []byte
 	// method is nil until the metadata is complete.
 	method diffMethod
-	batch  Batch
+	// image is set if method is or was an imageMethod.
+	image *imageMethod
+	batch Batch
 	// request is the unanswered request, or nil.
 	request    []byte
 	isComplete bool
@@ -77,7 +81,10 @@ type Import struct {
 // undoes. With since zero, or when either side lacks the changed-key lists, it
 // compares range digests, which for an empty base is a full copy.
 func (s *Store) NewImport(since kv.Timestamp) *Import {
-	return &Import{ResponseBytes: maxResponseBytes, MinPieceBytes: minPieceBytes, base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp)}
+	return &Import{
+		ResponseBytes: maxResponseBytes, MinPieceBytes: minPieceBytes, MinImageBytes: minImageBytes,
+		base: s.base, own: s.Freeze(), since: min(since, s.view.timestamp),
+	}
 }
 
 // NewComparison starts an Import by range digests that stages nothing, and must be aborted. Accept passes
@@ -120,7 +127,7 @@ func (i *Import) NextRequest() (request []byte, err error) {
 func (i *Import) prepareRequest() error {
 	request := &diffpb.Request{FormatVersion: diffFormatVersion, ByteLimit: i.ResponseBytes}
 	if i.method == nil {
-		step := &diffpb.MetaRequest{StartKey: i.metaStart}
+		step := &diffpb.MetaRequest{StartKey: i.metaStart, AcceptsImage: i.acceptsImage()}
 		for _, entry := range i.ownMeta {
 			step.KnownDigests = append(step.KnownDigests, digestMeta(entry))
 		}
@@ -148,6 +155,10 @@ func (i *Import) startMethod(usesDigests bool) (err error) {
 	if i.batch != nil {
 		i.batch.Abort()
 	}
+	if err := i.adoptPartialCopy(); err != nil {
+		return err
+	}
+	i.committedBytes = 0
 	i.progress, i.method = ImportProgress{UsesDigests: usesDigests}, &changedRowsMethod{own: i.own, since: i.since}
 	if usesDigests {
 		i.method = &digestMethod{own: i.own, reportReplaced: i.reportReplaced}
@@ -215,10 +226,11 @@ func (i *Import) acceptMeta(response *diffpb.Response) error {
 		return nil
 	}
 	i.ownMeta = nil
-	if err := i.adoptPartialCopy(); err != nil {
-		return err
+	err := i.startMethod(i.since == 0)
+	if err == nil {
+		i.maybeUseImage(response)
 	}
-	return i.startMethod(i.since == 0)
+	return err
 }
 
 func (i *Import) stage(change Change) error {
@@ -267,6 +279,7 @@ func (i *Import) readUnchangedMeta() ([]Meta, error) {
 
 // Abort discards the staged rows that are in no partial copy. It does nothing after a successful Install.
 func (i *Import) Abort() {
+	i.image.closeWriter()
 	if i.batch != nil {
 		i.batch.Abort()
 	}

@@ -16,6 +16,8 @@ import (
 // partialCopyKey is the marker's metadata key. Callers of this package must not use it.
 const partialCopyKey = "storage/partial-copy"
 
+var partialCopyMarker = Meta{Key: partialCopyKey, Value: []byte{1}}
+
 // A piece is a share of the rows before it, which bounds both the number of commits and the work that a restart loses.
 const (
 	minPieceBytes     = 1 << 20
@@ -75,7 +77,7 @@ func (i *Import) maybeCommitPiece() error {
 	if _, err := i.readUnchangedMeta(); err != nil {
 		return err
 	}
-	if err := i.batch.Commit(0, []Meta{{Key: partialCopyKey, Value: []byte{1}}}); err != nil {
+	if err := i.batch.Commit(0, []Meta{partialCopyMarker}); err != nil {
 		return fmt.Errorf("%w: %w", ErrPieceNotCommitted, err)
 	}
 	i.committedBytes = i.progress.RowBytes

@@ -11,11 +11,12 @@ import (
 	"log"
 	"math"
 	"os"
+	"runtime"
 	"runtime/pprof"
 	"sync/atomic"
-	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -39,6 +40,9 @@ var (
 	intervalSeconds = flag.Int("interval", 10, "seconds between two checkpoints")
 	probeDuration   = flag.Duration("probe", 2*time.Second, "duration of each read measurement; 0 skips them")
 )
+
+// checkpointsPerWait lets compactions overlap as many checkpoints as they do when a node paces them.
+const checkpointsPerWait = 8
 
 // replica is the base under test and its workload.
 type replica struct {
@@ -68,7 +72,6 @@ func (r *replica) open() (err error) {
 	return err
 }
 
-// waitForCompactions stands for the real time between two checkpoints, which is ample for them.
 func (r *replica) waitForCompactions() pebblebase.Stats {
 	for {
 		if stats := r.engine.GetStats(); stats.PendingCompactionCount == 0 {
@@ -78,28 +81,36 @@ func (r *replica) waitForCompactions() pebblebase.Stats {
 	}
 }
 
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func getCPUTime(clock int32) time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(clock, &now) // It fails only for invalid arguments.
+	return time.Duration(now.Nano())
 }
+
+func getProcessCPUTime() time.Duration { return getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
 
 // ageUntil applies checkpoints until the live rows take endBytes, and prints a line.
 func (r *replica) ageUntil(endBytes float64) error {
+	// The CPU time of this thread is that of the workload and the checkpoints.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	divisor := float64(*sizeDivisor)
-	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getCPUTime()
+	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getProcessCPUTime()
 	var (
 		end                                                         pebblebase.Stats
 		checkpointCount, liveBytes, maxSpaceAmplification, runCount float64
 		checkpointCPUTime                                           time.Duration
 	)
 	for ; liveBytes < endBytes; checkpointCount++ {
-		checkpointCPUTime -= getCPUTime()
+		checkpointCPUTime -= getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		if err := r.workload.writeCheckpoint(r.base); err != nil {
 			return err
 		}
-		checkpointCPUTime += getCPUTime()
-		end, liveBytes = r.waitForCompactions(), r.workload.getLiveBytes()
+		checkpointCPUTime += getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
+		end, liveBytes = r.engine.GetStats(), r.workload.getLiveBytes()
+		if int(checkpointCount)%checkpointsPerWait == 0 || liveBytes >= endBytes {
+			end = r.waitForCompactions()
+		}
 		maxSpaceAmplification = max(maxSpaceAmplification, float64(end.TableBytes)/liveBytes)
 		runCount += float64(end.MaxReadAmplification)
 	}
@@ -109,7 +120,7 @@ func (r *replica) ageUntil(endBytes float64) error {
 	writtenBytes := rowFileBytes + (float64(end.WrittenBytes-start.WrittenBytes)-rowFileBytes)/divisor
 	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %7.3f %7.3f\n",
 		liveBytes*divisor/1e9, writtenBytes/(rowFileBytes-compactedBytes), maxSpaceAmplification, writtenBytes/commitCount, compactedBytes/commitCount,
-		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
+		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getProcessCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
 		runCount/checkpointCount, float64(end.CompactionDebtBytes)*divisor/1e6, 100*float64(end.UpperRunBytes)/liveBytes,
 		float64(end.IndexBytes)/float64(r.workload.RowCount), float64(end.FilterBytes)/float64(r.workload.RowCount))
 	return nil

@@ -46,7 +46,7 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 	}
 	var group errgroup.Group
 	var unitCount atomic.Int64
-	startTime, startCPUTime, startReadCount := time.Now(), getCPUTime(), r.engine.GetStats().DiskReadCount
+	startTime, startCPUTime, startReadCount := time.Now(), getProcessCPUTime(), r.engine.GetStats().DiskReadCount
 	for range concurrency {
 		group.Go(func() error {
 			pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), pprof.Labels("probe", label)))
@@ -60,7 +60,7 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 	}
 	err, count := group.Wait(), float64(unitCount.Load())
 	fmt.Printf("%-22s %3d %8.3f %8.2f %10.2f\n", name, concurrency, float64(r.engine.GetStats().DiskReadCount-startReadCount)/count,
-		float64((getCPUTime()-startCPUTime).Microseconds())/count, float64(time.Since(startTime).Microseconds())*float64(concurrency)/count)
+		float64((getProcessCPUTime()-startCPUTime).Microseconds())/count, float64(time.Since(startTime).Microseconds())*float64(concurrency)/count)
 	return err
 }
 

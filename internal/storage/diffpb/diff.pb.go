@@ -32,6 +32,7 @@ type Request struct {
 	//	*Request_Meta
 	//	*Request_ChangedRows
 	//	*Request_Ranges
+	//	*Request_Image
 	Step          isRequest_Step `protobuf_oneof:"step"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -115,6 +116,15 @@ func (x *Request) GetRanges() *RangesRequest {
 	return nil
 }
 
+func (x *Request) GetImage() *ImageRequest {
+	if x != nil {
+		if x, ok := x.Step.(*Request_Image); ok {
+			return x.Image
+		}
+	}
+	return nil
+}
+
 type isRequest_Step interface {
 	isRequest_Step()
 }
@@ -131,18 +141,26 @@ type Request_Ranges struct {
 	Ranges *RangesRequest `protobuf:"bytes,5,opt,name=ranges,proto3,oneof"`
 }
 
+type Request_Image struct {
+	Image *ImageRequest `protobuf:"bytes,6,opt,name=image,proto3,oneof"`
+}
+
 func (*Request_Meta) isRequest_Step() {}
 
 func (*Request_ChangedRows) isRequest_Step() {}
 
 func (*Request_Ranges) isRequest_Step() {}
 
+func (*Request_Image) isRequest_Step() {}
+
 // MetaRequest asks for the metadata entries from start_key.
 type MetaRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	StartKey []byte                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	// Digests of the entries that the target has, whose values can be omitted.
-	KnownDigests  []uint64 `protobuf:"fixed64,2,rep,packed,name=known_digests,json=knownDigests,proto3" json:"known_digests,omitempty"`
+	KnownDigests []uint64 `protobuf:"fixed64,2,rep,packed,name=known_digests,json=knownDigests,proto3" json:"known_digests,omitempty"`
+	// Whether the target is empty, so that the source should offer an image.
+	AcceptsImage  bool `protobuf:"varint,3,opt,name=accepts_image,json=acceptsImage,proto3" json:"accepts_image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +209,58 @@ func (x *MetaRequest) GetKnownDigests() []uint64 {
 	return nil
 }
 
+func (x *MetaRequest) GetAcceptsImage() bool {
+	if x != nil {
+		return x.AcceptsImage
+	}
+	return false
+}
+
+// ImageRequest asks for the offered image from offset.
+type ImageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Offset        int64                  `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImageRequest) Reset() {
+	*x = ImageRequest{}
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImageRequest) ProtoMessage() {}
+
+func (x *ImageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
+func (*ImageRequest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ImageRequest) GetOffset() int64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
 // ChangedRowsRequest asks for the rows in [start, end) that changed after since,
 // and for the ascending extra_keys. An empty end is no bound.
 type ChangedRowsRequest struct {
@@ -205,7 +275,7 @@ type ChangedRowsRequest struct {
 
 func (x *ChangedRowsRequest) Reset() {
 	*x = ChangedRowsRequest{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[2]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -217,7 +287,7 @@ func (x *ChangedRowsRequest) String() string {
 func (*ChangedRowsRequest) ProtoMessage() {}
 
 func (x *ChangedRowsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[2]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -230,7 +300,7 @@ func (x *ChangedRowsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangedRowsRequest.ProtoReflect.Descriptor instead.
 func (*ChangedRowsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{2}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ChangedRowsRequest) GetSince() uint64 {
@@ -273,7 +343,7 @@ type RangesRequest struct {
 
 func (x *RangesRequest) Reset() {
 	*x = RangesRequest{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[3]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +355,7 @@ func (x *RangesRequest) String() string {
 func (*RangesRequest) ProtoMessage() {}
 
 func (x *RangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[3]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +368,7 @@ func (x *RangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangesRequest.ProtoReflect.Descriptor instead.
 func (*RangesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{3}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RangesRequest) GetRanges() []*RangeDigest {
@@ -328,7 +398,7 @@ type RangeDigest struct {
 
 func (x *RangeDigest) Reset() {
 	*x = RangeDigest{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[4]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -340,7 +410,7 @@ func (x *RangeDigest) String() string {
 func (*RangeDigest) ProtoMessage() {}
 
 func (x *RangeDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[4]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -353,7 +423,7 @@ func (x *RangeDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeDigest.ProtoReflect.Descriptor instead.
 func (*RangeDigest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{4}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RangeDigest) GetStart() []byte {
@@ -398,14 +468,19 @@ type Response struct {
 	// Ascending indexes into RangesRequest.ranges.
 	DifferentRanges []uint32 `protobuf:"varint,6,rep,packed,name=different_ranges,json=differentRanges,proto3" json:"different_ranges,omitempty"`
 	// The source's changed-key lists do not reach back to ChangedRowsRequest.since.
-	NoKeyHistory  bool `protobuf:"varint,7,opt,name=no_key_history,json=noKeyHistory,proto3" json:"no_key_history,omitempty"`
+	NoKeyHistory bool `protobuf:"varint,7,opt,name=no_key_history,json=noKeyHistory,proto3" json:"no_key_history,omitempty"`
+	// The size of the image that the source offers, or zero, and the timestamp of its rows.
+	ImageBytes     int64  `protobuf:"varint,8,opt,name=image_bytes,json=imageBytes,proto3" json:"image_bytes,omitempty"`
+	ImageTimestamp uint64 `protobuf:"fixed64,9,opt,name=image_timestamp,json=imageTimestamp,proto3" json:"image_timestamp,omitempty"`
+	// A part of the image.
+	Image         []byte `protobuf:"bytes,10,opt,name=image,proto3" json:"image,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[5]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -417,7 +492,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[5]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -430,7 +505,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{5}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Response) GetFormatVersion() uint32 {
@@ -482,6 +557,27 @@ func (x *Response) GetNoKeyHistory() bool {
 	return false
 }
 
+func (x *Response) GetImageBytes() int64 {
+	if x != nil {
+		return x.ImageBytes
+	}
+	return 0
+}
+
+func (x *Response) GetImageTimestamp() uint64 {
+	if x != nil {
+		return x.ImageTimestamp
+	}
+	return 0
+}
+
+func (x *Response) GetImage() []byte {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
 // MetaEntry has no value if its digest was among the known ones.
 type MetaEntry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -493,7 +589,7 @@ type MetaEntry struct {
 
 func (x *MetaEntry) Reset() {
 	*x = MetaEntry{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[6]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +601,7 @@ func (x *MetaEntry) String() string {
 func (*MetaEntry) ProtoMessage() {}
 
 func (x *MetaEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[6]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +614,7 @@ func (x *MetaEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MetaEntry.ProtoReflect.Descriptor instead.
 func (*MetaEntry) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{6}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MetaEntry) GetKey() []byte {
@@ -547,7 +643,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[7]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +655,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[7]
+	mi := &file_internal_storage_diffpb_diff_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +668,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{7}
+	return file_internal_storage_diffpb_diff_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Row) GetKey() []byte {
@@ -600,18 +696,22 @@ var File_internal_storage_diffpb_diff_proto protoreflect.FileDescriptor
 
 const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/storage/diffpb/diff.proto\x12\x15plimsoll.storage.diff\"\xa1\x02\n" +
+	"\"internal/storage/diffpb/diff.proto\x12\x15plimsoll.storage.diff\"\xde\x02\n" +
 	"\aRequest\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
 	"byte_limit\x18\x02 \x01(\rR\tbyteLimit\x128\n" +
 	"\x04meta\x18\x03 \x01(\v2\".plimsoll.storage.diff.MetaRequestH\x00R\x04meta\x12N\n" +
 	"\fchanged_rows\x18\x04 \x01(\v2).plimsoll.storage.diff.ChangedRowsRequestH\x00R\vchangedRows\x12>\n" +
-	"\x06ranges\x18\x05 \x01(\v2$.plimsoll.storage.diff.RangesRequestH\x00R\x06rangesB\x06\n" +
-	"\x04step\"O\n" +
+	"\x06ranges\x18\x05 \x01(\v2$.plimsoll.storage.diff.RangesRequestH\x00R\x06ranges\x12;\n" +
+	"\x05image\x18\x06 \x01(\v2#.plimsoll.storage.diff.ImageRequestH\x00R\x05imageB\x06\n" +
+	"\x04step\"t\n" +
 	"\vMetaRequest\x12\x1b\n" +
 	"\tstart_key\x18\x01 \x01(\fR\bstartKey\x12#\n" +
-	"\rknown_digests\x18\x02 \x03(\x06R\fknownDigests\"q\n" +
+	"\rknown_digests\x18\x02 \x03(\x06R\fknownDigests\x12#\n" +
+	"\raccepts_image\x18\x03 \x01(\bR\facceptsImage\"&\n" +
+	"\fImageRequest\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x03R\x06offset\"q\n" +
 	"\x12ChangedRowsRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\x06R\x05since\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -625,7 +725,7 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\x06R\x06digest\x12\x1b\n" +
-	"\trow_count\x18\x04 \x01(\x04R\browCount\"\xb9\x02\n" +
+	"\trow_count\x18\x04 \x01(\x04R\browCount\"\x99\x03\n" +
 	"\bResponse\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\"\n" +
@@ -634,7 +734,12 @@ const file_internal_storage_diffpb_diff_proto_rawDesc = "" +
 	"\x04meta\x18\x04 \x03(\v2 .plimsoll.storage.diff.MetaEntryR\x04meta\x12.\n" +
 	"\x04rows\x18\x05 \x03(\v2\x1a.plimsoll.storage.diff.RowR\x04rows\x12)\n" +
 	"\x10different_ranges\x18\x06 \x03(\rR\x0fdifferentRanges\x12$\n" +
-	"\x0eno_key_history\x18\a \x01(\bR\fnoKeyHistoryB\r\n" +
+	"\x0eno_key_history\x18\a \x01(\bR\fnoKeyHistory\x12\x1f\n" +
+	"\vimage_bytes\x18\b \x01(\x03R\n" +
+	"imageBytes\x12'\n" +
+	"\x0fimage_timestamp\x18\t \x01(\x06R\x0eimageTimestamp\x12\x14\n" +
+	"\x05image\x18\n" +
+	" \x01(\fR\x05imageB\r\n" +
 	"\v_resume_key\"B\n" +
 	"\tMetaEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x19\n" +
@@ -657,29 +762,31 @@ func file_internal_storage_diffpb_diff_proto_rawDescGZIP() []byte {
 	return file_internal_storage_diffpb_diff_proto_rawDescData
 }
 
-var file_internal_storage_diffpb_diff_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_storage_diffpb_diff_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_storage_diffpb_diff_proto_goTypes = []any{
 	(*Request)(nil),            // 0: plimsoll.storage.diff.Request
 	(*MetaRequest)(nil),        // 1: plimsoll.storage.diff.MetaRequest
-	(*ChangedRowsRequest)(nil), // 2: plimsoll.storage.diff.ChangedRowsRequest
-	(*RangesRequest)(nil),      // 3: plimsoll.storage.diff.RangesRequest
-	(*RangeDigest)(nil),        // 4: plimsoll.storage.diff.RangeDigest
-	(*Response)(nil),           // 5: plimsoll.storage.diff.Response
-	(*MetaEntry)(nil),          // 6: plimsoll.storage.diff.MetaEntry
-	(*Row)(nil),                // 7: plimsoll.storage.diff.Row
+	(*ImageRequest)(nil),       // 2: plimsoll.storage.diff.ImageRequest
+	(*ChangedRowsRequest)(nil), // 3: plimsoll.storage.diff.ChangedRowsRequest
+	(*RangesRequest)(nil),      // 4: plimsoll.storage.diff.RangesRequest
+	(*RangeDigest)(nil),        // 5: plimsoll.storage.diff.RangeDigest
+	(*Response)(nil),           // 6: plimsoll.storage.diff.Response
+	(*MetaEntry)(nil),          // 7: plimsoll.storage.diff.MetaEntry
+	(*Row)(nil),                // 8: plimsoll.storage.diff.Row
 }
 var file_internal_storage_diffpb_diff_proto_depIdxs = []int32{
 	1, // 0: plimsoll.storage.diff.Request.meta:type_name -> plimsoll.storage.diff.MetaRequest
-	2, // 1: plimsoll.storage.diff.Request.changed_rows:type_name -> plimsoll.storage.diff.ChangedRowsRequest
-	3, // 2: plimsoll.storage.diff.Request.ranges:type_name -> plimsoll.storage.diff.RangesRequest
-	4, // 3: plimsoll.storage.diff.RangesRequest.ranges:type_name -> plimsoll.storage.diff.RangeDigest
-	6, // 4: plimsoll.storage.diff.Response.meta:type_name -> plimsoll.storage.diff.MetaEntry
-	7, // 5: plimsoll.storage.diff.Response.rows:type_name -> plimsoll.storage.diff.Row
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3, // 1: plimsoll.storage.diff.Request.changed_rows:type_name -> plimsoll.storage.diff.ChangedRowsRequest
+	4, // 2: plimsoll.storage.diff.Request.ranges:type_name -> plimsoll.storage.diff.RangesRequest
+	2, // 3: plimsoll.storage.diff.Request.image:type_name -> plimsoll.storage.diff.ImageRequest
+	5, // 4: plimsoll.storage.diff.RangesRequest.ranges:type_name -> plimsoll.storage.diff.RangeDigest
+	7, // 5: plimsoll.storage.diff.Response.meta:type_name -> plimsoll.storage.diff.MetaEntry
+	8, // 6: plimsoll.storage.diff.Response.rows:type_name -> plimsoll.storage.diff.Row
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_diffpb_diff_proto_init() }
@@ -691,16 +798,17 @@ func file_internal_storage_diffpb_diff_proto_init() {
 		(*Request_Meta)(nil),
 		(*Request_ChangedRows)(nil),
 		(*Request_Ranges)(nil),
+		(*Request_Image)(nil),
 	}
-	file_internal_storage_diffpb_diff_proto_msgTypes[5].OneofWrappers = []any{}
 	file_internal_storage_diffpb_diff_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_storage_diffpb_diff_proto_msgTypes[7].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_diffpb_diff_proto_rawDesc), len(file_internal_storage_diffpb_diff_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

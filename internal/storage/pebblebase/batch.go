@@ -100,21 +100,24 @@ func (b *batch) finishKeyList(next *state) error {
 	return b.base.fs.Rename(b.keyListPath, b.base.getPath(list.getName()))
 }
 
+// updateState records everything about the batch in next, except its rows.
+func (b *batch) updateState(next *state, timestamp kv.Timestamp, meta []storage.Meta) error {
+	next.Timestamp = timestamp
+	err := b.finishKeyList(next)
+	for index := 0; index < len(meta) && err == nil; index++ {
+		err = b.base.updateMeta(next, meta[index])
+	}
+	next.trimKeyLists(b.base.getKeyListBudget())
+	return err
+}
+
 func (b *batch) Commit(timestamp kv.Timestamp, meta []storage.Meta) error {
 	defer b.Abort()
 	if !b.base.beginUse() {
 		return storage.ErrClosed
 	}
 	defer b.base.endUse()
-	update := func(next *state) error {
-		next.Timestamp = timestamp
-		err := b.finishKeyList(next)
-		for index := 0; index < len(meta) && err == nil; index++ {
-			err = b.base.updateMeta(next, meta[index])
-		}
-		next.trimKeyLists(b.base.getKeyListBudget())
-		return err
-	}
+	update := func(next *state) error { return b.updateState(next, timestamp, meta) }
 	if !b.hasRows {
 		return b.base.commitWithoutRows(update)
 	}

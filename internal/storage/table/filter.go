@@ -13,7 +13,7 @@ import (
 // It has all keys, and with fewer bits their tag prefixes: a key up to its first closing brace,
 // which ends its hash tag. Most short scans are of one such prefix.
 //
-// At 12 bits per key, false positives are 0.4% for keys and 9% for prefixes. At 20, they are 0.03% and 3%.
+// At 11 bits per key, false positives are about 0.6% for keys and 11% for prefixes.
 type filter []byte
 
 const (

@@ -64,6 +64,20 @@ func (t *Table) readSection(frame extent) ([]byte, error) {
 	return bytes.Clone(content), nil
 }
 
+// ReadStored fills data with the bytes of the file from offset, without checking them.
+func (t *Table) ReadStored(data []byte, offset int64) error {
+	var requests []*diskread.Request
+	for start := 0; start < len(data); start += diskread.MaxPooledLength {
+		requests = append(requests, &diskread.Request{File: t.file, Offset: offset + int64(start), Length: min(len(data)-start, diskread.MaxPooledLength)})
+	}
+	err := t.reader.Read(requests...)
+	for _, request := range requests {
+		copy(data[request.Offset-offset:], request.Data)
+		request.Release()
+	}
+	return err
+}
+
 // HasIndex reports whether LoadIndex has succeeded.
 func (t *Table) HasIndex() bool { return t.hasIndex.Load() }
 

@@ -101,7 +101,10 @@ func (writer *Writer) Finish(filterBitsPerKey int) error {
 // formatVersion and the offsets of the filter and the index.
 type footer struct{ filter, index extent }
 
-const formatVersion = 1
+const (
+	formatVersion = 1
+	footerBytes   = 24
+)
 
 func (f footer) encode() []byte {
 	data := binary.LittleEndian.AppendUint64(nil, formatVersion)
@@ -110,6 +113,9 @@ func (f footer) encode() []byte {
 
 // decodeFooter decodes the verified content of the frame at offset.
 func decodeFooter(data []byte, offset int64) (footer, error) {
+	if len(data) != footerBytes {
+		return footer{}, fmt.Errorf("%w: the footer has %d bytes, expected %d", ErrCorrupt, len(data), footerBytes)
+	}
 	if version := binary.LittleEndian.Uint64(data); version > formatVersion {
 		return footer{}, fmt.Errorf("the table has format version %d, but this binary supports at most %d", version, formatVersion)
 	}

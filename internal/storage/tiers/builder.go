@@ -1,7 +1,7 @@
 package tiers
 
 import (
-	"errors"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -58,13 +58,11 @@ func (builder *Builder) Add(change storage.Change) (err error) {
 		}
 	}
 	if !builder.HasOpenTable() {
-		tree := builder.edit.tree
-		builder.info = TableInfo{Number: tree.environment.lastNumber.Add(1)}
-		output, err := tree.environment.FS.Create(tree.getPath(builder.info.Number), builder.category)
-		if err != nil {
+		builder.info = TableInfo{}
+		if builder.output, builder.info.Number, err = builder.edit.tree.createTable(builder.category); err != nil {
 			return err
 		}
-		builder.output, builder.writer = output, table.NewWriter(output)
+		builder.writer = table.NewWriter(builder.output)
 	}
 	if builder.info.EntryCount++; change.Kind == kv.Delete {
 		builder.info.DeletionCount++
@@ -93,22 +91,11 @@ func (builder *Builder) finishTable() error {
 	if builder.hasTableOf(builder.maxSmallBytes) {
 		filterBits = filterBitsPerKey
 	}
-	err := builder.writer.Finish(filterBits)
-	if err == nil {
-		err = builder.output.Sync()
-	}
-	err = errors.Join(err, builder.output.Close())
+	writeErr := builder.writer.Finish(filterBits)
 	builder.info.FileBytes = builder.writer.GetWrittenBytes()
-	finished := builder.edit.tree.openFile(builder.info)
-	finished.referenceCount.Add(1)
+	finished, err := builder.edit.tree.sealTable(builder.output, builder.info)
 	builder.output, builder.writer, builder.edit.files = nil, nil, append(builder.edit.files, finished)
-	if err == nil {
-		err = finished.LoadIndex()
-	}
-	if err == nil {
-		finished.BlockBytes = finished.EstimateBytes(kv.Range{})
-	}
-	return err
+	return cmp.Or(writeErr, err)
 }
 
 // finish returns an Edit that calls apply.

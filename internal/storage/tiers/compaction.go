@@ -64,10 +64,12 @@ type CompactionOptions struct {
 
 // Compact runs the most urgent merge. It returns false if none is due.
 func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
-	version := tree.AcquireVersion()
+	tree.mutex.Lock()
+	version, hasImageWriter := tree.current.Acquire(), tree.hasImageWriter
+	tree.mutex.Unlock()
 	defer version.Release()
 	plan := version.planMerge()
-	if len(plan.inputs) == 0 {
+	if len(plan.inputs) == 0 || hasImageWriter {
 		return false, nil
 	}
 	builder := tree.NewBuilder(CompactionWrites)

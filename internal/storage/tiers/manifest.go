@@ -50,7 +50,7 @@ func (version *Version) GetManifest() Manifest {
 }
 
 // decodeManifest takes tables from files, and adds those that are not there.
-func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (*Version, error) {
+func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (layout, error) {
 	for _, info := range manifest.Tables {
 		if files[info.Number] == nil {
 			files[info.Number] = tree.openFile(info)
@@ -67,11 +67,11 @@ func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (*Ve
 		}
 		for _, stored := range info.Runs {
 			if files[stored[0]] == nil {
-				return nil, fmt.Errorf("partition %d lists table %d, which the manifest does not describe", index, stored[0])
+				return layout{}, fmt.Errorf("partition %d lists table %d, which the manifest does not describe", index, stored[0])
 			}
 			p.runs = append(p.runs, run{file: files[stored[0]], byteCount: int64(stored[1])})
 		}
 		decoded.partitions = append(decoded.partitions, p)
 	}
-	return tree.newVersion(decoded), nil
+	return decoded, nil
 }

@@ -35,8 +35,8 @@ const (
 
 	// The false positives of all runs add up, while the memory is in the large ones. So a run gets
 	// more bits per key if it is from a batch that is not large, or is smallRunDivisor times smaller than its partition.
-	filterBitsPerKey      = 12
-	smallFilterBitsPerKey = 20
+	filterBitsPerKey      = 11
+	smallFilterBitsPerKey = 18
 	smallRunDivisor       = 200
 
 	// A Tree is behind or stalled if one partition has that many runs from its last recentBatchCount batches.

@@ -71,8 +71,9 @@ type Tree struct {
 	// keepsFiles is set once an unreferenced table may still be in a durable Manifest.
 	keepsFiles atomic.Bool
 
-	mutex   sync.Mutex
-	current *Version
+	mutex          sync.Mutex
+	current        *Version
+	hasImageWriter bool
 }
 
 // Open returns the Tree that current describes, and a Version for each of retained, which the caller
@@ -83,11 +84,11 @@ func Open(environment *Environment, directory string, seed uint64, current Manif
 	files := map[uint64]*file{}
 	var versions []*Version
 	for _, manifest := range append([]Manifest{current}, retained...) {
-		version, err := tree.decodeManifest(manifest, files)
+		decoded, err := tree.decodeManifest(manifest, files)
 		if err != nil {
 			return nil, nil, err
 		}
-		versions = append(versions, version)
+		versions = append(versions, tree.newVersion(decoded))
 	}
 	tree.current = versions[0]
 	return tree, versions[1:], tree.reconcileDirectory(files)
@@ -119,17 +120,6 @@ func (tree *Tree) reconcileDirectory(expected map[uint64]*file) error {
 		tree.deleteTable(number)
 	}
 	return nil
-}
-
-func (tree *Tree) getPath(number uint64) string {
-	return tree.environment.FS.PathJoin(tree.directory, strconv.FormatUint(number, 10)+TableExtension)
-}
-
-// deleteTable only logs a failure, since the next Open tries again.
-func (tree *Tree) deleteTable(number uint64) {
-	if err := tree.environment.FS.Remove(tree.getPath(number)); err != nil {
-		tree.environment.Logger.Warn("cannot delete an obsolete table", "error", err)
-	}
 }
 
 // AcquireVersion returns the current Version, which the caller must release.

@@ -1,36 +1,9 @@
 package tiers
 
 import (
+	"sync"
 	"sync/atomic"
-
-	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
-
-// file is a table that versions and edits share.
-type file struct {
-	*table.Table
-	TableInfo
-	referenceCount atomic.Int32
-}
-
-func (tree *Tree) openFile(info TableInfo) *file {
-	environment := tree.environment
-	tree.diskBytes.Add(info.FileBytes)
-	return &file{TableInfo: info, Table: table.Open(environment.Reader, environment.Cache, environment.FS, tree.getPath(info.Number), info.FileBytes)}
-}
-
-func (tree *Tree) releaseFiles(files []*file) {
-	for _, f := range files {
-		if f.referenceCount.Add(-1) > 0 {
-			continue
-		}
-		f.Close()
-		if !tree.keepsFiles.Load() {
-			tree.deleteTable(f.Number)
-		}
-		tree.diskBytes.Add(-f.FileBytes)
-	}
-}
 
 // Version is an immutable state of a Tree. Keeping one costs the disk space of the
 // tables that later merges replace, and their indexes and filters. It is safe for concurrent use.
@@ -43,6 +16,7 @@ type Version struct {
 	stats     Stats
 	// averageRowBytes is that of the bottoms.
 	averageRowBytes float64
+	getImageHeader  func() []byte
 	// isLoaded is set if no partition needs load.
 	isLoaded       atomic.Bool
 	referenceCount atomic.Int32
@@ -72,7 +46,7 @@ func (tree *Tree) newVersion(content layout) *Version {
 			version.liveBytes[r.file] += r.byteCount
 		}
 	}
-	version.stats = version.computeStats()
+	version.stats, version.getImageHeader = version.computeStats(), sync.OnceValue(version.encodeImageHeader)
 	version.isLoaded.Store(tree.isLoaded.Load())
 	return version.Acquire()
 }
