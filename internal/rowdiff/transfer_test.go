@@ -63,7 +63,7 @@ func openStore(t *testing.T, rowCount int) *storage.Store {
 }
 
 func scanRows(t *testing.T, store *storage.Store) []kv.Row {
-	scan, _ := store.NewScan(kv.Range{}, kv.MaxTimestamp, 0, 0)
+	scan, _ := store.NewScan(kv.Range{}, kv.MaxTimestamp, 0, nil)
 	rows, _, err := scan.Run()
 	requireNoError(t, err)
 	return rows

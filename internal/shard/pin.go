@@ -187,7 +187,7 @@ func (r *replica) readPinned(from kv.NodeID, request *wire.Read) {
 // readSnapshot performs the whole read on snapshot. It blocks.
 func (rd *read) readSnapshot(snapshot *storage.Snapshot) error {
 	if rd.request.Range != nil {
-		return rd.setRows(snapshot.Scan(toRange(rd.request.Range), int(rd.request.RowLimit), rd.getByteLimit()))
+		return rd.setRows(snapshot.Scan(toRange(rd.request.Range), int(rd.request.RowLimit), rd.admitRow))
 	}
 	for _, key := range rd.request.Keys {
 		row, found, err := snapshot.Get(key)

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
 	"slices"
 
@@ -61,7 +60,7 @@ func (rd *read) scan() {
 		queue.waiting = append(queue.waiting, rd)
 		return
 	}
-	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.getByteLimit())
+	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.admitRow)
 	if !ok {
 		rd.fail(wire.Failure_FAILURE_EXPIRED)
 		return
@@ -96,17 +95,17 @@ func (r *replica) startScans() {
 	})
 }
 
-func (rd *read) setRows(rows []kv.Row, nextKey []byte, err error) error {
-	for i, row := range rows {
-		rowBytes := len(row.Key) + len(row.Value)
-		rd.hasMetLargeRow = rd.hasMetLargeRow || rowBytes > maxAlwaysLoadedBytes
-		if rd.excludeIfTooLarge(rowBytes) {
-			// The key shares its memory with the value.
-			rows, nextKey = rows[:i], bytes.Clone(row.Key)
-			break
-		}
-		rd.byteCount += rowBytes
+// admitRow is the read's storage.SizeLimit.
+func (rd *read) admitRow(rowBytes int) bool {
+	rd.hasMetLargeRow = rd.hasMetLargeRow || rowBytes > maxAlwaysLoadedBytes
+	if rd.isFull() || rd.excludeIfTooLarge(rowBytes) {
+		return false
 	}
+	rd.byteCount += rowBytes
+	return true
+}
+
+func (rd *read) setRows(rows []kv.Row, nextKey []byte, err error) error {
 	converted := make([]plimsollv1.Row, len(rows))
 	rd.result.Rows, rd.result.NextKey = make([]*plimsollv1.Row, len(rows)), nextKey
 	for i, row := range rows {

@@ -37,7 +37,7 @@ func (reader *ChangeReader) ReadPage(byteLimit int) (changes []Change, more bool
 		}
 		reader.usesScan = true
 	}
-	rows, nextKey, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, byteLimit)
+	rows, nextKey, err := reader.snapshot.Scan(kv.Range{Start: reader.start}, 0, LimitBytes(byteLimit))
 	for _, row := range rows {
 		changes = reader.appendIfNewer(changes, row)
 	}

@@ -62,7 +62,7 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 			if round == 2 {
 				pinned, _ = store.NewSnapshot(at)
 			}
-			scan, _ := store.NewScan(kv.Range{}, at, 0, 0)
+			scan, _ := store.NewScan(kv.Range{}, at, 0, nil)
 			checkpoint := store.BeginCheckpoint(at-min(at, kv.Timestamp(round%2*100)), nil)
 			var jobs sync.WaitGroup
 			var checkpointError, scanError error
@@ -80,7 +80,7 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 			requireNoError(t, scanError)
 			store.FinishCheckpoint(checkpoint)
 		}
-		rows, _, err := pinned.Scan(kv.Range{}, 0, 0)
+		rows, _, err := pinned.Scan(kv.Range{}, 0, nil)
 		requireNoError(t, err)
 		checkTransferRows(t, rows, pinned.Timestamp())
 		runCheckpoint(t, store, now)

@@ -260,7 +260,7 @@ func BenchmarkFreightReads(b *testing.B) {
 		}
 	}
 	runScan := func(prefix []byte) {
-		scan, _ := store.NewScan(kv.PrefixRange(prefix), shard.timestamp, 0, 0)
+		scan, _ := store.NewScan(kv.PrefixRange(prefix), shard.timestamp, 0, nil)
 		_, _, err := scan.Run()
 		requireNoError(b, err)
 	}

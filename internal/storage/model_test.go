@@ -255,7 +255,7 @@ func (model *storeModel) beginScan(t *rapid.T) {
 	for byteCount := 0; expectedCount < min(rowLimit, len(all)) && byteCount < byteLimit; expectedCount++ {
 		byteCount += len(all[expectedCount].Key) + len(all[expectedCount].Value)
 	}
-	scan, _ := model.store.NewScan(r, at, rowLimit, byteLimit)
+	scan, _ := model.store.NewScan(r, at, rowLimit, storage.LimitBytes(byteLimit))
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
 		rows, nextKey, err := scan.Run()
 		requireNoError(t, err)

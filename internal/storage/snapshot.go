@@ -107,16 +107,26 @@ func (reader *rowReader) read(key []byte) (row kv.Row, exists bool, err error) {
 	return row, true, nil
 }
 
-// Scan returns the first rows of r, and the key of the next row or nil. It stops at
-// rowLimit rows or once keys and values reach byteLimit; a limit of zero is no limit.
-func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.Row, nextKey []byte, err error) {
+// SizeLimit is called with the size of each row's key and value. A scan stops before the first row for which it returns false.
+type SizeLimit func(rowBytes int) bool
+
+// LimitBytes returns the SizeLimit of one scan, which ends with the row that reaches byteLimit. Zero is no limit.
+func LimitBytes(byteLimit int) SizeLimit {
+	byteCount := 0
+	return func(rowBytes int) bool {
+		byteCount += rowBytes
+		return byteLimit <= 0 || byteCount-rowBytes < byteLimit
+	}
+}
+
+// Scan returns the first rows of r, and the key of the next row or nil. A rowLimit of zero and a nil sizeLimit are no limits.
+func (snapshot *Snapshot) Scan(r kv.Range, rowLimit int, sizeLimit SizeLimit) (rows []kv.Row, nextKey []byte, err error) {
 	if rowLimit == 0 || rowLimit > maxForegroundRowCount {
 		snapshot.delta.sortInBackground()
 	}
 	var copier rowCopier
-	byteCount := 0
 	err = snapshot.visitRows(r, func(row kv.Row) bool {
-		if rowLimit > 0 && len(rows) >= rowLimit || byteLimit > 0 && byteCount >= byteLimit {
+		if rowLimit > 0 && len(rows) >= rowLimit || sizeLimit != nil && !sizeLimit(len(row.Key)+len(row.Value)) {
 			nextKey = bytes.Clone(row.Key)
 			return false
 		}
@@ -127,7 +137,6 @@ func (snapshot *Snapshot) Scan(r kv.Range, rowLimit, byteLimit int) (rows []kv.R
 			rows, copier.buffer = make([]kv.Row, 0, rowCount), make([]byte, 0, rowCount*rowBytes)
 		}
 		rows = append(rows, copier.copyRow(row))
-		byteCount += len(row.Key) + len(row.Value)
 		return true
 	})
 	if err != nil {
@@ -172,26 +181,27 @@ func (snapshot *Snapshot) visitRows(r kv.Range, visit func(row kv.Row) bool) err
 
 // Scan is a job that reads a key range.
 type Scan struct {
-	snapshot            *Snapshot
-	keyRange            kv.Range
-	rowLimit, byteLimit int
+	snapshot  *Snapshot
+	keyRange  kv.Range
+	rowLimit  int
+	sizeLimit SizeLimit
 }
 
 // NewScan prepares a Snapshot.Scan of r at a timestamp, or returns false if that
 // is below the checkpoint timestamp. No commit at or below at that touches r may
 // arrive later. The caller must call Run once.
-func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit, byteLimit int) (*Scan, bool) {
+func (s *Store) NewScan(r kv.Range, at kv.Timestamp, rowLimit int, sizeLimit SizeLimit) (*Scan, bool) {
 	snapshot, ok := s.NewSnapshot(at)
 	if !ok {
 		return nil, false
 	}
-	return &Scan{snapshot, kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit, byteLimit}, true
+	return &Scan{snapshot, kv.Range{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End)}, rowLimit, sizeLimit}, true
 }
 
 // Run reads the rows. It blocks.
 func (scan *Scan) Run() (rows []kv.Row, nextKey []byte, err error) {
 	defer scan.snapshot.Close()
-	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.byteLimit)
+	return scan.snapshot.Scan(scan.keyRange, scan.rowLimit, scan.sizeLimit)
 }
 
 // rowCopier copies rows into shared buffers that double in size.

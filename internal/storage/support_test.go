@@ -96,7 +96,7 @@ func runLoad(t testContext, store *storage.Store, keys ...[]byte) *storage.Load 
 
 func scanAll(t testContext, store *storage.Store, at kv.Timestamp) []kv.Row {
 	t.Helper()
-	scan, ok := store.NewScan(kv.Range{}, at, 0, 0)
+	scan, ok := store.NewScan(kv.Range{}, at, 0, nil)
 	requireEqual(t, "NewScan ok", ok, true)
 	rows, _, err := scan.Run()
 	requireNoError(t, err)
