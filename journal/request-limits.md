@@ -1,0 +1,66 @@
+# Limits on requests, responses and connections
+
+## The problem
+
+4d6bfe6 counted only the encoded size of admitted requests. With `--memory 1GiB`, 32 scans with limit 1 over values of 2 MiB
+took every node past 4 GB; one unauthenticated `Commit` of 66 MB of empty mutations took a node to 3.6 GB; and 16 writers of
+16 MiB transactions failed 21% of small writes. Those figures are from the report of the fault, and were not measured again.
+
+All runs below: `plimsoll drill SCENARIO --rate 200 --duration 10s --warm-up 1s`, with 3 + 3 nodes, the link and the callers on
+3 cores of a busy machine, one run each. The cores are saturated, so latencies show the ordering of the attempts and no more.
+The collector spends the whole budget on garbage when it can, so about 100% is the normal reading under such a load.
+
+## Reads
+
+The size of a value is unknown until it is read. Options:
+
+| Option | Verdict |
+|---|---|
+| Reserve the largest possible result | 4 MiB per `Get` allows a few dozen reads in flight. |
+| Count results as they arrive, and refuse new reads | The reads in flight are unbounded: 2,000 × 4 MiB. |
+| A strict byte limit per read, and the size of what did not fit | Chosen. A large value costs a second round trip inside the site; a small one costs two additions. |
+
+The first round reserves 128 KiB speculatively, so a document of 100 KB still takes one round trip. Without room it gets 4 KiB
+and no reservation, so small reads never wait. The fields need no version gate: an older leader ignores them and answers as before.
+
+| Step, for 32 scans | Probe failures | Probe p99 | Peak memory | Scans in 10 s |
+|---|---|---|---|---|
+| Strict limits, trimmed in the shard | 1.7% | 2 s (the timeout) | 110.3% | 348 |
+| One scan of large rows at a time per worker; the table layout also changed in between | 0, 0 | 1.5 s, 1.7 s | 106%, 107% | 139 |
+| The limit inside the storage scan | 0 | 0.67 s | 97% | 225 |
+
+Wrong guess: that bytes on the network were the whole cost. A shard decodes a 2 MiB block to learn its first key, and every scan was its own
+goroutine. It also copied that row and decoded the next. One block per shard remains; only values stored apart from their keys would remove it.
+
+2,000 readers of 4 MiB failed 1.02%, 0 and 0 of the probe in three runs with the same code on that path. In the first, the drill's own process
+sent only 782 of 1,000 probes, so it was short of CPU too. Refused readers retry, so a worker remembers the sizes of large values and answers without a load.
+
+A gateway repeats a read after 200 ms. The shard now drops a repeat of one that still waits, and a large read or prepare is first repeated after 1.6 s.
+
+## Requests
+
+`RecvMsg` buffers a whole message before its length is known, and a unary handler decodes before interceptors run. `grpc.InTapHandle` could authenticate
+early, but sees no length. So every method is registered as a stream, and the server reads the length prefix from the transport stream. That depends on two exported
+methods of an internal gRPC type; every server test fails if they change.
+
+A large request waits for its reservation under flow control, which wastes nothing, so the stream window fell from 4 MiB to 1 MiB. Lists are counted
+in a pass over the encoding, only above 16 KiB. Unknown fields stay legal, for newer clients, up to 16 KiB.
+
+A plain cap on connections would let idle sockets lock clients out. At the cap, the oldest unauthenticated connection is closed instead.
+
+## Writes
+
+Large transactions filled the deltas, and then all writes were refused. Leaders now announce a largest transaction, which falls to 16 KiB at 75% of the budget.
+
+| Step, for 16 writers of 16 MiB | Probe failures | Probe p99 | Peak memory |
+|---|---|---|---|
+| The announced size | 0.55% | 1.54 s | 103% |
+| Also: a refusal is delayed by 1 s per 16 MiB, large prepares are repeated later, and the deltas' memory is reserved | 0 | 0.64 s | 97% |
+
+The last three were not measured apart. Without the delay, 16 clients with a backoff of at most 0.5 s can upload 600 MB/s only to be refused.
+
+## A full disk
+
+On a 600 MB tmpfs with 20 MB or nothing left, the next checkpoint stopped all three nodes, so accepting deletes was not enough. Storage writes now wait for space,
+and a compaction deletes its output and runs again after 30 s. With 0 bytes free, a restart of all nodes and 100 deletes succeeded in the log's reserve.
+Deleted rows free their space only when a compaction reaches them.
