@@ -155,11 +155,24 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 		}
 		return s.checkPendingCount(c.primarySite, final)
 	})
+	for _, point := range s.history.keptPoints {
+		c.readSnapshot(point)
+	}
 	return final
 }
 
+// keepSnapshot reports whether point stays pinned, so that it is read after checkpoints, restarts and moves.
+func (s *simulation) keepSnapshot(point *pb.ReadPoint) bool {
+	const maxKeptCount = 6
+	if len(s.history.keptPoints) == maxKeptCount || !s.drawChance(0.5) {
+		return false
+	}
+	s.history.keptPoints = append(s.history.keptPoints, point)
+	return true
+}
+
 // releaseSnapshots ends the snapshots that clients have abandoned. They outlast
-// recoveryTimeout, and a node whose memory they fill refuses to pin another.
+// recoveryTimeout, and could take all pins.
 func (s *simulation) releaseSnapshots(site string) {
 	for _, point := range s.history.pinnedPoints {
 		s.submit(s.listMembers(site)[0], &pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}}, func(*pb.Response) {})

@@ -22,6 +22,8 @@ type history struct {
 	boundReads map[*pb.ReadPoint]*call
 	// pinnedPoints are the snapshots that have been pinned, whether or not they were released.
 	pinnedPoints []*pb.ReadPoint
+	// keptPoints are the snapshots that clients read until the end of the run.
+	keptPoints []*pb.ReadPoint
 	// assignedIDs has the ID of every commit request that a client has built.
 	assignedIDs []kv.TxnID
 	// requestCounts has the number of transactions with each ID.

@@ -195,6 +195,9 @@ func (c *client) readSnapshot(point *pb.ReadPoint) *pb.ReadPoint {
 }
 
 func (c *client) readPrimary() {
+	if kept := c.sim.history.keptPoints; len(kept) > 0 && c.sim.drawChance(0.1) {
+		c.readSnapshot(drawElement(c.sim, kept...))
+	}
 	var point *pb.ReadPoint
 	if c.sim.drawChance(0.03) {
 		point = c.callPrimary(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 100_000}}).GetPinSnapshot().GetReadPoint()
@@ -203,7 +206,7 @@ func (c *client) readPrimary() {
 		c.maybeDelay()
 		c.readSnapshot(point)
 	}
-	if point.GetPinned() {
+	if point.GetPinned() && !c.sim.keepSnapshot(point) {
 		c.callPrimary(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{ReadPoint: point}})
 	}
 }
