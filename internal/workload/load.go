@@ -24,7 +24,7 @@ const (
 )
 
 // loadsPerCore is the number of shards that are loaded at once, per core.
-const loadsPerCore = 2
+const loadsPerCore = 4
 
 // Load writes the initial rows of the shards that belong to the generator of
 // history, in one-shard transactions. It adds its progress to rowCount.
