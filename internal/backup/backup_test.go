@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bench"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/workload"
@@ -53,6 +54,13 @@ func openStore(t *testing.T, cluster *localcluster.Cluster) workload.Store {
 	return store
 }
 
+func openTarget(t *testing.T, cluster *localcluster.Cluster) job.Target {
+	t.Helper()
+	clientConfig, err := cluster.LoadClientConfig()
+	requireNoError(t, err)
+	return job.Target{DB: localclustertest.OpenClient(t, cluster), Config: clientConfig}
+}
+
 // replaceableStore lets the verifier read another cluster than the workload wrote.
 type replaceableStore struct{ workload.Store }
 
@@ -81,7 +89,7 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 
 	for directory, summary := range summaries {
 		target := startEmptyCluster(t)
-		_, err := Restore(t.Context(), localclustertest.OpenClient(t, target), nil, directory, new(bulk.Progress))
+		_, err := Restore(t.Context(), openTarget(t, target), nil, directory, new(bulk.Progress))
 		requireNoError(t, err)
 		store.Store = openStore(t, target)
 		fork := workload.CommitPoint{Timeline: summary.Timeline, Timestamp: summary.Timestamp}
@@ -95,9 +103,11 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 
 func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	t.Parallel()
-	db := localclustertest.OpenClient(t, startEmptyCluster(t))
+	target := openTarget(t, startEmptyCluster(t))
+	// The first release leaves this key after an interruption.
+	db, restoreMarkerKey := target.DB, []byte("\x00plimsoll/restore-in-progress")
 	restore := func(ctx context.Context, directory string) error {
-		_, err := Restore(ctx, db, nil, directory, new(bulk.Progress))
+		_, err := Restore(ctx, target, nil, directory, new(bulk.Progress))
 		return err
 	}
 	requireNoError(t, db.Put(t.Context(), []byte("existing"), nil))
@@ -117,7 +127,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	// This is the state after an interruption.
 	m, err := readManifest(version1Directory)
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, m.buildMarker()), db.Put(t.Context(), []byte("empty"), nil)))
+	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(m.defineJob().Description)), db.Put(t.Context(), []byte("empty"), nil)))
 	requireNoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 )
 
 // Create writes a backup of one snapshot to directory, which must be empty or
@@ -25,10 +26,11 @@ func Create(ctx context.Context, db *client.Client, directory string, options cl
 		return Summary{}, fmt.Errorf("pin a snapshot: %w", err)
 	}
 	defer snapshot.Close()
-	if marker, err := snapshot.Get(ctx, restoreMarkerKey); err != nil {
+	readKeys := func(keys [][]byte) ([]client.Value, error) { return snapshot.GetMany(ctx, keys) }
+	if restore, err := job.Find(readKeys, restoreJobName); err != nil {
 		return Summary{}, err
-	} else if marker.Found {
-		return Summary{}, fmt.Errorf("the deployment holds an unfinished restore of %s", marker.Data)
+	} else if restore != nil {
+		return Summary{}, fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)
 	}
 
 	point := snapshot.ReadPoint()

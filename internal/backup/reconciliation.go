@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"path/filepath"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 )
 
@@ -51,4 +53,19 @@ func loadLogFile(ctx context.Context, writeLog LogWriter, directory string, m *m
 		return err
 	}
 	return writeLog(ctx, rows)
+}
+
+// checkRestoredLog looks up every row of the log file, because a LogWriter moves no cursor.
+func checkRestoredLog(ctx context.Context, db *client.Client, directory string, m *manifest) error {
+	return loadLogFile(ctx, func(ctx context.Context, rows []*pb.Row) error {
+		keys := make([][]byte, len(rows))
+		for index, row := range rows {
+			keys[index] = row.Key
+		}
+		values, err := db.GetMany(ctx, keys)
+		if err == nil && slices.ContainsFunc(values, func(value client.Value) bool { return !value.Found }) {
+			return job.ErrProgressLost
+		}
+		return err
+	}, directory, m)
 }

@@ -1,21 +1,26 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 )
 
-// restoreMarkerKey exists while a restore is unfinished. Its value names the
-// backup, so that only the same restore can be run again on the partial data.
-var restoreMarkerKey = []byte("\x00plimsoll/restore-in-progress")
+const (
+	// restoreJobName is the same for every backup, so that a deployment has at most one unfinished restore.
+	restoreJobName = "restore-in-progress"
+	// loaderCount is part of the format of a restore's progress.
+	loaderCount = 8
+)
 
-func (m *manifest) buildMarker() []byte {
-	return fmt.Appendf(nil, "the backup of deployment %s at timestamp %d of timeline %d", m.DeploymentID, m.Timestamp, m.Timeline)
+func (m *manifest) defineJob() job.Definition {
+	return job.Definition{
+		Name: restoreJobName, Description: fmt.Sprintf("the backup of deployment %s at timestamp %d of timeline %d", m.DeploymentID, m.Timestamp, m.Timeline),
+	}
 }
 
 // Verify reads a whole backup and compares it with its manifest.
@@ -38,58 +43,63 @@ func verifyFiles(ctx context.Context, directory string, m *manifest, progress *b
 	})
 }
 
-// Restore verifies a backup, then loads it into db, which may have any shard
+// Restore verifies a backup, then loads it into target, which may have any shard
 // count. The deployment must be empty, or hold an interrupted restore of the same
-// backup. The rows get new versions. writeLog is called only if the backup's
-// reconciliation log has entries.
-func Restore(ctx context.Context, db *client.Client, writeLog LogWriter, directory string, progress *bulk.Progress) (Summary, error) {
+// backup, which is resumed. The rows get new versions. writeLog is called only if the
+// backup's reconciliation log has entries.
+func Restore(ctx context.Context, target job.Target, writeLog LogWriter, directory string, progress *bulk.Progress) (Summary, error) {
 	m, err := readManifest(directory)
 	if err != nil {
 		return Summary{}, err
 	}
-	marker := m.buildMarker()
 	// The early check spares the operator the verification of a large backup.
-	if err := db.View(ctx, func(txn *client.Txn) error { return checkTarget(txn, marker) }); err != nil {
+	err = target.DB.View(ctx, func(txn *client.Txn) error {
+		unfinished, err := job.Find(txn.GetMany, restoreJobName)
+		return cmp.Or(err, m.checkTarget(txn, unfinished))
+	})
+	if err != nil {
 		return Summary{}, err
 	}
 	if err := verifyFiles(ctx, directory, m, new(bulk.Progress)); err != nil {
 		return Summary{}, err
 	}
-	err = db.Update(ctx, func(txn *client.Txn) error {
-		err := checkTarget(txn, marker)
-		txn.Put(restoreMarkerKey, marker)
-		return err
-	})
+	restore, err := job.Start(ctx, target, m.defineJob(), m.checkTarget)
 	if err != nil {
 		return Summary{}, err
 	}
-	if err := loadFiles(ctx, db, directory, m, progress); err != nil {
-		return Summary{}, fmt.Errorf("the restore is incomplete, run it again: %w", err)
+	if err := runRestore(ctx, restore, writeLog, directory, m, progress); err != nil {
+		return Summary{}, fmt.Errorf("the restore is incomplete, run it again to resume it: %w", err)
 	}
-	if err := loadLogFile(ctx, writeLog, directory, m); err != nil {
-		return Summary{}, fmt.Errorf("the restore is incomplete, run it again: load the reconciliation log: %w", err)
-	}
-	return m.Summary, db.Delete(ctx, restoreMarkerKey)
+	return m.Summary, nil
 }
 
-func checkTarget(txn *client.Txn, marker []byte) error {
-	existing, err := txn.Get(restoreMarkerKey)
-	if err != nil || bytes.Equal(existing.Data, marker) {
-		return err
-	}
-	if existing.Found {
-		return fmt.Errorf("the deployment holds an unfinished restore of %s: restore into a new deployment", existing.Data)
-	}
-	for row, err := range txn.Scan(client.Range{Limit: 1}) {
-		return cmp.Or(err, fmt.Errorf("the deployment is not empty (it has the key %.80q): restore into a new deployment", row.Key))
+// checkTarget is the job.Precondition of a restore.
+func (m *manifest) checkTarget(txn *client.Txn, unfinished *job.Definition) error {
+	if unfinished == nil {
+		for row, err := range txn.Scan(client.Range{Limit: 1}) {
+			return cmp.Or(err, fmt.Errorf("the deployment is not empty (it has the key %.80q): restore into a new deployment", row.Key))
+		}
+	} else if *unfinished != m.defineJob() {
+		return fmt.Errorf("the deployment holds an unfinished restore of %s: restore into a new deployment", unfinished.Description)
 	}
 	return nil
 }
 
-func loadFiles(ctx context.Context, db *client.Client, directory string, m *manifest, progress *bulk.Progress) error {
-	loader := bulk.NewLoader(ctx, db, progress)
-	err := forEachShard(ctx, m.ShardCount, func(_ context.Context, shard int) error {
-		return readShardFile(getShardPath(directory, shard), m.Files[shard], loader.Put)
+func runRestore(ctx context.Context, restore *job.Job, writeLog LogWriter, directory string, m *manifest, progress *bulk.Progress) error {
+	// The log comes first, because it needs a higher role.
+	if err := loadLogFile(ctx, writeLog, directory, m); err != nil {
+		return fmt.Errorf("load the reconciliation log: %w", err)
+	}
+	// Each loader takes a fixed sequence of files, so that every run gives it the same rows in the same order.
+	err := forEachShard(ctx, loaderCount, func(ctx context.Context, firstShard int) (err error) {
+		loader := bulk.NewLoader(ctx, restore, firstShard, progress)
+		for shard := firstShard; shard < m.ShardCount && err == nil; shard += loaderCount {
+			err = readShardFile(getShardPath(directory, shard), m.Files[shard], loader.Put)
+		}
+		return cmp.Or(err, loader.Flush())
 	})
-	return cmp.Or(err, loader.Finish())
+	if err != nil {
+		return err
+	}
+	return restore.Finish(ctx, func() error { return checkRestoredLog(ctx, restore.DB(), directory, m) })
 }

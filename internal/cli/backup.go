@@ -11,6 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/backup"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 )
 
 func newBackupCommand(a *app) *cobra.Command {
@@ -38,7 +39,8 @@ func newRestoreCommand(a *app) *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Load a backup into an empty deployment",
 		Long: `Verify a backup, then load it into a running, empty deployment. Keep applications
-away until it has finished. An interrupted restore can be run again.`,
+away until it has finished. It succeeds only once both sites have every row. After
+an interruption or a failover, run it again: it resumes.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if dryRun {
@@ -46,9 +48,9 @@ away until it has finished. An interrupted restore can be run again.`,
 					return backup.Verify(command.Context(), arguments[0], progress)
 				})
 			}
-			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
 				return a.runBackupTransfer("restored", func(progress *bulk.Progress) (backup.Summary, error) {
-					return backup.Restore(ctx, db, a.writeLogRows, arguments[0], progress)
+					return backup.Restore(ctx, target, a.writeLogRows, arguments[0], progress)
 				})
 			})
 		},

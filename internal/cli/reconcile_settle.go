@@ -12,7 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 )
@@ -69,15 +71,7 @@ func (s *settleCommand) bind(command *cobra.Command) *cobra.Command {
 		}
 		s.result.Failures = []string{}
 		ctx := command.Context()
-		err := s.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
-			if s.isAll {
-				return s.settleAll(ctx, connection)
-			}
-			if err := resolveTransactionIDs(ctx, connection, ids); err != nil {
-				return err
-			}
-			return s.settleByID(ctx, connection, ids)
-		})
+		err := s.withReconciliationLog(ctx, func(connection *adminclient.Connection) error { return s.settleEntries(ctx, connection, ids) })
 		if err != nil {
 			return err
 		}
@@ -94,6 +88,25 @@ func (result *settleResult) recordOutcome(id, failure string) {
 	}
 	result.FailedCount++
 	result.Failures = append(result.Failures, id+": "+failure)
+}
+
+func (s *settleCommand) settleEntries(ctx context.Context, connection *adminclient.Connection, ids []string) error {
+	clientConfig, err := s.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	if s.isAll {
+		err = s.settleAll(ctx, connection)
+	} else {
+		err = s.settleByID(ctx, connection, ids)
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := job.CheckForFailover(ctx, clientConfig, client.TimelineID(connection.Status.Timeline)); err != nil {
+		return fmt.Errorf("the command is incomplete, run it again: %w", err)
+	}
+	return nil
 }
 
 func (s *settleCommand) settleAll(ctx context.Context, connection *adminclient.Connection) error {
@@ -144,6 +157,9 @@ func (s *settleCommand) settlePage(
 }
 
 func (s *settleCommand) settleByID(ctx context.Context, connection *adminclient.Connection, ids []string) error {
+	if err := resolveTransactionIDs(ctx, connection, ids); err != nil {
+		return err
+	}
 	slices.SortStableFunc(ids, reconcile.CompareIDs)
 	for chunk := range slices.Chunk(slices.Compact(ids), reconcile.MaxPageSize) {
 		response, err := connection.SettleLostTransactions(ctx, &pb.SettleLostTransactionsRequest{Ids: chunk, State: s.state, Overwrite: s.overwrite})

@@ -26,7 +26,7 @@ func (p planner) parseMutation(mutation *pb.Mutation) (write, *pb.Error) {
 	if err := cmp.Or(checkKey(key), checkValue(key, mutation.GetValue())); err != nil {
 		return write{}, err
 	}
-	if kv.IsSystemKey(key) && !p.isInternal {
+	if kv.IsSystemKey(key) && !p.isInternal && !kv.IsJobKey(key) {
 		return write{}, newKeyError(pb.Error_PERMISSION_DENIED, key, "keys that start with %q are reserved", kv.SystemKeyPrefix)
 	}
 	hasOperand := mutation.Amount != 0 || mutation.Minimum != nil || mutation.Maximum != nil

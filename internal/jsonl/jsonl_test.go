@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"pgregory.net/rapid"
 
@@ -74,6 +75,33 @@ func TestInvalidLineIsReportedByNumber(t *testing.T) {
 		lineErr, isLineError := errors.AsType[*LineError](err)
 		if !isLineError || lineErr.LineNumber != 3 || !strings.Contains(err.Error(), expectedMessage) || len(pairs) != 1 {
 			t.Errorf("%.60q: got %d rows and error %v, expected 1 row and %q for line 3", line, len(pairs), err, expectedMessage)
+		}
+	}
+}
+
+func TestEveryLineEndingCountsAsOneLine(t *testing.T) {
+	for _, ending := range []string{"\n", "\r\n", "\r"} {
+		rowCount, input := 0, strings.Join([]string{`{"key":"a","value":1}`, "", `{"key":"b","value":2}`, "invalid", ""}, ending)
+		err := Read(iotest.OneByteReader(strings.NewReader(input)), func(_, _ []byte) error {
+			rowCount++
+			return nil
+		})
+		if rowCount != 2 || err == nil || !strings.HasPrefix(err.Error(), "line 4:") {
+			t.Errorf("the ending %q gives %d rows and error %v, expected 2 rows and an error in line 4", ending, rowCount, err)
+		}
+	}
+}
+
+func TestOtherJSONLayoutsAreRefusedWithTheirCause(t *testing.T) {
+	for input, expected := range map[string]string{
+		`[{"key":"a","value":1}]`:         "JSON array",
+		"{\n  \"key\": \"a\"\n}":          "indented",
+		`{"key":"a","value":NaN}`:         `at byte 20, near ":NaN}"`,
+		`{"key":"a","value":1,}`:          `near ",}"`,
+		`{"key":"a","key":"b","value":1}`: "occurs twice",
+	} {
+		if err := Read(strings.NewReader(input), func(_, _ []byte) error { return nil }); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gives error %v, expected %q", input, err, expected)
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"strings"
 	"unicode/utf8"
@@ -46,17 +47,43 @@ func SplitField(data []byte) (text *string, binary []byte) {
 
 // inputRecord accepts any JSON value as a field, and ignores the version that `get` prints.
 type inputRecord struct {
-	Key         json.RawMessage `json:"key"`
+	Key         rawField        `json:"key"`
 	KeyBase64   []byte          `json:"key_base64"`
-	Value       json.RawMessage `json:"value"`
+	Value       rawField        `json:"value"`
 	ValueBase64 []byte          `json:"value_base64"`
 	Version     json.RawMessage `json:"version"`
+}
+
+// rawField is a json.RawMessage that refuses a second occurrence, which would silently replace the first.
+type rawField []byte
+
+func (field *rawField) UnmarshalJSON(text []byte) error {
+	if *field != nil {
+		return fmt.Errorf("a field occurs twice, with %.40s and %.40s", *field, text)
+	}
+	*field = bytes.Clone(text)
+	return nil
+}
+
+// explainDecodingError adds the position or the remedy to err, which the decoding of line returned.
+func explainDecodingError(line []byte, err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: the input is truncated or indented; `jq -c . FILE` writes one whole object per line", err)
+	}
+	if syntaxErr, isSyntaxError := errors.AsType[*json.SyntaxError](err); isSyntaxError {
+		return fmt.Errorf("%w at byte %d, near %.20q: JSON has no NaN, Infinity, comments, single quotes or trailing commas",
+			err, syntaxErr.Offset, line[max(0, syntaxErr.Offset-2):])
+	}
+	return fmt.Errorf("%w (the fields are key or key_base64, and value or value_base64)", err)
 }
 
 // parseLine decodes and validates one non-empty line.
 func parseLine(line []byte) (key, value []byte, err error) {
 	if !utf8.Valid(line) {
 		return nil, nil, errors.New("not valid UTF-8: save the file as UTF-8, or use key_base64 and value_base64 for binary data")
+	}
+	if line[0] == '[' {
+		return nil, nil, errors.New("expected an object on each line, found a JSON array: `jq -c '.[]' FILE` converts it")
 	}
 	if line[0] != '{' {
 		return nil, nil, fmt.Errorf(`expected an object such as {"key":"k","value":"v"}, found %.40q`, line)
@@ -65,7 +92,7 @@ func parseLine(line []byte) (key, value []byte, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(line))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(&record); err != nil {
-		return nil, nil, fmt.Errorf("%w (each line holds one whole object with the fields key and value)", err)
+		return nil, nil, explainDecodingError(line, err)
 	}
 	if rest := line[decoder.InputOffset():]; len(rest) > 0 {
 		return nil, nil, fmt.Errorf("unexpected %.40q after the object", rest)
@@ -80,7 +107,7 @@ func parseLine(line []byte) (key, value []byte, err error) {
 }
 
 // decodeField returns the contents of a string, or the text of any other JSON value.
-func decodeField(name string, text json.RawMessage, binary []byte) ([]byte, error) {
+func decodeField(name string, text rawField, binary []byte) ([]byte, error) {
 	switch {
 	case text != nil && binary != nil:
 		return nil, fmt.Errorf("both %s and %s_base64 are present", name, name)

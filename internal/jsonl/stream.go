@@ -44,6 +44,7 @@ func (e *LineError) Unwrap() error { return e.Err }
 func Read(input io.Reader, consume func(key, value []byte) error) error {
 	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
 	lines.Buffer(make([]byte, bufferBytes), maxLineBytes)
+	lines.Split(new(lineSplitter).splitLine)
 	var pending chunk
 	lineNumber := 1
 	for ; lines.Scan(); lineNumber++ {
@@ -63,6 +64,29 @@ func Read(input io.Reader, consume func(key, value []byte) error) error {
 		return &LineError{LineNumber: lineNumber, Err: fmt.Errorf("longer than the limit of %d bytes", maxLineBytes)}
 	}
 	return lines.Err()
+}
+
+// lineSplitter is bufio.ScanLines for lines that end with LF, CRLF or CR.
+type lineSplitter struct {
+	// lineBytes is the known length of the current line. It keeps the time for a long line linear.
+	lineBytes int
+}
+
+func (s *lineSplitter) splitLine(data []byte, isAtEOF bool) (advance int, line []byte, err error) {
+	if index := bytes.IndexAny(data[s.lineBytes:], "\r\n"); index >= 0 {
+		s.lineBytes += index
+	} else {
+		s.lineBytes = len(data)
+	}
+	line, rest := data[:s.lineBytes], data[s.lineBytes:]
+	// A CR at the end of data may be the start of a CRLF.
+	if len(data) == 0 || !isAtEOF && (len(rest) == 0 || string(rest) == "\r") {
+		return 0, nil, nil
+	}
+	if s.lineBytes = 0; bytes.HasPrefix(rest, []byte("\r\n")) {
+		return len(line) + 2, line, nil
+	}
+	return min(len(line)+1, len(data)), line, nil
 }
 
 // chunk is a run of lines that are parsed in parallel, because one goroutine

@@ -1,9 +1,7 @@
 package cli
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -41,61 +39,10 @@ func (a *app) trackProgress(verb string, transfer func(*bulk.Progress) error) (b
 	err := transfer(&progress)
 	close(done)
 	reporter.Wait()
-	return progress.GetCounts(), err
-}
-
-func newImportCommand(a *app) *cobra.Command {
-	var dryRun bool
-	command := &cobra.Command{
-		Use:   "import FILE",
-		Short: "Load rows from JSON Lines",
-		Long: `Load rows from a JSON Lines file, or from standard input for -.
-
-Each line is {"key":"...","value":"..."}, with key_base64 or value_base64 for binary
-data. Existing keys are overwritten, and the last line of a key wins. The import is
-not one transaction: after an error or an interruption, run it again.`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			input, err := a.openInput(arguments[0])
-			if err != nil {
-				return err
-			}
-			defer input.Close()
-			verb, transfer := "imported", a.importRows
-			if dryRun {
-				verb, transfer = "checked", checkRows
-			}
-			counts, err := a.trackProgress(verb, func(progress *bulk.Progress) error { return transfer(command.Context(), input, progress) })
-			if err != nil {
-				return err
-			}
-			return a.printLine(counts, "%s %s", verb, formatCounts(counts))
-		},
+	if rowCount := progress.GetSkippedRowCount(); rowCount > 0 && err == nil {
+		a.reportProgress("resumed: an interrupted run had loaded %d of the rows", rowCount)
 	}
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "check the file and write nothing")
-	return command
-}
-
-func checkRows(ctx context.Context, input io.Reader, progress *bulk.Progress) error {
-	return jsonl.Read(input, func(key, value []byte) error {
-		progress.Add(bulk.CountRow(key, value))
-		return ctx.Err()
-	})
-}
-
-func (a *app) importRows(ctx context.Context, input io.Reader, progress *bulk.Progress) error {
-	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
-		loader := bulk.NewLoader(ctx, db, progress)
-		readErr := jsonl.Read(input, loader.Put)
-		commitErr := loader.Finish()
-		if _, isLineError := errors.AsType[*jsonl.LineError](readErr); isLineError && commitErr == nil {
-			return fmt.Errorf("%w; rows imported before that line: %d", readErr, progress.GetCounts().RowCount)
-		}
-		if err := cmp.Or(commitErr, readErr); err != nil {
-			return fmt.Errorf("the import is incomplete, run it again: %w", err)
-		}
-		return nil
-	})
+	return progress.GetCounts(), err
 }
 
 func newExportCommand(a *app) *cobra.Command {

@@ -1,0 +1,37 @@
+package bulk
+
+import "sync/atomic"
+
+// Counts is an amount of data.
+type Counts struct {
+	RowCount int64 `json:"row_count"`
+	// ByteCount is the total length of the keys and values.
+	ByteCount int64 `json:"byte_count"`
+}
+
+// Progress accumulates Counts. It is safe for concurrent use.
+type Progress struct{ rowCount, byteCount, skippedRowCount atomic.Int64 }
+
+// Add adds counts to the totals.
+func (p *Progress) Add(counts Counts) {
+	p.rowCount.Add(counts.RowCount)
+	p.byteCount.Add(counts.ByteCount)
+}
+
+// GetCounts returns the totals so far.
+func (p *Progress) GetCounts() Counts {
+	return Counts{RowCount: p.rowCount.Load(), ByteCount: p.byteCount.Load()}
+}
+
+// CountRow returns the Counts of one row.
+func CountRow(key, value []byte) Counts {
+	return Counts{RowCount: 1, ByteCount: int64(len(key) + len(value))}
+}
+
+// Add returns the sum of counts and other.
+func (counts Counts) Add(other Counts) Counts {
+	return Counts{RowCount: counts.RowCount + other.RowCount, ByteCount: counts.ByteCount + other.ByteCount}
+}
+
+// GetSkippedRowCount returns how many of the counted rows an interrupted run had loaded.
+func (p *Progress) GetSkippedRowCount() int64 { return p.skippedRowCount.Load() }

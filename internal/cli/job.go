@@ -1,0 +1,71 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/job"
+)
+
+func (a *app) withJobTarget(ctx context.Context, action func(context.Context, job.Target) error) error {
+	clientConfig, err := a.loadClientConfig()
+	if err != nil {
+		return err
+	}
+	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
+		return action(ctx, job.Target{DB: db, Config: clientConfig})
+	})
+}
+
+func newJobCommand(a *app) *cobra.Command {
+	return newParentCommand("job", "Manage unfinished restores and imports", newJobListCommand(a), newJobDiscardCommand(a))
+}
+
+func newJobListCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "list",
+		Short: "List the restores and imports that are running or were interrupted",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				jobs, err := job.List(ctx, db)
+				if err != nil {
+					return err
+				}
+				return a.print(jobs, func(w io.Writer) { writeJobs(w, jobs) })
+			})
+		},
+	}
+}
+
+func writeJobs(w io.Writer, jobs []job.Definition) {
+	if len(jobs) == 0 {
+		fmt.Fprintln(w, "No unfinished jobs.")
+		return
+	}
+	var rows [][]string
+	for _, unfinished := range jobs {
+		rows = append(rows, []string{formatField([]byte(unfinished.Name)), formatField([]byte(unfinished.Description))})
+	}
+	writeTable(w, []string{"NAME", "DESCRIPTION"}, rows)
+}
+
+func newJobDiscardCommand(a *app) *cobra.Command {
+	return &cobra.Command{
+		Use:   "discard NAME",
+		Short: "Forget the progress of a job, and keep the rows that it has written",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				if err := job.Discard(ctx, db, arguments[0]); err != nil {
+					return err
+				}
+				return a.printLine(map[string]string{"discarded": arguments[0]}, "Discarded job %s.", arguments[0])
+			})
+		},
+	}
+}

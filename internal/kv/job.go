@@ -1,0 +1,10 @@
+package kv
+
+import "bytes"
+
+// JobKeyPrefix starts the only system keys that a client may write: the progress of
+// a command such as restore, which it commits together with the rows.
+const JobKeyPrefix = SystemKeyPrefix + "job/"
+
+// IsJobKey reports whether key starts with JobKeyPrefix.
+func IsJobKey(key []byte) bool { return bytes.HasPrefix(key, []byte(JobKeyPrefix)) }
