@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/job"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 )
@@ -185,12 +186,17 @@ func submitAdds(ctx context.Context, db *client.Client, count int) error {
 
 func loadBenchmarkRows(b *testing.B, db *client.Client, random []byte) {
 	b.Helper()
-	loader := bulk.NewLoader(b.Context(), db, new(bulk.Progress))
+	// The job stays unfinished, since nothing needs its check.
+	load, err := job.Start(b.Context(), job.Target{DB: db}, job.Definition{Name: "benchmark"}, nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	loader := bulk.NewLoader(b.Context(), load, 0, new(bulk.Progress))
 	for index := range benchmarkTagCount * benchmarkRowsPerTag {
-		// Finish returns the error.
+		// Flush returns the error.
 		_ = loader.Put(buildBenchmarkKey(index%benchmarkTagCount, index/benchmarkTagCount), random[index:index+benchmarkValueBytes])
 	}
-	if err := loader.Finish(); err != nil {
+	if err := loader.Flush(); err != nil {
 		b.Fatal(err)
 	}
 }

@@ -136,6 +136,7 @@ func TestRestoredLogKeepsItsEntriesAndTheirStates(t *testing.T) {
 		target := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true, ShardCount: 3})
 		target.runCommand("restore", directory)
 		target.requireBalance(1)
+		target.waitForPendingCount(localcluster.East, transferCount-1)
 		page, err := target.connect().ListLostTransactions(t.Context(), &pb.ListLostTransactionsRequest{PendingOnly: true})
 		target.require(err)
 		if len(page.Transactions) != transferCount-1 || len(page.Transactions[0].ChangedKeys) != 3 {
