@@ -45,9 +45,16 @@ func (l *leader) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
 	for _, condition := range t.request.Conditions {
 		value, version, result := l.replica.store.Get(condition.Key, kv.MaxTimestamp, loaded)
+		holds := isSatisfied(condition, result == storage.Found, value, version)
 		if result == storage.NeedsLoad {
-			missingKeys = append(missingKeys, condition.Key)
-		} else if !isSatisfied(condition, result == storage.Found, value, version) {
+			row, isSkipped := l.replica.store.FindSkippedRow(condition.Key, loaded)
+			if !isSkipped {
+				missingKeys = append(missingKeys, condition.Key)
+				continue
+			}
+			holds = condition.Kind != plimsollv1.Condition_VALUE_EQUALS && isSatisfied(condition, true, nil, row.Version)
+		}
+		if !holds {
 			return evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_CONDITION, key: condition.Key}
 		}
 	}
@@ -57,8 +64,11 @@ func (l *leader) evaluate(t *transaction, loaded *storage.Load) evaluation {
 		}
 		value, result := l.replica.store.GetInteger(mutation.Key, loaded)
 		if result == storage.NeedsLoad {
-			missingKeys = append(missingKeys, mutation.Key)
-			continue
+			if _, isSkipped := l.replica.store.FindSkippedRow(mutation.Key, loaded); !isSkipped {
+				missingKeys = append(missingKeys, mutation.Key)
+				continue
+			}
+			result = storage.NotInteger
 		}
 		failed := evaluation{missingKeys: missingKeys, failure: wire.Failure_FAILURE_NOT_INTEGER, key: mutation.Key}
 		if result == storage.NotInteger {
@@ -91,6 +101,16 @@ func isSatisfied(condition *plimsollv1.Condition, exists bool, value []byte, ver
 	default:
 		return false
 	}
+}
+
+// getMaxEvaluatedBytes returns a length above which a value is no integer and equals that of no condition.
+// Loading such values would let one small request take gigabytes. Small ones are worth caching in any case.
+func getMaxEvaluatedBytes(t *transaction) int {
+	maxBytes := 2 << 10
+	for _, condition := range t.request.Conditions {
+		maxBytes = max(maxBytes, len(condition.Value))
+	}
+	return maxBytes
 }
 
 // listEvaluatedKeys returns the keys whose rows evaluate reads.

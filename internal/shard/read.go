@@ -153,10 +153,8 @@ func (rd *read) get(loaded *storage.Load) {
 // estimateValueBytes returns zero unless the value of key is known to be large. loaded may be nil.
 func (rd *read) estimateValueBytes(key []byte, loaded *storage.Load) int {
 	hints := rd.replica.worker.sizeHints
-	if loaded != nil {
-		if valueBytes, isSkipped := loaded.GetSkippedSizes()[string(key)]; isSkipped {
-			hints.record(key, valueBytes)
-		}
+	if row, isSkipped := rd.replica.store.FindSkippedRow(key, loaded); isSkipped {
+		hints.record(key, row.ValueBytes)
 	}
 	return hints.get(key)
 }

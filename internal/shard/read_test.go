@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -45,6 +46,35 @@ func TestStrictByteLimitReportsTheNextSize(t *testing.T) {
 			if count := len(result.Values) + len(result.Rows); count != test.expectedCount || int(result.NextBytes) != test.expectedNextBytes {
 				t.Errorf("after %v, %+v: got %d results and next_bytes %d", delay, test, count, result.NextBytes)
 			}
+		}
+	}
+}
+
+func TestConditionsOnLargeValueInTheBase(t *testing.T) {
+	c := newCluster(t, 1)
+	value := strings.Repeat("1", kv.MaxValueBytes)
+	version := uint64(c.commit(newPut("large", value)))
+	c.advance(2 * time.Minute)
+	c.crash(c.waitForLeader(c.primary))
+	c.commit(newPut("other", ""))
+	c.requireVote(c.requestVote(c.newPrepare(newAdd("large", kv.UnboundedOperand(1)))), aborted, wire.Failure_FAILURE_NOT_INTEGER)
+	for _, test := range []struct {
+		condition *plimsollv1.Condition
+		holds     bool
+	}{
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_ABSENT}, false},
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_PRESENT}, true},
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_VERSION_EQUALS}, false},
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_VERSION_EQUALS, Version: version}, true},
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_VALUE_EQUALS}, false},
+		{&plimsollv1.Condition{Kind: plimsollv1.Condition_VALUE_EQUALS, Value: []byte(value)}, true},
+	} {
+		request := c.newPrepare(newPut("other", ""))
+		test.condition.Key, request.Conditions = []byte("large"), []*plimsollv1.Condition{test.condition}
+		if vote := c.requestVote(request); test.holds {
+			c.requireVote(vote, committed, noFailure)
+		} else {
+			c.requireVote(vote, aborted, wire.Failure_FAILURE_CONDITION)
 		}
 	}
 }

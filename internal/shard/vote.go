@@ -216,5 +216,5 @@ func (l *leader) loadRows(t *transaction, missingKeys [][]byte) {
 		missingKeys = listEvaluatedKeys(t)
 	}
 	t.hasLoaded = true
-	l.replica.load(missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
+	l.replica.loadUpTo(getMaxEvaluatedBytes(t), missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
 }

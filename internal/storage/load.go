@@ -25,7 +25,7 @@ type Load struct {
 	rows []rowState
 
 	maxValueBytes int
-	skippedSizes  map[string]int
+	skippedRows   map[string]SkippedRow
 
 	readsAhead bool
 	extraKeys  [][]byte

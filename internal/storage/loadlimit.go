@@ -1,33 +1,44 @@
 package storage
 
-import (
-	"slices"
+import "github.com/jinhai-freight/plimsoll/internal/kv"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-)
+// SkippedRow describes a row of the base whose value a Load has not copied.
+type SkippedRow struct {
+	ValueBytes int
+	Version    kv.Timestamp
+}
 
-// SkipValuesAbove makes Run record only the size of each value that is longer than
-// maxBytes. The key of such a value still needs a load. Zero is no limit.
+// SkipValuesAbove makes Run skip each value that is longer than maxBytes, which must
+// exceed the length of any integer. The key of such a value still needs a load. Zero is no limit.
 func (load *Load) SkipValuesAbove(maxBytes int) { load.maxValueBytes = maxBytes }
 
-// GetSkippedSizes maps the keys that Run has skipped to the lengths of their values.
-func (load *Load) GetSkippedSizes() map[string]int { return load.skippedSizes }
+// FindSkippedRow returns the row of a key whose read has returned NeedsLoad, if loaded has skipped it. loaded may be nil.
+func (s *Store) FindSkippedRow(key []byte, loaded *Load) (SkippedRow, bool) {
+	if loaded == nil || loaded.view != s.view {
+		return SkippedRow{}, false
+	}
+	row, isSkipped := loaded.skippedRows[string(key)]
+	return row, isSkipped
+}
 
 func (load *Load) maybeSkip(key []byte, row kv.Row) bool {
 	if load.maxValueBytes == 0 || len(row.Value) <= load.maxValueBytes {
 		return false
 	}
-	if load.skippedSizes == nil {
-		load.skippedSizes = map[string]int{}
+	if load.skippedRows == nil {
+		load.skippedRows = map[string]SkippedRow{}
 	}
-	load.skippedSizes[string(key)] = len(row.Value)
+	load.skippedRows[string(key)] = SkippedRow{len(row.Value), row.Version}
 	return true
 }
 
 func (load *Load) removeSkippedKeys() {
-	for index := len(load.keys) - 1; index >= 0 && load.skippedSizes != nil; index-- {
-		if load.skippedSizes[string(load.keys[index])] > 0 {
-			load.keys, load.rows = slices.Delete(load.keys, index, index+1), slices.Delete(load.rows, index, index+1)
+	keptCount := 0
+	for index, key := range load.keys {
+		if _, isSkipped := load.skippedRows[string(key)]; !isSkipped {
+			load.keys[keptCount], load.rows[keptCount] = key, load.rows[index]
+			keptCount++
 		}
 	}
+	load.keys, load.rows = load.keys[:keptCount], load.rows[:keptCount]
 }
