@@ -3,10 +3,12 @@ package transport
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
 	"net"
+	"os"
 	"runtime"
 	"strings"
 	"testing"
@@ -260,8 +262,12 @@ func TestTLSBindsAConnectionToTheCertifiedNode(t *testing.T) {
 	if _, reply, err := dialNode(t, receiver, credentials[3], validHello); err != nil || !strings.Contains(reply.Refusal, "certificate of node 3") {
 		t.Errorf("node 1 with the certificate of node 3: refusal %q, error %v", reply.Refusal, err)
 	}
-	if _, _, err := dialNode(t, receiver, nil, validHello); err == nil {
-		t.Error("a connection without TLS completed the handshake")
+	stream, reply, err := dialNode(t, receiver, nil, validHello)
+	if err != nil || reply.Refusal != tlsMismatchReason {
+		t.Fatalf("a connection without TLS: refusal %q, error %v", reply.Refusal, err)
+	}
+	if _, err := stream.Read(make([]byte, 1)); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("a connection without TLS stayed open after its refusal: %v", err)
 	}
 }
 
