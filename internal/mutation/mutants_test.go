@@ -181,6 +181,11 @@ var mutants = []mutant{
 		replacement: `_ = prepare`,
 	},
 	{
+		name: "S2 a pinned checkpoint has the state from before a fork", test: "TestCheckpointBetweenMarksCrossesNoFork",
+		original:    `m.state.Mode.Timeline == timeline`,
+		replacement: `timeline != 0`,
+	},
+	{
 		name: "S2 a checkpoint omits outcomes", test: "TestSeeds",
 		original:    `if len(journals) == 0 {`,
 		replacement: `if true {`,

@@ -50,7 +50,7 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 	memory := int64(resolved.Memory)
 	cacheBytes := min(cmp.Or(int64(resolved.Cache), memory), memory/10*3)
 	return budgets{
-		Budgets: resolved, blockCacheBytes: cacheBytes / 3, rowCacheBytes: cacheBytes / 3 * 2, workerBytes: memory / 2,
+		Budgets: resolved, blockCacheBytes: cacheBytes / 3, rowCacheBytes: cacheBytes / 3 * 2, workerBytes: memory/5*3 - cacheBytes/3,
 		requestBytes: min(max(memory/32, minRequestBytes), maxRequestBytes), responseBytes: max(memory/16, maxUnsentBytes),
 	}
 }

@@ -164,10 +164,11 @@ func (r *replica) getCheckpointInterval() time.Duration {
 		return checkpointInterval / 4
 	case r.store.DeltaBytes() < idleDeltaBytes && !isPinningLog:
 		return idleCheckpointInterval
-	case budgets.isNearlyFull():
-		return checkpointInterval / 4
 	case budgets.isUnderPressure():
-		return checkpointInterval * 3 / 4
+		// The interval is shortest before large writes are refused, so a bulk load waits only for SnapshotLifetime.
+		const firstPercent, lastPercent = 50, largeWritePercent - 5
+		percent := min(100*budgets.usedDeltaBytes/max(budgets.deltaBytes, 1), lastPercent)
+		return checkpointInterval - checkpointInterval*3/4*time.Duration(percent-firstPercent)/(lastPercent-firstPercent)
 	case r.store.IsDeltaSmall() && !isPinningLog:
 		return smallDeltaCheckpointInterval
 	}

@@ -205,3 +205,22 @@ func TestIdleShardKeepsBoundedWallTimes(t *testing.T) {
 		}
 	}
 }
+
+func TestCheckpointBetweenMarksCrossesNoFork(t *testing.T) {
+	state, fork := openPrimary(t), kv.Epoch(5).Timestamp()
+	closeAndMark := func(epoch kv.Epoch) {
+		apply(t, state, func(b *shardstate.EntryBuilder) { b.AddClose(epoch.Timestamp(), 0, 0) })
+		state.AddMark(&wire.LogPosition{Index: uint64(epoch)})
+	}
+	closeAndMark(5)
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddMode(&wire.Mode{Version: 3, Role: wire.Role_ROLE_PRIMARY, Timeline: 2, ForkTimestamp: uint64(fork)})
+	})
+	closeAndMark(7)
+	closeAndMark(9)
+	for epoch, expected := range map[kv.Epoch]bool{5: true, 6: false, 7: true, 8: true, 9: true, 10: false} {
+		if actual := state.CanCheckpointAt(epoch.Timestamp()); actual != expected {
+			t.Errorf("CanCheckpointAt(%d) is %t, expected %t", epoch, actual, expected)
+		}
+	}
+}

@@ -102,6 +102,7 @@ func (cache *rowCache) get(key []byte) (rowState, bool) {
 	hash := hashKey(key)
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
+	cache.prefetch([]uint64{hash})
 	hit, found := cache.find(hash, key)
 	if !found {
 		return rowState{}, false
