@@ -49,13 +49,14 @@ func Start(ctx context.Context, budgetBytes int64, getUsedBytes func() int64) *A
 	account := &Account{getUsedBytes: getUsedBytes}
 	account.limitBytes.Store(math.MaxInt64)
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		useHugePages(budgetBytes)
-		go manage(ctx, sizer{budgetBytes: budgetBytes}, account)
+		pages := newPrefaulter(useHugePages(budgetBytes))
+		go pages.run(ctx)
+		go manage(ctx, sizer{budgetBytes: budgetBytes}, account, pages)
 	}
 	return account
 }
 
-func manage(ctx context.Context, s sizer, account *Account) {
+func manage(ctx context.Context, s sizer, account *Account, pages *prefaulter) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
 	for {
@@ -65,6 +66,7 @@ func manage(ctx context.Context, s sizer, account *Account) {
 		if target := s.update(current); current.goalBytes < target*15/16 || current.goalBytes > target*17/16 {
 			debug.SetGCPercent(int(100 * (target - current.liveBytes) / current.liveBytes))
 		}
+		pages.request(s.planResidence(current))
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
@@ -79,6 +81,8 @@ type usage struct {
 	goalBytes, allocatedBytes  int64
 	// overheadBytes is resident and not the heap: the executable, stacks, fragmentation, and the block cache if cgo allocates it.
 	overheadBytes int64
+	// retainedBytes is the heap's objects and free pages, without those that the runtime has returned to the system.
+	retainedBytes int64
 }
 
 func readUsage() usage {
@@ -93,7 +97,7 @@ func readUsage() usage {
 	const minLiveBytes = 4 << 20
 	return usage{
 		liveBytes: max(get(0), minLiveBytes), goalBytes: get(1), allocatedBytes: get(2), collectionCount: get(3),
-		overheadBytes: max(machine.GetResidentBytes(), get(4)-get(7)) - get(5) - get(6),
+		overheadBytes: max(machine.GetResidentBytes(), get(4)-get(7)) - get(5) - get(6), retainedBytes: get(5) + get(6),
 	}
 }
 

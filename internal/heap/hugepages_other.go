@@ -2,4 +2,6 @@
 
 package heap
 
-func useHugePages(int64) {}
+func useHugePages(int64) []uintptr { return nil }
+
+func populatePages(_, _ uintptr) {}
