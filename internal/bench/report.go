@@ -52,6 +52,8 @@ type Report struct {
 	CrossShardLatencyP99Ms  float64                `json:"cross_shard_latency_p99_ms"`
 	CrossShardLatencyP999Ms float64                `json:"cross_shard_latency_p999_ms"`
 	LatencyByKind           map[string]KindLatency `json:"latency_by_kind"`
+	Floor                   *Floor                 `json:"floor"`
+	IdleFloor               *Floor                 `json:"idle_floor"`
 
 	MissCount        uint64            `json:"miss_count"`
 	MissCountByCause map[string]uint64 `json:"miss_count_by_cause,omitempty"`
@@ -197,6 +199,10 @@ func (r Report) String() string {
 	addLine("  cross-shard", percentiles, r.CrossShardLatencyP50Ms, r.CrossShardLatencyP99Ms, r.CrossShardLatencyP999Ms)
 	for _, kind := range slices.Sorted(maps.Keys(r.LatencyByKind)) {
 		addLine("  "+kind, "p50 %.2f ms, p99 %.2f ms", r.LatencyByKind[kind].P50Ms, r.LatencyByKind[kind].P99Ms)
+	}
+	if r.Floor != nil {
+		addLine("floor", "%v", r.Floor)
+		addLine("  when idle", "%v", r.IdleFloor)
 	}
 	addLine("reads", "%.0f/s, p50 %.2f ms, p99 %.2f ms, %d misses", r.ReadsPerSecond, r.ReadLatencyP50Ms, r.ReadLatencyP99Ms, r.ReadMissCount)
 	if r.StandbyLagMaxMs != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/internal/bench"
+	"github.com/jinhai-freight/plimsoll/internal/floor"
 	"github.com/jinhai-freight/plimsoll/internal/heap"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/machine"
@@ -30,6 +31,8 @@ type benchFlags struct {
 	crashAll         bool
 	checkHistory     bool
 	profileDirectory string
+	measureFloor     bool
+	floorPort        uint16
 
 	// shape holds the flags that apply only to a cluster that bench starts.
 	shape      *pflag.FlagSet
@@ -80,6 +83,8 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.Uint32Var(&f.killedNode, "kill-node", 0, "`ID` for --kill-node-at (default: the primary's control leader)")
 	flags.BoolVar(&f.crashAll, "crash-all", false, "after the window, SIGKILL all nodes under load and restart them before verifying (local clusters)")
 	flags.BoolVar(&f.checkHistory, "check-history", false, "also record a small workload and check its history, through any faults and failovers that you cause")
+	flags.BoolVar(&f.measureFloor, "floor", false, "also report the latency without the database; needs \"plimsoll floor serve\" on the primary's machines")
+	flags.Uint16Var(&f.floorPort, "floor-port", floor.DefaultPort, "`port` for --floor")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "`directory` for CPU and allocation profiles of the window")
 
 	f.shape = newClusterFlagSet(&f.cluster)
@@ -119,6 +124,9 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if err := flags.validate(a.hasTarget()); err != nil {
 		return err
 	}
+	if flags.measureFloor && !a.hasConfigFlag() {
+		return errors.New("--floor needs --dir or --config")
+	}
 	options := &flags.options
 	options.Workload.Namespace = cmp.Or(options.Workload.Namespace, fmt.Sprintf("b%06x", rand.IntN(1<<24)))
 	if err := options.Workload.Validate(); err != nil {
@@ -130,6 +138,10 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	}
 	defer func() { err = errors.Join(err, target.close(a, flags.keepData)) }()
 	benchmark, err := target.planBenchmark(ctx, a, flags)
+	if err != nil {
+		return err
+	}
+	floors, err := a.planFloor(ctx, flags, target.primary.Site, &benchmark)
 	if err != nil {
 		return err
 	}
@@ -148,6 +160,7 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if err != nil {
 		return err
 	}
+	report.Floor, report.IdleFloor = floors.loaded, floors.idle
 	if err := a.print(report, func(w io.Writer) { fmt.Fprint(w, report) }); err != nil {
 		return err
 	}

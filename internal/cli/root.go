@@ -65,7 +65,7 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 	addCommandGroup(root, "Operations",
 		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
 		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a))
-	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a))
+	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a), newFloorCommand(a))
 	return root
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/server"
 )
@@ -22,11 +23,7 @@ data directory is empty is treated as having lost its disk, and refills from its
 		Example: "  plimsoll start --config /etc/plimsoll/plimsoll.toml --node 1",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			cfg, err := a.loadConfig()
-			if err != nil {
-				return err
-			}
-			node, err := cfg.FindNode(kv.NodeID(nodeID))
+			cfg, node, err := a.loadNodeConfig(kv.NodeID(nodeID))
 			if err != nil {
 				return err
 			}
@@ -38,6 +35,15 @@ data directory is empty is treated as having lost its disk, and refills from its
 	command.Flags().BoolVar(&options.Restored, "restored", false, "the data directory was restored from a disk snapshot or a copy: catch up before voting")
 	cobra.CheckErr(command.MarkFlagRequired("node"))
 	return command
+}
+
+func (a *app) loadNodeConfig(id kv.NodeID) (*config.Config, config.Node, error) {
+	cfg, err := a.loadConfig()
+	if err != nil {
+		return nil, config.Node{}, err
+	}
+	node, err := cfg.FindNode(id)
+	return cfg, node, err
 }
 
 func (a *app) newLogger(level slog.Level) *slog.Logger {
