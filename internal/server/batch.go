@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
@@ -63,8 +64,10 @@ type batchStream struct {
 	staged        []sizedResponse
 	publishStaged func()
 
-	mutex       sync.Mutex
-	ready       []sizedResponse
+	mutex sync.Mutex
+	ready []sizedResponse
+	// readySince is when ready became non-empty.
+	readySince  time.Duration
 	unsentBytes int
 	isClosed    bool
 }
@@ -180,6 +183,9 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	if b.isClosed {
 		return
 	}
+	if len(b.ready) == 0 {
+		b.readySince = b.frontend.runtime.Now()
+	}
 	previousBytes := b.unsentBytes
 	for _, next := range responses {
 		// Only reads are large, and a client can repeat them safely.
@@ -217,6 +223,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		}
 		b.mutex.Lock()
 		taken, b.ready = b.ready, taken[:0]
+		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.readySince, len(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
 			stalled.Reset(sendTimeout)

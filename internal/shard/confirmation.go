@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -55,6 +56,7 @@ func (l *leader) sendConfirmedResults() {
 	q.sentRound = confirmed
 	q.reads = slices.DeleteFunc(q.reads, func(rd *read) bool {
 		if rd.round <= confirmed {
+			l.env.RecordStage(stagetime.Confirmation, rd.finishTime)
 			rd.send()
 		}
 		return rd.round <= confirmed

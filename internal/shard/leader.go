@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -36,6 +37,10 @@ type leader struct {
 	entry shardstate.EntryBuilder
 	// isEntryUrgent means that the queue of a hot row waits for entry.
 	isEntryUrgent bool
+	// unproposed has the transactions whose yes vote is in entry.
+	unproposed []*transaction
+	// proposalTime is when the latest entry was proposed.
+	proposalTime time.Duration
 	// mode is the newest Mode in the log or in entry.
 	mode *wire.Mode
 
@@ -173,7 +178,13 @@ func (l *leader) maybePropose() {
 	if l.entry.Len() == 0 || !isDue || !raft.CanPropose() {
 		return
 	}
-	l.isEntryUrgent = false
+	l.isEntryUrgent, l.proposalTime = false, l.env.Now()
+	for _, t := range l.unproposed {
+		l.env.RecordStage(stagetime.Proposal, t.stageStart)
+		t.stageStart = l.env.Now()
+	}
+	clear(l.unproposed)
+	l.unproposed = l.unproposed[:0]
 	if !raft.Propose(l.entry.Finish(&l.replica.worker.scratch)) {
 		// The replica was removed from its group. Its votes are void.
 		l.replica.SetLeading(false)

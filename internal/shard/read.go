@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -23,6 +24,8 @@ type read struct {
 	leader *leader
 	// round must be confirmed before the result is sent. Zero needs no confirmation.
 	round uint64
+	// finishTime is when the wait for round began.
+	finishTime time.Duration
 	// at is the timestamp of the snapshot.
 	at               kv.Timestamp
 	hasExtendedLimit bool
@@ -200,7 +203,7 @@ func (rd *read) finish() {
 	case rd.round <= rd.replica.raft.ConfirmedRound():
 		rd.send()
 	default:
-		l.confirmations.reads = append(l.confirmations.reads, rd)
+		rd.finishTime, l.confirmations.reads = l.env.Now(), append(l.confirmations.reads, rd)
 	}
 }
 

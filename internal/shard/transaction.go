@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -50,6 +51,8 @@ type transaction struct {
 	hasLoaded, hasWaited, hasQueued bool
 	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.
 	epochSequence uint64
+	// stageStart is when the yes vote was cast, and later when it was proposed.
+	stageStart time.Duration
 	// resolveAt is when a prepared transaction is next reported as in doubt.
 	resolveAt   time.Duration
 	reportCount int32
@@ -92,6 +95,9 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
 		return
+	}
+	if t.phase == phaseVoting && t.vote != 0 {
+		l.env.RecordStage(stagetime.Quorum, t.stageStart)
 	}
 	if t.phase == phaseVoting || len(t.inquirers) > 0 {
 		vote := l.newVote(id, t.fingerprint, status)
@@ -147,9 +153,13 @@ func (l *leader) waitForRelease(holder *transaction, resume func()) {
 	l.waiterCount++
 	if holder == nil {
 		l.resumable = append(l.resumable, resume)
-	} else {
-		holder.waiters = append(holder.waiters, resume)
+		return
 	}
+	start := l.env.Now()
+	holder.waiters = append(holder.waiters, func() {
+		l.env.RecordStage(stagetime.LockWait, start)
+		resume()
+	})
 }
 
 func (l *leader) resumeWaiters() {

@@ -144,6 +144,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	t.grant = l.locks.Acquire(t)
+	t.stageStart, l.unproposed = l.env.Now(), append(l.unproposed, t)
 	l.closing.unusedCount = 0
 	l.expediteTurn(t)
 	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.replica.worker.site)
