@@ -184,3 +184,11 @@ func (r *Runtime) RunInParallel(constructors []func() error) error {
 
 // CountLoops returns the number of actors.
 func (r *Runtime) CountLoops() int { return len(r.loops) }
+
+// GetBusyTime returns the total duration of the batches of all loops. Any goroutine may call it.
+func (r *Runtime) GetBusyTime() (total time.Duration) {
+	for _, loop := range r.loops {
+		total += loop.GetBusyTime()
+	}
+	return total
+}

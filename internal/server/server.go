@@ -21,6 +21,7 @@ import (
 	"log/slog"
 	"net"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,6 +39,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/node"
 	"github.com/jinhai-freight/plimsoll/internal/security"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
@@ -137,6 +139,7 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	go runPeriodically(s.runtime.Context(), diskUsageInterval, s.announceDiskUsage)
+	go s.limitBackgroundJobs()
 	s.transport.Serve(s.peerListener)
 	s.serveGRPC()
 	s.serveHTTP()
@@ -221,7 +224,11 @@ func (s *server) openStorage(options Options) error {
 	pacer := diskpacer.New(s.getCheckpointPressure)
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
-		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups, OnWrite: pacer.RecordLogWrite,
+		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups,
+		OnWrite: func(duration time.Duration, byteCount int) {
+			pacer.RecordLogWrite(duration, byteCount)
+			s.runtime.Stages[stagetime.LogSync].Record(duration, 1)
+		},
 	})
 	if err != nil {
 		return err

@@ -39,3 +39,6 @@ func (engine *Engine) admitCompactionWrite(byteCount int) {
 	engine.admitWrite(byteCount)
 	engine.compactedBytes.Add(uint64(byteCount))
 }
+
+// IsCompactionUrgent reports whether compactions must run at full speed.
+func (engine *Engine) IsCompactionUrgent() bool { return engine.computeCompactionRate() == rate.Inf }
