@@ -79,6 +79,7 @@ func startOnDataOf(t *testing.T, directory, deploymentID string) operator {
 	configuration, err := os.ReadFile(o.cluster.ConfigPath())
 	o.requireNoError(err)
 	configuration = bytes.ReplaceAll(configuration, []byte(o.cluster.Config().DeploymentID), []byte(deploymentID))
+	o.cluster.Config().DeploymentID = deploymentID
 	dataDirectory := filepath.Join(o.cluster.Directory(), fixtureDataName)
 	o.requireNoError(errors.Join(
 		os.WriteFile(o.cluster.ConfigPath(), configuration, 0o600),
