@@ -33,6 +33,7 @@ linters:
           list-mode: lax
           files: ["**/client/*.go", "!$test"]
           allow:
+            - github.com/jinhai-freight/plimsoll/internal/flush
             - github.com/jinhai-freight/plimsoll/internal/grpccodec
             - github.com/jinhai-freight/plimsoll/internal/kv
             - github.com/jinhai-freight/plimsoll/internal/wakeup

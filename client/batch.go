@@ -11,22 +11,13 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// A gRPC message costs about ten times as much CPU as a request inside one. A
-// batch is therefore held back until it has 1/batchDivisor of the connection's
-// pending requests. By Little's law that adds about the same fraction to their
-// latency, and nothing at light load.
 const (
-	batchDivisor    = 8
-	maxBatchDelay   = time.Millisecond
-	readyBatchCount = 128
-	readyBatchBytes = 128 << 10
+	// A gRPC message costs about ten times as much CPU as a request inside one, so a busy connection
+	// sends one per flush interval. This is the interval of a node that does not report its own.
+	defaultFlushInterval = 500 * time.Microsecond
+	urgentBatchBytes     = 128 << 10
 	// maxQueuedBytes plus the largest request stays below kv.MaxMessageBytes.
 	maxQueuedBytes = 32 << 20
-
-	// batchesPerSecond is shared by a client's connections. With 36 busy ones, each sends every 5 ms.
-	batchesPerSecond = 7_000
-	// With fewer pending calls, a connection is exempt: the limit would cap the rate of sequential callers.
-	minLimitedCallCount = 8
 
 	batchRequestsField = 1
 )
@@ -34,24 +25,23 @@ const (
 // batch is a BatchRequest under construction, in wire format. Callers encode
 // their own requests, so that none is referenced after its call has returned.
 type batch struct {
-	encoded      []byte
-	requestCount int
-	// ready means that the batch should be sent without further delay.
-	ready bool
-	// isUrgent exempts the batch from batchesPerSecond.
+	encoded []byte
+	// hasWork is also set for a term probe, which is encoded last.
+	hasWork bool
+	// isUrgent exempts the batch from the flush interval, unless the sender is already waiting.
 	isUrgent bool
 }
 
-// add encodes request. It returns true if the batch became non-empty or ready.
-func (b *batch) add(request *pb.Request, pendingCount int) bool {
+// add encodes request. It returns true if the batch became non-empty.
+func (b *batch) add(request *pb.Request) bool {
 	size := request.SizeVT()
 	b.appendTag(batchRequestsField, protowire.BytesType)
 	b.encoded = protowire.AppendVarint(b.encoded, uint64(size))
 	b.encoded = slices.Grow(b.encoded, size)[:len(b.encoded)+size]
 	// The generated encoder fails only for message types that Request does not contain.
 	_, _ = request.MarshalToSizedBufferVT(b.encoded)
-	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= readyBatchBytes
-	return b.countRequest(pendingCount)
+	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= urgentBatchBytes
+	return b.markWork()
 }
 
 func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
@@ -61,12 +51,10 @@ func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
 	b.encoded = protowire.AppendTag(b.encoded, field, fieldType)
 }
 
-// countRequest accounts for a request or a term probe, and returns what add does.
-func (b *batch) countRequest(pendingCount int) bool {
-	b.requestCount++
-	wasReady := b.ready
-	b.ready = wasReady || b.isUrgent || b.requestCount >= min(pendingCount/batchDivisor, readyBatchCount)
-	return b.requestCount == 1 || b.ready != wasReady
+// markWork accounts for a request or a term probe, and returns what add does.
+func (b *batch) markWork() (isFirst bool) {
+	isFirst, b.hasWork = !b.hasWork, true
+	return isFirst
 }
 
 // usesAdvisoryLock identifies requests whose delay would be added to every
@@ -102,7 +90,7 @@ func (p *bufferPool) Get(length int) *[]byte {
 
 // Put recycles buffer, unless an unusually large request has grown it.
 func (p *bufferPool) Put(buffer *[]byte) {
-	if cap(*buffer) <= 4*readyBatchBytes {
+	if cap(*buffer) <= 4*urgentBatchBytes {
 		p.pool.Put(buffer)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"sync/atomic"
@@ -9,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
@@ -29,8 +31,10 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	stream  grpc.BidiStreamingClient[pb.BatchRequest, pb.BatchResponse]
-	// wakeSender signals that the batch became non-empty or ready.
+	// wakeSender signals that the batch became non-empty.
 	wakeSender chan struct{}
+	// flushNanoseconds is the flush interval in the latest BatchResponse.
+	flushNanoseconds atomic.Uint32
 
 	mutex   sync.Mutex
 	batch   batch
@@ -82,7 +86,7 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, len(conn.pending) >= underLoadCallCount
 		conn.pending[request.Id] = waiter
 	}
-	wake := conn.batch.add(request, len(conn.pending))
+	wake := conn.batch.add(request)
 	conn.mutex.Unlock()
 	if wake {
 		conn.signalSender()
@@ -101,12 +105,7 @@ func (conn *connection) checkCapacity() *Error {
 	return nil
 }
 
-func (conn *connection) signalSender() {
-	select {
-	case conn.wakeSender <- struct{}{}:
-	default:
-	}
-}
+func (conn *connection) signalSender() { wakeup.Notify(conn.wakeSender) }
 
 // sendProbe requests the node's topology, unless a request is outstanding.
 func (conn *connection) sendProbe() {
@@ -115,33 +114,32 @@ func (conn *connection) sendProbe() {
 	}
 	conn.uploadTicksAtProbe.Store(conn.uploadTicks.Load())
 	conn.mutex.Lock()
-	conn.batch.add(&pb.Request{Id: probeID, GetTopology: &pb.GetTopologyRequest{}}, 0)
+	conn.batch.add(&pb.Request{Id: probeID, GetTopology: &pb.GetTopologyRequest{}})
 	conn.mutex.Unlock()
 	conn.signalSender()
 }
 
 // run serves the stream until it fails. It passes every response to get_topology
 // to onTopology, whose error ends the stream.
-func (conn *connection) run(sendLimiter *wakeup.Limiter, onTopology func(*pb.Response) error) error {
+func (conn *connection) run(onTopology func(*pb.Response) error) error {
 	var sender sync.WaitGroup
-	sender.Go(func() { conn.sendBatches(sendLimiter) })
+	sender.Go(conn.sendBatches)
 	conn.sendProbe()
 	conn.cancel(conn.receiveBatches(onTopology))
 	sender.Wait()
 	return context.Cause(conn.ctx)
 }
 
-func (conn *connection) sendBatches(limiter *wakeup.Limiter) {
-	linger := time.NewTimer(maxBatchDelay)
-	defer linger.Stop()
-	permit := make(chan struct{}, 1)
-	for conn.waitForBatch(linger) {
-		conn.mutex.Lock()
-		if !conn.batch.isUrgent && conn.batch.requestCount > 0 && len(conn.pending) >= minLimitedCallCount && limiter.TryDefer(permit) {
-			conn.mutex.Unlock()
-			<-permit
-			conn.mutex.Lock()
+func (conn *connection) sendBatches() {
+	var spacer flush.Spacer
+	for {
+		select {
+		case <-conn.ctx.Done():
+			return
+		case <-conn.wakeSender:
 		}
+		spacer.Wait(conn.getFlushInterval())
+		conn.mutex.Lock()
 		conn.appendTermProbe()
 		buffer := conn.batch.take()
 		conn.lastSentID = conn.lastID
@@ -157,30 +155,14 @@ func (conn *connection) sendBatches(limiter *wakeup.Limiter) {
 	}
 }
 
-// waitForBatch returns true when the batch is ready or has waited for
-// maxBatchDelay, and false when the connection has ended.
-func (conn *connection) waitForBatch(linger *time.Timer) bool {
-	var lingerExpired <-chan time.Time
-	for {
-		select {
-		case <-conn.ctx.Done():
-			return false
-		case <-lingerExpired:
-			return true
-		case <-conn.wakeSender:
-		}
-		conn.mutex.Lock()
-		ready := conn.batch.ready
-		conn.mutex.Unlock()
-		if ready {
-			linger.Stop()
-			return true
-		}
-		if lingerExpired == nil {
-			linger.Reset(maxBatchDelay)
-			lingerExpired = linger.C
-		}
+// getFlushInterval returns the minimum time between the previous batch and the current one.
+func (conn *connection) getFlushInterval() time.Duration {
+	conn.mutex.Lock()
+	defer conn.mutex.Unlock()
+	if conn.batch.isUrgent || len(conn.pending) < flush.MinStreamRequestCount {
+		return 0
 	}
+	return min(cmp.Or(time.Duration(conn.flushNanoseconds.Load()), defaultFlushInterval), flush.MaxInterval)
 }
 
 func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) error {
@@ -208,6 +190,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		if message.TopologyVersion != topologyVersion {
 			conn.sendProbe()
 		}
+		conn.flushNanoseconds.Store(message.FlushIntervalNanoseconds)
 		conn.recordTerms(message)
 		completed = conn.confirmer.filterCalls(conn.claimCalls(message.Responses, completed[:0]))
 		for _, waiter := range completed {

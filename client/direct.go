@@ -53,7 +53,7 @@ func (conn *connection) queueTermProbe() {
 	}
 	conn.mutex.Lock()
 	conn.isTermProbeQueued.Store(true)
-	wake := conn.batch.countRequest(len(conn.pending))
+	wake := conn.batch.markWork()
 	conn.mutex.Unlock()
 	if wake {
 		conn.signalSender()

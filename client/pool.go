@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -49,7 +48,6 @@ type pool struct {
 	retryBudget      retryBudget
 	// lockRetryCount is the number of operations in a backoff after a full lock queue.
 	lockRetryCount atomic.Int64
-	sendLimiter    *wakeup.Limiter
 	confirmer      readConfirmer
 
 	mutex        sync.Mutex
@@ -63,7 +61,7 @@ type pool struct {
 }
 
 func startPool(config Config) *pool {
-	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool), sendLimiter: wakeup.NewLimiter(batchesPerSecond)}
+	p := &pool{config: config, nodes: make(map[string]*node), superseded: make(map[uint64]bool)}
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.deploymentID = config.DeploymentID
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
@@ -103,7 +101,7 @@ func (p *pool) maintainConnection(ctx context.Context, n *node) {
 		if err == nil {
 			conn.confirmer = &p.confirmer
 			p.setConnection(n, conn, nil)
-			err = conn.run(p.sendLimiter, func(response *pb.Response) error {
+			err = conn.run(func(response *pb.Response) error {
 				if err := p.recordTopology(n, response); err != nil {
 					return err
 				}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -203,15 +204,25 @@ func TestCancellationEndsCallsUnderLoad(t *testing.T) {
 	}
 }
 
-func TestBatchSizeFollowsLoad(t *testing.T) {
-	for pendingCount, expectedSize := range map[int]int{1: 1, 15: 1, 80: 10, 100_000: readyBatchCount} {
-		var pending batch
-		for !pending.ready {
-			pending.add(&pb.Request{Get: &pb.GetRequest{}}, pendingCount)
+func TestOnlyABusyConnectionFollowsTheFlushIntervalOfItsNode(t *testing.T) {
+	for _, test := range []struct {
+		pendingCount       int
+		lockOwner          uint64
+		reported, expected time.Duration
+	}{
+		{7, 0, time.Millisecond, 0},
+		{8, 0, time.Millisecond, time.Millisecond},
+		{8, 1, time.Millisecond, 0},
+		{8, 0, 0, defaultFlushInterval},
+		{8, 0, time.Second, 5 * time.Millisecond},
+	} {
+		conn := newConnection(t.Context(), "", nil)
+		for id := range test.pendingCount {
+			conn.pending[uint64(id)] = &call{}
 		}
-		var decoded pb.BatchRequest
-		requireNoError(t, decoded.UnmarshalVT(pending.take().ReadOnlyData()))
-		requireEqual(t, fmt.Sprintf("batch size with %d pending calls", pendingCount), len(decoded.Requests), expectedSize)
+		conn.flushNanoseconds.Store(uint32(test.reported))
+		conn.batch.add(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}})
+		requireEqual(t, fmt.Sprintf("interval for %+v", test), conn.getFlushInterval(), test.expected)
 	}
 }
 

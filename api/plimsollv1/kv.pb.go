@@ -2226,8 +2226,10 @@ type BatchResponse struct {
 	ReplicaTerms *ReplicaTerms `protobuf:"bytes,11,opt,name=replica_terms,json=replicaTerms,proto3" json:"replica_terms,omitempty"`
 	// Term probes and vote_shards are cheap, because this stream is busy anyway or the node has few.
 	AcceptsFanOut bool `protobuf:"varint,12,opt,name=accepts_fan_out,json=acceptsFanOut,proto3" json:"accepts_fan_out,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// A client with 8 or more unanswered requests should send at most one message in this time. Zero means unknown.
+	FlushIntervalNanoseconds uint32 `protobuf:"varint,15,opt,name=flush_interval_nanoseconds,json=flushIntervalNanoseconds,proto3" json:"flush_interval_nanoseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2300,6 +2302,13 @@ func (x *BatchResponse) GetAcceptsFanOut() bool {
 		return x.AcceptsFanOut
 	}
 	return false
+}
+
+func (x *BatchResponse) GetFlushIntervalNanoseconds() uint32 {
+	if x != nil {
+		return x.FlushIntervalNanoseconds
+	}
+	return 0
 }
 
 // ReplicaTerms describes a node's Raft replicas. Both lists are indexed by shard.
@@ -2555,7 +2564,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"term_probe\x18\n" +
-	" \x01(\x04R\ttermProbe\"\x8c\x02\n" +
+	" \x01(\x04R\ttermProbe\"\xca\x02\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2564,7 +2573,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"term_probe\x18\n" +
 	" \x01(\x04R\ttermProbe\x12>\n" +
 	"\rreplica_terms\x18\v \x01(\v2\x19.plimsoll.v1.ReplicaTermsR\freplicaTerms\x12&\n" +
-	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\"E\n" +
+	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\x12<\n" +
+	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\"E\n" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +

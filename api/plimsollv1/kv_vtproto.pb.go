@@ -707,6 +707,7 @@ func (m *BatchResponse) CloneVT() *BatchResponse {
 	r.TermProbe = m.TermProbe
 	r.ReplicaTerms = m.ReplicaTerms.CloneVT()
 	r.AcceptsFanOut = m.AcceptsFanOut
+	r.FlushIntervalNanoseconds = m.FlushIntervalNanoseconds
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -2586,6 +2587,11 @@ func (m *BatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FlushIntervalNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FlushIntervalNanoseconds))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.AcceptsFanOut {
 		i--
 		if m.AcceptsFanOut {
@@ -3434,6 +3440,9 @@ func (m *BatchResponse) SizeVT() (n int) {
 	}
 	if m.AcceptsFanOut {
 		n += 2
+	}
+	if m.FlushIntervalNanoseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FlushIntervalNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8278,6 +8287,25 @@ func (m *BatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptsFanOut = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlushIntervalNanoseconds", wireType)
+			}
+			m.FlushIntervalNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlushIntervalNanoseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13305,6 +13333,25 @@ func (m *BatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AcceptsFanOut = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FlushIntervalNanoseconds", wireType)
+			}
+			m.FlushIntervalNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FlushIntervalNanoseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

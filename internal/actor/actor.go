@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -55,6 +56,9 @@ type Env interface {
 	Post(event func())
 	// SetTickInterval changes the time between the ticks of all actors of the node.
 	SetTickInterval(interval time.Duration)
+	// GetFlushIntervals returns how long work may collect. RecordRoundTrip supplies the measurements behind it.
+	GetFlushIntervals() flush.Intervals
+	RecordRoundTrip(duration time.Duration)
 	// RecordStage counts a request that has been in stage from start, a value of Now, until now. It may keep only a sample.
 	RecordStage(stage stagetime.Stage, start time.Duration)
 	// Fail stops the node, because err leaves it unable to continue safely. It does not return.

@@ -71,10 +71,6 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.now = l.runtime.Now()
 	timer := l.runtime.loadMeter.GetTimer(l.id)
 	timer.StartBatch(l.now)
-	if l.id >= actor.FirstWorker && l.runtime.GetBatchInterval() > 0 {
-		l.runtime.Wakeups.Begin()
-		defer l.runtime.Wakeups.End()
-	}
 	for index := range events {
 		if event := &events[index]; event.posted != nil {
 			event.posted()

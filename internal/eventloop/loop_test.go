@@ -208,19 +208,11 @@ func TestBatchesAreSpacedOutOnlyUnderLoad(t *testing.T) {
 			}
 			return loop.Stats.BatchCount.Load()
 		}
-		if count, expected := countBatches(2*saturatedRequestRate), uint64(time.Second/maxBatchInterval); count < expected-1 || count > expected+1 {
+		if count, expected := countBatches(40_000), uint64(2000); count < expected-1 || count > expected+1 {
 			t.Errorf("%d batches per second under load, expected %d", count, expected)
 		}
 		if count := countBatches(0); count < 4000 {
 			t.Errorf("%d batches for 4000 events without load, expected one each", count)
 		}
 	})
-}
-
-func TestBatchIntervalGrowsWithSiteUpToLimit(t *testing.T) {
-	for nodeCount, factor := range map[int64]time.Duration{0: 1, 11: 1, 12: 2, 36: 3, 100: 3} {
-		if interval := scaleInterval(maxBatchInterval, nodeCount); interval != factor*maxBatchInterval {
-			t.Errorf("the interval for %d nodes is %v, expected %v", nodeCount, interval, factor*maxBatchInterval)
-		}
-	}
 }

@@ -24,7 +24,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -64,11 +63,7 @@ type Runtime struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 
-	// Wakeups merges the output of the workers' batches while they are paced.
-	Wakeups wakeup.Coalescer
-
-	requestCount  atomic.Uint64
-	batchInterval atomic.Int64
+	pacing        pacing
 	siteNodeCount atomic.Int64
 
 	tickInterval        atomic.Int64
@@ -92,11 +87,11 @@ func New(config Config) *Runtime {
 
 // alignStartTime returns the origin of the node's clock. Periodic work runs at
 // multiples of its interval, so a shared phase makes all nodes do it in one burst,
-// which fewer requests meet. The phase within a paced batch stays random: a message
-// would otherwise wait a whole interval at every hop.
+// which fewer requests meet. The phase below a millisecond stays random: a message
+// would otherwise wait a whole batch interval at every hop.
 func alignStartTime(now time.Time) time.Time {
 	phase := time.Duration(now.UnixNano()) % alignmentPeriod
-	return now.Add(-phase.Truncate(maxBatchInterval))
+	return now.Add(-phase.Truncate(time.Millisecond))
 }
 
 // GetLoop returns the Env of an actor.
@@ -118,14 +113,13 @@ func (r *Runtime) Start(actors []actor.Actor) {
 func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var pacing pacer
 	for {
 		interval := time.Duration(r.tickInterval.Load())
 		timer.Reset(interval - r.Now()%interval)
 		select {
 		case <-r.tickIntervalChanged:
 		case <-timer.C:
-			r.batchInterval.Store(int64(scaleInterval(pacing.update(r.Now(), r.requestCount.Load()), r.siteNodeCount.Load())))
+			r.pacing.update(r.Now(), int(r.siteNodeCount.Load()))
 			r.maybePublishLoad()
 			for _, loop := range r.loops {
 				loop.mailbox.putTick()
@@ -137,7 +131,7 @@ func (r *Runtime) sendTicks() {
 }
 
 func (r *Runtime) maybePublishLoad() {
-	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), HasManyRequests: r.GetBatchInterval() > 0}
+	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), HasManyRequests: r.GetFlushIntervals().Batch > 0}
 	r.loadMeter.MaybePublish(r.Now(), node, func(worker actor.ID, load *wire.Load) {
 		r.loops[worker].mailbox.put(dropOnOverflow, 0, event{from: r.config.Node, message: load})
 	})

@@ -16,15 +16,10 @@ const (
 	// idleFetchInterval keeps the lag measurement current without traffic. It equals
 	// the interval of idle close records, so that both use one fetch in the same tick.
 	idleFetchInterval = 80 * time.Millisecond
-	// A busy gateway waits this long between fetches for each node of the site, which
-	// bounds the packets of a control replica at 5,000 a second in each direction.
-	fetchIntervalPerNode = 200 * time.Microsecond
 	// busyCallCount is the number of calls past their fetch from which a gateway is
 	// busy. Their results then start a postponed fetch long before the next tick.
 	busyCallCount = 32
-	// With one fetch at a time, a call would wait for the rest of the previous fetch
-	// first. So a fetch that has taken overlapDelay no longer holds back the next.
-	overlapDelay  = 1500 * time.Microsecond
+	// With one fetch at a time, a call would wait for the rest of the previous fetch first.
 	maxFetchCount = 4
 	// maxHealthyTickCount is how many ticks a fetch may take before commits stop
 	// taking locks that only the fetch can release.
@@ -71,9 +66,7 @@ type epochFetcher struct {
 	requestTimes   []time.Duration
 	waitingWorkers []*wire.FreshEpochRequest
 
-	sendTime time.Duration
-	// busyInterval is the minimum time between the fetches of a busy gateway.
-	busyInterval        time.Duration
+	sendTime            time.Duration
 	unansweredTickCount int
 	isIdleFetchDue      bool
 	// isPaused delays the next fetch until a tick, while the sequencer is on another timeline.
@@ -91,9 +84,7 @@ func newEpochFetcher(env actor.Env, self kv.NodeID) *epochFetcher {
 	return &epochFetcher{env: env, self: self, sequenceBase: env.Random()}
 }
 
-func (f *epochFetcher) setSite(site *wire.SiteState) {
-	f.site, f.busyInterval = site, time.Duration(len(site.ListLocalNodes()))*fetchIntervalPerNode
-}
+func (f *epochFetcher) setSite(site *wire.SiteState) { f.site = site }
 
 // requestFetch returns the number of a fetch that has not been sent yet.
 func (f *epochFetcher) requestFetch() fetchNumber {
@@ -224,10 +215,10 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 }
 
 func (f *epochFetcher) isFetchDue(callCount int) bool {
-	isBusy := callCount-f.requestCount >= busyCallCount
+	isBusy, intervals := callCount-f.requestCount >= busyCallCount, f.env.GetFlushIntervals()
 	elapsed := f.env.Now() - f.getFetch(f.started).startTime
-	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= overlapDelay
-	return mayStart && !f.isPaused && (!isBusy || elapsed >= f.busyInterval) && f.hasDemand()
+	mayStart := f.countInFlight() == 0 || f.countInFlight() < maxFetchCount && elapsed >= intervals.GetRound()
+	return mayStart && !f.isPaused && (!isBusy || elapsed >= intervals.Write) && f.hasDemand()
 }
 
 func (f *epochFetcher) sendRequest() {
@@ -262,6 +253,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	if leader == nil {
 		return epochSample{}, false
 	}
+	f.env.RecordRoundTrip(f.env.Now() - answered.startTime)
 	for f.finished < number {
 		f.finished++
 		f.answerWorkers(f.getFetch(f.finished), leader, answered.startWallTime)

@@ -104,6 +104,7 @@ func TestFencedPrimaryServesWorkersButNotClients(t *testing.T) {
 
 func TestOnlyBusyGatewayPostponesFetch(t *testing.T) {
 	h := newHarness(t)
+	h.env.FlushIntervals.Write = time.Millisecond
 	for range busyCallCount {
 		_, commit := h.newCommit(0)
 		h.submit(commit)

@@ -95,7 +95,8 @@ func (s scrape) collectTransport(source *transport.Transport) {
 }
 
 func (s scrape) collectLoops(runtime *eventloop.Runtime) {
-	s.addGauge("loop_batch_interval_seconds", "Minimum time between the batches of a worker.", runtime.GetBatchInterval().Seconds())
+	s.addGauge("loop_batch_interval_seconds", "Minimum time between the batches of a worker.", runtime.GetFlushIntervals().Batch.Seconds())
+	s.addGauge("flush_interval_seconds", "Minimum time between the writes to one connection.", runtime.GetFlushIntervals().Write.Seconds())
 	for id := range actor.ID(runtime.CountLoops()) {
 		stats, name := &runtime.GetLoop(id).Stats, formatActorName(id)
 		s.addCounter("loop_busy_seconds_total", "Time that an event loop spent on events.", runtime.GetLoop(id).GetBusyTime().Seconds(), "actor", name)

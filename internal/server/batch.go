@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
@@ -27,10 +29,6 @@ const (
 	maxUnsentBytes = 128 << 20
 	// A stream whose client accepts no message for sendTimeout is closed.
 	sendTimeout = 30 * time.Second
-
-	// With fewer unanswered requests, a stream is exempt from responseMessagesPerSecond.
-	// Its client may be waiting for each response, so the limit would cap its request rate.
-	minLimitedRequestCount = 8
 
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
@@ -66,8 +64,8 @@ type batchStream struct {
 
 	mutex sync.Mutex
 	ready []sizedResponse
-	// readySince is when ready became non-empty.
-	readySince  time.Duration
+	// sampleTime is when a random element of ready was added.
+	sampleTime  time.Duration
 	unsentBytes int
 	isClosed    bool
 }
@@ -177,14 +175,14 @@ func (b *batchStream) Reply(response *pb.Response) {
 
 // publish copies responses to the sender's queue.
 func (b *batchStream) publish(responses []sizedResponse) {
-	defer b.scheduleSend()
+	defer b.wakeSender()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.isClosed {
 		return
 	}
-	if len(b.ready) == 0 {
-		b.readySince = b.frontend.runtime.Now()
+	if len(b.ready) == 0 || rand.IntN(len(b.ready)+len(responses)) < len(responses) {
+		b.sampleTime = b.frontend.runtime.Now()
 	}
 	previousBytes := b.unsentBytes
 	for _, next := range responses {
@@ -201,12 +199,8 @@ func (b *batchStream) publish(responses []sizedResponse) {
 	b.frontend.unsentBytes.Add(int64(b.unsentBytes - previousBytes))
 }
 
-// scheduleSend wakes the sender, within the node's message rate if the stream is busy.
-func (b *batchStream) scheduleSend() {
-	if b.unansweredCount.Load() < minLimitedRequestCount || !b.frontend.sendLimiter.TryDefer(b.senderWakeup) {
-		b.wakeSender()
-	}
-}
+// isBusy reports whether the stream's responses are worth collecting.
+func (b *batchStream) isBusy() bool { return b.unansweredCount.Load() >= flush.MinStreamRequestCount }
 
 func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 
@@ -214,6 +208,7 @@ func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 // answered. stalled runs while a send is blocked.
 func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	var taken []sizedResponse
+	var spacer flush.Spacer
 	message := &pb.BatchResponse{TopologyVersion: b.frontend.gateway.GetTopologyVersion()}
 	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
 		select {
@@ -221,9 +216,12 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		case <-b.stream.Context().Done():
 			return b.stream.Context().Err()
 		}
+		if b.isBusy() {
+			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write)
+		}
 		b.mutex.Lock()
 		taken, b.ready = b.ready, taken[:0]
-		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.readySince, len(taken))
+		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
 			stalled.Reset(sendTimeout)
@@ -243,6 +241,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedResponse) (int, error) {
 	message.Epoch = uint64(b.frontend.gateway.GetEpoch())
 	message.TopologyVersion = b.frontend.gateway.GetTopologyVersion()
+	message.FlushIntervalNanoseconds = uint32(max(b.frontend.runtime.GetFlushIntervals().Write, 1))
 	message.AcceptsFanOut = b.acceptsFanOut()
 	b.termProbes.fillAnswer(message, b.frontend.terms)
 	count, byteCount := 0, 0

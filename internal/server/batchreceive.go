@@ -63,7 +63,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 				b.addRequest(&group, field.Bytes, reservation, options)
 			} else if field.Number == batchTermProbeField {
 				b.termProbes.received.Store(field.Varint)
-				b.scheduleSend()
+				b.wakeSender()
 			}
 		}
 		if err := b.submitGroup(group); err != nil {

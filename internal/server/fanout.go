@@ -34,5 +34,5 @@ func (p *termProbes) fillAnswer(message *pb.BatchResponse, table *shard.TermTabl
 }
 
 func (b *batchStream) acceptsFanOut() bool {
-	return b.frontend.streamCount.Load() <= maxFanOutStreamCount || b.unansweredCount.Load() >= minLimitedRequestCount
+	return b.frontend.streamCount.Load() <= maxFanOutStreamCount || b.isBusy()
 }

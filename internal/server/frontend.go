@@ -15,7 +15,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/faults"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -24,8 +23,6 @@ const (
 	maxQueuedRequestBytes = 32 << 20
 	// messageOverheadBytes is the approximate memory of a decoded request or response beyond its encoding.
 	messageOverheadBytes = 512
-	// responseMessagesPerSecond is shared by all streams. With 10 busy ones, each gets a message every 4 ms.
-	responseMessagesPerSecond = 2_500
 )
 
 // frontend connects client requests to the gateway's loop.
@@ -42,7 +39,6 @@ type frontend struct {
 	// unsentBytes is the size of the responses that clients have not read.
 	unsentBytes    atomic.Int64
 	responseBudget int64
-	sendLimiter    *wakeup.Limiter
 	// requestWeight is faults.Set.RequestWeight.
 	requestWeight atomic.Uint32
 	// commitHolder is nil unless debug.fault_controls is set.
@@ -67,8 +63,8 @@ func newFrontend(target *gateway.Gateway, runtime *eventloop.Runtime, limits bud
 	return &frontend{
 		gateway: target, runtime: runtime, loop: runtime.GetLoop(actor.Gateway),
 		requests: newRequestBudget(limits.requestBytes), responseBudget: limits.responseBytes,
-		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes), sendLimiter: wakeup.NewLimiter(responseMessagesPerSecond),
-		stopping: make(chan struct{}), streams: map[*batchStream]struct{}{},
+		queuedRequestBytes: semaphore.NewWeighted(maxQueuedRequestBytes),
+		stopping:           make(chan struct{}), streams: map[*batchStream]struct{}{},
 	}
 }
 

@@ -179,7 +179,7 @@ func (s *server) createRuntime() {
 		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
 		ObserveSiteState: s.observeSiteState,
 	})
-	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, Wakeups: &s.runtime.Wakeups}
+	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, GetFlushIntervals: s.runtime.GetFlushIntervals}
 	settings.MaxHandshakeCount = s.connectionLimits.peerHandshakeCount
 	s.describeNode(&settings)
 	if s.credentials != nil {
@@ -224,7 +224,7 @@ func (s *server) openStorage(options Options) error {
 	pacer := diskpacer.New(s.getCheckpointPressure)
 	log, err := s.directory.openLog(wal.Options{
 		RetentionBytes: uint64(s.budgets.LogRetention), MinFreeBytes: uint64(s.budgets.MinFreeDisk),
-		OnFailure: s.runtime.Abort, Logger: s.logger, Wakeups: &s.runtime.Wakeups,
+		OnFailure: s.runtime.Abort, Logger: s.logger,
 		OnWrite: func(duration time.Duration, byteCount int) {
 			pacer.RecordLogWrite(duration, byteCount)
 			s.runtime.Stages[stagetime.LogSync].Record(duration, 1)

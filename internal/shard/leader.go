@@ -8,15 +8,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
-	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// Records collect while an entry is in flight, so entries grow with the load.
-	// A further entry starts early once pipelineEntryBytes have collected, or if it is urgent.
-	pipelineEntryBytes = 256 << 10
-	maxPipelineDepth   = 8
 	// maxUnproposedBytes refuses votes while the log does not keep up.
 	maxUnproposedBytes = 8 << 20
 	// maxWaiterCount bounds the requests that wait on one shard.
@@ -168,27 +163,6 @@ func (l *leader) tick() {
 func (l *leader) appendRecords() *shardstate.EntryBuilder {
 	l.replica.markDirty()
 	return &l.entry
-}
-
-func (l *leader) maybePropose() {
-	l.resumeWaiters()
-	raft := l.replica.raft
-	depth := raft.UnappliedCount()
-	isDue := depth == 0 || depth < maxPipelineDepth && (l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
-	if l.entry.Len() == 0 || !isDue || !raft.CanPropose() {
-		return
-	}
-	l.isEntryUrgent, l.proposalTime = false, l.env.Now()
-	for _, t := range l.unproposed {
-		l.env.RecordStage(stagetime.Proposal, t.stageStart)
-		t.stageStart = l.env.Now()
-	}
-	clear(l.unproposed)
-	l.unproposed = l.unproposed[:0]
-	if !raft.Propose(l.entry.Finish(&l.replica.worker.scratch)) {
-		// The replica was removed from its group. Its votes are void.
-		l.replica.SetLeading(false)
-	}
 }
 
 // maybeProposeMode appends the site's Mode if it is newer, one at a time.

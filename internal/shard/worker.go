@@ -300,6 +300,11 @@ func (w *Worker) runMaintenance() {
 
 // Flush implements actor.Actor.
 func (w *Worker) Flush() {
+	for _, r := range w.replicas {
+		if r.leader != nil && r.leader.isProposalDue() {
+			r.markDirty()
+		}
+	}
 	// Applying entries produces more records, and proposing them more Raft work.
 	for w.host.Flush(); len(w.dirty) > 0; w.host.Flush() {
 		for i := 0; i < len(w.dirty); i++ {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/node"
@@ -42,6 +43,7 @@ type instance struct {
 	loops        []*loop
 	startTime    time.Duration
 	loadMeter    *loadmeter.Meter
+	flushPolicy  flush.Policy
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState  *wire.SiteState
 	siteNodeCount int

@@ -105,7 +105,7 @@ func (t *Transport) notifyOutbound(key inboundKey, accepted *session) {
 	isUsable := !c.peer.profile.movesSockets || key.from < t.config.Node
 	if isUsable && setAcknowledgeTimeout(accepted.socket, c.peer.profile.acknowledgeTimeout) == nil {
 		c.shared.Store(accepted)
-		c.wake(true)
+		c.wake()
 	}
 	if key.lane == wire.ControlLane {
 		c.peer.cancelBackoff()

@@ -14,6 +14,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -75,8 +76,6 @@ type frameQueue struct {
 	full      [][]byte
 	last      []byte
 	byteCount int
-	// isUrgent means that the sender has been woken without regard to the write rate.
-	isUrgent bool
 	// sampleTime is when a random one of the frameCount frames was added.
 	sampleTime time.Time
 	frameCount int
@@ -101,7 +100,7 @@ func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
 
 // enqueue fills in the header of frame and copies it to the queue. A queue below
 // its limit takes a frame of any valid size.
-func (c *outbound) enqueue(frame []byte, isUrgent bool) {
+func (c *outbound) enqueue(frame []byte) {
 	if c.transport.isDroppingTo(c.peer.node) {
 		return
 	}
@@ -115,29 +114,22 @@ func (c *outbound) enqueue(frame []byte, isUrgent bool) {
 	}
 	finishFrame(frame)
 	c.mutex.Lock()
-	queuedBytes, wasUrgent := c.queue.byteCount, c.queue.isUrgent
-	c.queue.isUrgent = wasUrgent || isUrgent
+	queuedBytes := c.queue.byteCount
 	if queuedBytes < c.peer.profile.queueBytes[c.lane] {
 		c.queue.addFrame(frame)
 	} else {
 		c.stats.DroppedBytes.Add(uint64(len(frame)))
 	}
 	c.mutex.Unlock()
-	if queuedBytes == 0 || isUrgent && !wasUrgent {
-		c.wake(isUrgent)
+	if queuedBytes == 0 {
+		c.wake()
 	}
 }
 
 // wake makes the goroutine dial, unless it is connected, and send what is queued.
-func (c *outbound) wake(isUrgent bool) {
+func (c *outbound) wake() {
 	c.start.Do(func() { c.transport.startGoroutine(c.run) })
-	switch {
-	case !isUrgent && c.transport.writeLimiter.TryDefer(c.queueFilled):
-	case c.lane == wire.DataLane:
-		c.transport.config.Wakeups.Signal(c.queueFilled)
-	default:
-		wakeup.Notify(c.queueFilled)
-	}
+	wakeup.Notify(c.queueFilled)
 }
 
 // swapQueue returns the queued frames and starts a new queue in the buffer empty.
@@ -251,7 +243,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 	})
 	if c.peer.profile == &crossSiteProfile {
 		// The peer uses a socket from its first frame on, and this node may have nothing to send.
-		c.enqueue(startFrame(nil), true)
+		c.enqueue(startFrame(nil))
 	}
 	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended})
 }
@@ -294,6 +286,7 @@ func (c *outbound) sendFrames(current *session) error {
 	defer c.isConnected.Store(false)
 	defer c.fallbackBytes.Store(0)
 	var frames frameQueue
+	var spacer flush.Spacer
 	for {
 		if shared := c.findSharedSocket(); shared != nil && shared != current && c.peer.profile.movesSockets {
 			return errMoved
@@ -310,6 +303,9 @@ func (c *outbound) sendFrames(current *session) error {
 		case <-c.queueFilled:
 		case <-current.ended.Done():
 			return context.Cause(current.ended)
+		}
+		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
+			spacer.Wait(getIntervals().Write)
 		}
 	}
 }

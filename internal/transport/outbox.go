@@ -36,8 +36,6 @@ type openFrame struct {
 	connection *outbound
 	// buffer is nil unless the frame is in Outbox.open.
 	buffer []byte
-	// isUrgent is set if the frame has a message for which wire.IsUrgent is true.
-	isUrgent bool
 }
 
 // NewOutbox returns an empty Outbox.
@@ -61,9 +59,8 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 		o.open = append(o.open, frame)
 	}
 	frame.buffer = wire.AppendMessage(frame.buffer, message)
-	frame.isUrgent = frame.isUrgent || wire.IsUrgent(message)
 	if len(frame.buffer) >= targetFrameBytes {
-		frame.connection.enqueue(frame.buffer, true)
+		frame.connection.enqueue(frame.buffer)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
 	}
 }
@@ -72,12 +69,12 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 func (o *Outbox) Flush() {
 	for _, frame := range o.open {
 		if len(frame.buffer) > frameHeaderBytes {
-			frame.connection.enqueue(frame.buffer, frame.isUrgent)
+			frame.connection.enqueue(frame.buffer)
 		}
 		if cap(frame.buffer) <= maxRetainedBufferBytes {
 			o.spareBuffers = append(o.spareBuffers, frame.buffer[:0])
 		}
-		frame.buffer, frame.isUrgent = nil, false
+		frame.buffer = nil
 	}
 	o.open = o.open[:0]
 }

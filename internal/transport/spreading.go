@@ -72,7 +72,7 @@ func (p *peer) selectConnection(lane wire.Lane, message wire.Message) uint8 {
 func (c *outbound) maybeDial() bool {
 	isHeavy := c.transport.crossSiteLoad.isHeavy()
 	if isHeavy {
-		c.wake(true)
+		c.wake()
 	}
 	return isHeavy
 }

@@ -25,10 +25,10 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/version"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -69,11 +69,11 @@ type Config struct {
 	// MaxHandshakeCount bounds the accepted connections that have not finished their handshake. Zero is no limit.
 	MaxHandshakeCount int
 
-	// Wakeups, which may be nil, merges the writes that concurrent senders cause on a data connection.
-	Wakeups      *wakeup.Coalescer
-	Node         kv.NodeID
-	DeploymentID string
-	Site         string
+	// GetFlushIntervals, unless it is nil, spaces out the writes of data connections.
+	GetFlushIntervals func() flush.Intervals
+	Node              kv.NodeID
+	DeploymentID      string
+	Site              string
 	// Address and CrossSiteAddress are where the nodes of this site and of the other one dial this node.
 	Address, CrossSiteAddress string
 	Settings                  []FixedSetting
@@ -101,12 +101,10 @@ type Transport struct {
 	config  Config
 	handler Handler
 	// lifetime ends when Close is called.
-	lifetime   context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-	stats      [laneCount]Stats
-	// writeLimiter spaces the writes that carry no urgent message.
-	writeLimiter  *wakeup.Limiter
+	lifetime      context.Context
+	cancel        context.CancelFunc
+	goroutines    sync.WaitGroup
+	stats         [laneCount]Stats
 	crossSiteLoad *loadMeter
 
 	// peers is replaced, never modified.
@@ -119,17 +117,13 @@ type Transport struct {
 	inbound map[inboundKey]net.Conn
 }
 
-const (
-	laneCount = wire.BulkLane + 1
-	// limitedWritesPerSecond is shared by all peers. With 35 of them, each gets a write every 5 ms.
-	limitedWritesPerSecond = 7_000
-)
+const laneCount = wire.BulkLane + 1
 
 // New returns a Transport without peers. It receives nothing until Serve is called.
 func New(config Config, handler Handler) *Transport {
 	t := &Transport{
 		config: config, handler: handler, inbound: map[inboundKey]net.Conn{}, compatibility: newCompatibility(),
-		writeLimiter: wakeup.NewLimiter(limitedWritesPerSecond), crossSiteLoad: newLoadMeter(),
+		crossSiteLoad: newLoadMeter(),
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[kv.NodeID]*peer{})

@@ -179,7 +179,7 @@ func (l *FileLog) Append(batch Batch, done func()) {
 		l.failure = l.queue.Push(batch, done)
 	}
 	l.queueMutex.Unlock()
-	l.options.Wakeups.Signal(l.writerSignal)
+	wakeup.Notify(l.writerSignal)
 }
 
 // Release implements Log.

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"time"
-
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 )
 
 const (
@@ -20,8 +18,6 @@ const (
 
 // Options configures a FileLog. A zero field selects its default.
 type Options struct {
-	// Wakeups, which may be nil, merges the syncs that concurrent callers of Append cause.
-	Wakeups *wakeup.Coalescer
 	// SegmentBytes is the size of a segment file, from 4 KiB to 1 GiB; default 64 MiB,
 	// or a quarter of RetentionBytes if that is less. The first segments of a log are smaller.
 	SegmentBytes uint64

@@ -66,17 +66,6 @@ func GetLane(message Message) Lane {
 	return kind.lane
 }
 
-// IsUrgent reports whether message is exempt from the limit on a node's write rate.
-// The others go between gateways and leaders, and so between all pairs of nodes.
-func IsUrgent(message Message) bool {
-	switch message.(type) {
-	case *Prepare, *Vote, *Decide, *Query, *Read, *ReadResult:
-		return false
-	default:
-		return true
-	}
-}
-
 // AppendMessage appends the encoding of message to frame.
 func AppendMessage(frame []byte, message Message) []byte {
 	size := message.SizeVT()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -23,7 +24,8 @@ type Envelope[Message wire.Message] struct {
 // Nothing happens until the test asks for it. It is not safe for concurrent use.
 type Env struct {
 	// Clock is the value of Now.
-	Clock time.Duration
+	Clock          time.Duration
+	FlushIntervals flush.Intervals
 	// Sent holds the messages that the test has not taken yet, in send order.
 	Sent []Envelope[wire.Message]
 
@@ -56,6 +58,12 @@ func (env *Env) Post(event func()) { env.events = append(env.events, event) }
 
 // SetTickInterval implements actor.Env. Advance ignores it.
 func (*Env) SetTickInterval(time.Duration) {}
+
+// GetFlushIntervals implements actor.Env.
+func (env *Env) GetFlushIntervals() flush.Intervals { return env.FlushIntervals }
+
+// RecordRoundTrip implements actor.Env.
+func (*Env) RecordRoundTrip(time.Duration) {}
 
 // RecordStage implements actor.Env.
 func (*Env) RecordStage(stagetime.Stage, time.Duration) {}

@@ -1,0 +1,74 @@
+// Package flush decides how long work collects before it is sent.
+//
+// Every packet, Raft entry and thread wake-up has a fixed cost, and a network gets
+// slower with its packet rate. A node therefore has one interval, which follows its
+// measured round trip and its load. Each queue on a request's path flushes at once if
+// it has not flushed within that time, and otherwise when the time is over. On a fast
+// network at light load, nothing waits. See journal/flush-policy.md.
+package flush
+
+import "time"
+
+const (
+	// The interval is at least the round trip divided by roundTripDivisor, so a hop takes a fifth longer on average.
+	roundTripDivisor = 5
+	// A round trip below slowRoundTrip is ignored, because a timer can fire a millisecond late.
+	slowRoundTrip = 1500 * time.Microsecond
+	// Each sample moves the estimate of the round trip by 1/medianStepDivisor, so it settles at their median.
+	medianStepDivisor = 16
+
+	// From lightRequestRate to busyRequestRate requests per second, the interval grows linearly to that of a busy node.
+	lightRequestRate, busyRequestRate = 4_000, 24_000
+	// A busy node has minBusyInterval or, in a large site, intervalPerNode for each node, which is 10,000 writes per second.
+	minBusyInterval = time.Millisecond
+	intervalPerNode = 100 * time.Microsecond
+	// rateWindow is the time constant of the request rate's moving average.
+	rateWindow = 100 * time.Millisecond
+
+	// MaxInterval bounds Intervals.Write.
+	MaxInterval = 5 * time.Millisecond
+	// MinStreamRequestCount is the number of unanswered requests from which a client's stream waits for
+	// the interval. With fewer, each caller may be waiting for a response, and would only be slowed down.
+	MinStreamRequestCount = 8
+)
+
+// Intervals are the minimum times between the flushes of a node's queues. The zero value delays nothing.
+type Intervals struct {
+	// Write applies to each connection with a peer or a client, and to the epoch fetches of a busy gateway.
+	Write time.Duration
+	// Batch applies to the event loops. Their batches cost no packets, so it depends only on the load.
+	Batch time.Duration
+}
+
+// GetRound returns the age at which an unanswered Raft entry or epoch fetch no longer holds back the next one.
+func (intervals Intervals) GetRound() time.Duration { return max(2*intervals.Write, slowRoundTrip) }
+
+// Policy derives a node's Intervals from its measurements. It has no clock. The zero value is ready for use.
+type Policy struct {
+	roundTrip time.Duration
+	// requestRate is per second, as of requestCount requests at updateTime.
+	requestRate  float64
+	requestCount uint64
+	updateTime   time.Duration
+}
+
+// RecordRoundTrip takes the time in which other nodes of the site have answered a message.
+func (p *Policy) RecordRoundTrip(sample time.Duration) {
+	step := max(p.roundTrip, slowRoundTrip) / medianStepDivisor
+	p.roundTrip = min(max(sample, p.roundTrip-step), p.roundTrip+step)
+}
+
+// Update takes the node's client requests up to now, and returns the intervals for a site of nodeCount nodes.
+func (p *Policy) Update(now time.Duration, requestCount uint64, nodeCount int) Intervals {
+	p.requestRate = (p.requestRate*rateWindow.Seconds() + float64(requestCount-p.requestCount)) / (rateWindow + now - p.updateTime).Seconds()
+	p.updateTime, p.requestCount = now, requestCount
+
+	load := min(max((p.requestRate-lightRequestRate)/(busyRequestRate-lightRequestRate), 0), 1)
+	busyInterval := min(max(time.Duration(nodeCount)*intervalPerNode, minBusyInterval), MaxInterval)
+	interval := time.Duration(load * float64(busyInterval)).Round(minBusyInterval / 4)
+	intervals := Intervals{Write: interval, Batch: interval / 2}
+	if p.roundTrip >= slowRoundTrip {
+		intervals.Write = min(max(interval, p.roundTrip/roundTripDivisor), MaxInterval)
+	}
+	return intervals
+}
