@@ -56,8 +56,8 @@ type Config struct {
 	LagLimit time.Duration
 	// MaxInFlightCalls and MaxInFlightBytes bound the calls that await a reply. Zero selects a default.
 	MaxInFlightCalls, MaxInFlightBytes int
-	// AreClientsBehind, which may be nil, reports whether the responses that clients have not read exceed their budget.
-	AreClientsBehind func() bool
+	// GetUnsentPercent, which may be nil, returns the size of the responses that clients have not read, relative to their budget.
+	GetUnsentPercent func() int
 }
 
 // Gateway is an actor.Actor. Its methods run on its loop unless they say otherwise.

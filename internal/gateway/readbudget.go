@@ -13,6 +13,8 @@ const (
 	minSpeculativeBytes = 128 << 10
 	// A call is large once it is known to need more than maxSmallReadBytes.
 	maxSmallReadBytes = 1 << 20
+	// smallReadLimitPercent lets other calls continue when large ones have used up the budgets.
+	smallReadLimitPercent = 150
 	// largeReadLimitBytes is low, because small results queue behind large ones between nodes.
 	largeReadLimitBytes = 16 << 20
 	// maxReadWaiterCount is well below minCallLimit, so that waiters cannot displace other calls.
@@ -32,9 +34,8 @@ var errTooManyReadBytes = newError(pb.Error_THROTTLED, "the node is overloaded: 
 type readBudget struct {
 	speculativeLimitBytes        int
 	speculativeBytes, largeBytes int
-	// areClientsBehind reports whether the responses that clients have not read exceed their budget.
-	areClientsBehind func() bool
-	waiters          timeoutQueue[readReservation]
+	getUnsentPercent             func() int
+	waiters                      timeoutQueue[readReservation]
 }
 
 // readReservation is one call's share of a readBudget.
@@ -51,9 +52,9 @@ type readWaiter struct {
 }
 
 func newReadBudget(config Config) readBudget {
-	b := readBudget{speculativeLimitBytes: config.MaxInFlightBytes, areClientsBehind: config.AreClientsBehind}
-	if b.waiters.timeout = readWaitTimeout; b.areClientsBehind == nil {
-		b.areClientsBehind = func() bool { return false }
+	b := readBudget{speculativeLimitBytes: config.MaxInFlightBytes, getUnsentPercent: config.GetUnsentPercent}
+	if b.waiters.timeout = readWaitTimeout; b.getUnsentPercent == nil {
+		b.getUnsentPercent = func() int { return 0 }
 	}
 	return b
 }
@@ -63,14 +64,15 @@ func (r *readReservation) isLarge() bool { return r.largeBytes > 0 }
 // reserveFirstRound returns the byte limit for each of shardCount reads of up to itemCount keys or rows.
 func (b *readBudget) reserveFirstRound(r *readReservation, shardCount, itemCount, maxBytesPerShard int) int {
 	byteLimit := min(max(itemCount*minReadBytes, minSpeculativeBytes/shardCount), maxBytesPerShard)
-	if byteLimit <= minReadBytes || !b.trySpeculation(r, byteLimit*shardCount) {
+	if byteLimit <= minReadBytes || !b.trySpeculation(r, byteLimit*shardCount, 100) {
 		return minReadBytes
 	}
 	return byteLimit
 }
 
-func (b *readBudget) trySpeculation(r *readReservation, byteCount int) bool {
-	if b.speculativeBytes+byteCount > b.speculativeLimitBytes || b.areClientsBehind() {
+// trySpeculation reserves byteCount unless the speculative or unsent bytes would exceed limitPercent of their budget.
+func (b *readBudget) trySpeculation(r *readReservation, byteCount, limitPercent int) bool {
+	if b.speculativeBytes+byteCount > b.speculativeLimitBytes*limitPercent/100 || b.getUnsentPercent() >= limitPercent {
 		return false
 	}
 	b.speculativeBytes, r.speculativeBytes = b.speculativeBytes+byteCount, r.speculativeBytes+byteCount
@@ -80,7 +82,7 @@ func (b *readBudget) trySpeculation(r *readReservation, byteCount int) bool {
 // reserve raises r to totalBytes. It calls proceed once, now or later, unless r is released first.
 func (b *readBudget) reserve(r *readReservation, totalBytes int, now time.Duration, proceed func(isGranted bool)) {
 	switch byteCount := totalBytes - r.speculativeBytes - r.largeBytes; {
-	case byteCount <= 0 || totalBytes <= maxSmallReadBytes && b.trySpeculation(r, byteCount):
+	case byteCount <= 0 || totalBytes <= maxSmallReadBytes && b.trySpeculation(r, byteCount, smallReadLimitPercent):
 		proceed(true)
 	case r.isLarge() && (b.largeBytes == r.largeBytes || b.largeBytes+byteCount <= 2*largeReadLimitBytes),
 		b.waiters.Len() == 0 && b.admitsLargeRead():
@@ -95,7 +97,7 @@ func (b *readBudget) reserve(r *readReservation, totalBytes int, now time.Durati
 }
 
 func (b *readBudget) admitsLargeRead() bool {
-	return b.largeBytes < largeReadLimitBytes && !b.areClientsBehind()
+	return b.largeBytes < largeReadLimitBytes && b.getUnsentPercent() < 100
 }
 
 func (b *readBudget) addLargeBytes(r *readReservation, byteCount int) {

@@ -116,12 +116,13 @@ func TestLargeReadsAreBoundedAndDoNotDelaySmallOnes(t *testing.T) {
 	requireEqual(t, "value count of a waiter", len(results[maxReadWaiterCount].Get.Values), 1)
 }
 
-func TestLargeReadWaitsWhileClientsAreBehind(t *testing.T) {
-	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.AreClientsBehind = func() bool { return true } })
-	rows, keys := newSizedRows([]int{1 << 20})
-	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys}})
+func TestOnlyLargeReadsWaitWhileClientsAreBehind(t *testing.T) {
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.GetUnsentPercent = func() int { return 110 } })
+	rows, keys := newSizedRows([]int{2 << 20, 100 << 10})
+	result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[:1]}})
+	h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[1:]}})
 	movedBytes, _ := h.answerStrictly(rows)
-	requireEqual(t, "moved bytes", movedBytes, 0)
+	requireEqual(t, "moved bytes", movedBytes, 100<<10)
 	h.advance(readWaitTimeout)
 	h.requireError(result, pb.Error_THROTTLED, "large reads")
 }

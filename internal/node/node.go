@@ -43,8 +43,8 @@ type Config struct {
 	RequestBytes int
 	// RereplicationDelay is that of control.Config.
 	RereplicationDelay time.Duration
-	// AreClientsBehind is that of gateway.Config.
-	AreClientsBehind func() bool
+	// GetUnsentPercent is that of gateway.Config.
+	GetUnsentPercent func() int
 	// ShardStats, which may be nil, receives the statistics of the workers.
 	ShardStats *shard.Stats
 }
@@ -88,7 +88,7 @@ func New(config Config, host Host) (*Node, error) {
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
-		AreClientsBehind: config.AreClientsBehind,
+		GetUnsentPercent: config.GetUnsentPercent,
 	})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}

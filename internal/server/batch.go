@@ -133,7 +133,7 @@ func (b *batchStream) close() {
 func (b *batchStream) waitForClient(ctx context.Context) error {
 	for {
 		b.mutex.Lock()
-		isBehind := b.unsentBytes > pauseUnsentBytes || b.unsentBytes > minUnsentBytes && b.frontend.areClientsBehind()
+		isBehind := b.unsentBytes > pauseUnsentBytes || b.unsentBytes > minUnsentBytes && b.frontend.getUnsentPercent() >= 100
 		b.mutex.Unlock()
 		if !isBehind {
 			return nil

@@ -140,7 +140,7 @@ func (f *frontend) chargeResponse(ctx context.Context, response *pb.Response) {
 	}
 }
 
-func (f *frontend) areClientsBehind() bool { return f.unsentBytes.Load() > f.responseBudget }
+func (f *frontend) getUnsentPercent() int { return int(100 * f.unsentBytes.Load() / f.responseBudget) }
 
 // topologyWatcher is the gateway's actor. It also tells idle streams of a new
 // topology version, so that clients reroute before their next request.

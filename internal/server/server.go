@@ -271,7 +271,7 @@ func (s *server) startActors() (err error) {
 		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
 		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
-		AreClientsBehind: func() bool { return s.frontend.areClientsBehind() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
+		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
 	}, node.Host{
 		GetEnv: s.getEnv,
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
