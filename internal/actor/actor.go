@@ -36,7 +36,7 @@ type Actor interface {
 	Flush()
 }
 
-// Env is an actor's access to the outside world. Only Post may be called from
+// Env is an actor's access to the outside world. Only Post and PostMessages may be called from
 // outside the actor's loop.
 type Env interface {
 	// Now returns monotonic time since the process started, sampled once per batch of events.
@@ -49,6 +49,10 @@ type Env interface {
 	// reordered or duplicated. Messages to the sender's own node arrive once and
 	// in order. The sender must not modify message afterwards.
 	Send(to kv.NodeID, message wire.Message)
+	// FlushMessages lets the messages of the batch so far leave before its end.
+	FlushMessages()
+	// PostMessages is Send for messages to other nodes. It does not wait for the loop.
+	PostMessages(envelopes []Envelope)
 	// Go runs job outside the loop, where it may block on the disk, and then
 	// runs done on the loop. The caller bounds its outstanding jobs.
 	Go(job, done func())
@@ -64,6 +68,12 @@ type Env interface {
 	// Fail stops the node, because err leaves it unable to continue safely. It does not return.
 	Fail(err error)
 	Logger() *slog.Logger
+}
+
+// Envelope is a message with its destination.
+type Envelope struct {
+	To      kv.NodeID
+	Message wire.Message
 }
 
 // ID is the index of an actor within its node.

@@ -3,6 +3,7 @@ package eventloop
 import (
 	"log/slog"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -31,6 +32,10 @@ type Loop struct {
 	id      actor.ID
 	runtime *Runtime
 	mailbox *mailbox
+
+	postedMutex sync.Mutex
+	// postedRemote serves PostMessages.
+	postedRemote Outbox
 
 	// The remaining fields belong to the loop's goroutine.
 	now        time.Duration
@@ -68,7 +73,7 @@ func (l *Loop) run(target actor.Actor) {
 // runBatch ticks after the events, so that a timeout does not fire while the
 // message that prevents it is in the mailbox.
 func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
-	l.now = l.runtime.Now()
+	l.now, l.stages.unsentEventCount = l.runtime.Now(), len(events)
 	timer := l.runtime.loadMeter.GetTimer(l.id)
 	timer.StartBatch(l.now)
 	for index := range events {
@@ -85,18 +90,22 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.sendOutput()
 	l.Stats.BatchCount.Add(1)
 	l.Stats.EventCount.Add(uint64(len(events)))
-	duration := timer.FinishBatch(l.runtime.Now())
-	l.stages.recordBatch(duration, len(events))
-	if duration > slowBatchDuration {
+	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
 		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
 	}
 }
 
-func (l *Loop) sendOutput() {
+// FlushMessages implements actor.Env.
+func (l *Loop) FlushMessages() {
 	if l.remote != nil {
 		l.remote.Flush()
 	}
 	l.local.flush(acceptOverflow)
+	l.stages.recordOutput(l.runtime.Now() - l.now)
+}
+
+func (l *Loop) sendOutput() {
+	l.FlushMessages()
 	for _, callback := range l.afterFlush {
 		callback()
 	}
@@ -137,6 +146,22 @@ func (l *Loop) Send(to kv.NodeID, message wire.Message) {
 		l.remote = config.NewOutbox()
 	}
 	l.remote.Add(to, message)
+}
+
+// PostMessages implements actor.Env.
+func (l *Loop) PostMessages(envelopes []actor.Envelope) {
+	if len(envelopes) == 0 {
+		return
+	}
+	l.postedMutex.Lock()
+	defer l.postedMutex.Unlock()
+	if l.postedRemote == nil {
+		l.postedRemote = l.runtime.config.NewOutbox()
+	}
+	for _, envelope := range envelopes {
+		l.postedRemote.Add(envelope.To, envelope.Message)
+	}
+	l.postedRemote.Flush()
 }
 
 // Go implements actor.Env.

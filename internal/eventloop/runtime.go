@@ -38,7 +38,7 @@ type Config struct {
 	Node        kv.NodeID
 	WorkerCount int
 	Logger      *slog.Logger
-	// NewOutbox is called once per loop, when it first sends to another node.
+	// NewOutbox is called when a loop first sends or posts messages to another node.
 	NewOutbox func() Outbox
 	// ObserveSiteState runs on the sender's loop for every local wire.SiteState.
 	ObserveSiteState func(state *wire.SiteState)

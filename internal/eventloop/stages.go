@@ -16,6 +16,8 @@ type stageRecorder struct {
 	// servesRequests is false for the agent, whose mailbox and batches are not recorded.
 	servesRequests           bool
 	mailboxStage, batchStage stagetime.Stage
+	// unsentEventCount is the size of the current batch, until its first output.
+	unsentEventCount int
 	// The loop last slept on purpose from pacingStart to pacingEnd.
 	pacingStart, pacingEnd time.Duration
 	callCounts             [stagetime.StageCount]uint8
@@ -41,10 +43,12 @@ func (r *stageRecorder) recordArrivals(arrivals []arrival, now time.Duration) {
 	}
 }
 
-func (r *stageRecorder) recordBatch(duration time.Duration, eventCount int) {
+// recordOutput takes the time since the start of the batch. Only its first output counts.
+func (r *stageRecorder) recordOutput(elapsed time.Duration) {
 	if r.servesRequests {
-		r.histograms[r.batchStage].Record(duration, eventCount)
+		r.histograms[r.batchStage].Record(elapsed, r.unsentEventCount)
 	}
+	r.unsentEventCount = 0
 }
 
 func (r *stageRecorder) recordSample(stage stagetime.Stage, duration time.Duration) {

@@ -39,6 +39,10 @@ type Host struct {
 	// writers has one element per pendingWrite that the batch completes.
 	updates []wal.Update
 	writers []*Replica
+	// acknowledgments are sent as soon as that batch is durable.
+	acknowledgments []actor.Envelope
+	// postponed lists the replicas that have postponedApplies.
+	postponed []*Replica
 
 	cacheBytes    int
 	loads         loadQueue
@@ -173,6 +177,20 @@ func (h *Host) ElectionCount() uint64 { return h.electionCount }
 // Flush sends pending messages, applies committed entries and starts one log
 // write for all replicas.
 func (h *Host) Flush() {
+	for h.FlushUrgent(); h.HasPostponedWork(); h.FlushUrgent() {
+		for _, r := range h.postponed {
+			r.applyPostponed()
+		}
+		h.postponed = h.postponed[:0]
+	}
+}
+
+// HasPostponedWork reports whether FlushUrgent has left work for Flush.
+func (h *Host) HasPostponedWork() bool { return len(h.postponed) > 0 }
+
+// FlushUrgent is Flush without the applying of entries on followers, for which no request
+// waits. Flush must follow before the host gets another event.
+func (h *Host) FlushUrgent() {
 	// Applying entries can make replicas dirty again, so the list may grow.
 	for i := 0; i < len(h.dirty); i++ {
 		h.dirty[i].isDirty = false
@@ -186,14 +204,17 @@ func (h *Host) writeBatch() {
 	if len(h.writers) == 0 {
 		return
 	}
-	batch, writers := wal.Batch{Updates: h.updates}, h.writers
-	h.updates, h.writers = nil, nil
+	batch, writers, acknowledgments := wal.Batch{Updates: h.updates}, h.writers, h.acknowledgments
+	h.updates, h.writers, h.acknowledgments = nil, nil, nil
 	complete := func() {
 		for _, r := range writers {
 			r.completeWrite()
 		}
 	}
-	h.log.Append(batch, func() { h.env.Post(complete) })
+	h.log.Append(batch, func() {
+		h.env.Post(complete)
+		h.env.PostMessages(acknowledgments)
+	})
 }
 
 // CloseReplica stops replica. Its log stays on disk.

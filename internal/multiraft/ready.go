@@ -2,11 +2,13 @@ package multiraft
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -36,8 +38,7 @@ func (r *Replica) processReady() {
 			case raftpb.MsgStorageAppend:
 				r.startWrite(message)
 			case raftpb.MsgStorageApply:
-				r.applyEntries(message.Entries)
-				r.deliverResponses(message.Responses)
+				r.applyOrPostpone(message)
 			default:
 				r.sendRaft(message)
 			}
@@ -47,6 +48,26 @@ func (r *Replica) processReady() {
 	r.maybeLoadEntries()
 	r.updateLeading()
 	r.maybeStartConfirmation()
+}
+
+func (r *Replica) applyOrPostpone(request *raftpb.Message) {
+	r.postponedApplies = append(r.postponedApplies, request)
+	if r.isRaftLeader() {
+		r.applyPostponed()
+	} else if len(r.postponedApplies) == 1 {
+		r.host.postponed = append(r.host.postponed, r)
+	}
+}
+
+func (r *Replica) applyPostponed() {
+	for _, request := range r.postponedApplies {
+		if !r.isClosed {
+			r.applyEntries(request.Entries)
+			r.deliverResponses(request.Responses)
+		}
+	}
+	clear(r.postponedApplies)
+	r.postponedApplies = r.postponedApplies[:0]
 }
 
 // startWrite adds a MsgStorageAppend to the host's log batch. A change of the
@@ -79,7 +100,22 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 		write.startedAt = r.host.env.Now()
 		r.election.pendingVoteCount++
 	}
+	if r.election.pendingVoteCount == 0 {
+		write.responses = slices.DeleteFunc(write.responses, r.maybeAcknowledgeFromLog)
+	}
 	r.writes = append(r.writes, write)
+}
+
+// maybeAcknowledgeFromLog returns true if the log's writer will send response, which saves it a pass through
+// the loop. That is for the acknowledgment of a leader's own newest entry, which sendRaft would not change.
+func (r *Replica) maybeAcknowledgeFromLog(response *raftpb.Message) bool {
+	acknowledged := recovery.EntryID{Term: response.GetTerm(), Index: response.GetIndex()}
+	isAcknowledgment := response.GetType() == raftpb.MsgAppResp && !response.GetReject() && response.GetTo() != r.id
+	if !isAcknowledgment || acknowledged != r.last || acknowledged.Term != r.Term() {
+		return false
+	}
+	r.host.acknowledgments = append(r.host.acknowledgments, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
+	return true
 }
 
 // completeWrite is called when the oldest pending write has become durable.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -56,6 +57,8 @@ type Replica struct {
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite
+	// postponedApplies holds MsgStorageApply messages between Host.FlushUrgent and Host.Flush.
+	postponedApplies []*raftpb.Message
 
 	// leadingIndex is the entry that must be applied before the state machine
 	// may lead in leadingTerm. leadingTerm is zero if it may not lead.

@@ -305,8 +305,16 @@ func (w *Worker) Flush() {
 			r.markDirty()
 		}
 	}
+	w.flushReplicas(w.host.FlushUrgent)
+	if w.host.HasPostponedWork() {
+		w.env.FlushMessages()
+		w.flushReplicas(w.host.Flush)
+	}
+}
+
+func (w *Worker) flushReplicas(flushHost func()) {
 	// Applying entries produces more records, and proposing them more Raft work.
-	for w.host.Flush(); len(w.dirty) > 0; w.host.Flush() {
+	for flushHost(); len(w.dirty) > 0; flushHost() {
 		for i := 0; i < len(w.dirty); i++ {
 			w.dirty[i].isDirty = false
 			w.dirty[i].flush()

@@ -50,6 +50,16 @@ func (env *Env) Send(to kv.NodeID, message wire.Message) {
 	env.Sent = append(env.Sent, Envelope[wire.Message]{To: to, Message: message})
 }
 
+// FlushMessages implements actor.Env.
+func (*Env) FlushMessages() {}
+
+// PostMessages implements actor.Env.
+func (env *Env) PostMessages(envelopes []actor.Envelope) {
+	for _, envelope := range envelopes {
+		env.Send(envelope.To, envelope.Message)
+	}
+}
+
 // Go implements actor.Env. Both functions run in Flush.
 func (env *Env) Go(job, done func()) { env.events = append(env.events, job, done) }
 
