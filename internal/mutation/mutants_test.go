@@ -81,6 +81,16 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "H3 a starting primary ships at once", test: "TestLostHistory",
+		original:    `return progress == nil || progress.AwaitsHistoryCheck`,
+		replacement: `return progress == nil`,
+	},
+	{
+		name: "H4 a row diff trusts timestamps", test: "TestLostHistory",
+		original:    `{ i.since = min(i.since, limit) }`,
+		replacement: `{}`,
+	},
+	{
 		name: "H4 diverged commits count as part of the timeline", test: "TestLostHistory",
 		original:    `!lost.Diverged && failover.IsInHistory`,
 		replacement: `failover.IsInHistory`,

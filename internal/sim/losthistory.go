@@ -99,6 +99,7 @@ func (s *simulation) recoverFromMinority(p *process, machines []*machine, backup
 // then keeps the history of either site, amid other faults, and possibly before the sites have met.
 func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	p.sleep(2 * time.Second)
+	resumeStream := s.maybeStopLastStream(p)
 	machines := s.listMachines(east)
 	var backups []*disk
 	for _, m := range machines {
@@ -107,6 +108,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
 	loss := s.stopPrimary(p)
+	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
 	if s.drawChance(0.6) {
@@ -123,6 +125,29 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	for _, m := range machines {
 		m.start()
 	}
+	s.repairHistory(p)
+}
+
+// maybeStopLastStream may leave one standby shard with a prefix of both histories.
+func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
+	isStopped := s.drawChance(0.4)
+	defer p.sleep(pollInterval)
+	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
+		batch, isBatch := message.(*wire.ChangeBatch)
+		return isStopped && isBatch && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+	}})
+}
+
+// repairHistory makes the other site the survivor's standby. One of its nodes may miss that, and then needs row diffs.
+func (s *simulation) repairHistory(p *process) {
+	loss := s.faults.historyLoss
+	if site := getOtherSite(loss.survivor); s.drawChance(0.4) && s.checkReplicas(site) == nil && len(s.listMachines(site)) >= safeReplicaCount {
+		absent := s.drawMachine(site)
+		reconnect := s.network.addRule(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
+			return from != to && (from == absent || to == absent)
+		}})
+		defer reconnect()
+	}
 	s.scenario.faultTime += s.now
 	faults := s.startProcess(func(p *process) { s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds)) })
 	defer faults.stop()
@@ -130,7 +155,8 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	s.repeatProcedure(p, getOtherSite(loss.survivor), &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool {
 		return state.Mode.Role.IsStandby() && len(state.Timelines) > 1
 	})
-	p.sleep(s.drawDuration(0, 2*time.Second))
+	s.runWithCheckpoints(p)
+	s.runWithCheckpoints(p)
 }
 
 // runWithCheckpoints lets the clients commit, sometimes for long enough that only rows remain of their transactions.
