@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -180,7 +181,7 @@ func (s *simulation) stopPrimary(p *process) *historyLoss {
 	}
 	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
 	s.monitor.timelineOrder[0].epochs = nil
-	clear(s.monitor.seenVersions)
+	maps.DeleteFunc(s.monitor.seenVersions, func(seen siteVersion, _ bool) bool { return seen.site == east })
 	return loss
 }
 
