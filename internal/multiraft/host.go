@@ -82,6 +82,9 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
 	case *wire.ReformGroups:
+		if h.env.Now() >= h.site.OrderExpiry {
+			h.site.RecoveredGroups = map[kv.ShardID]bool{}
+		}
 		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+ReformOrderLifetime
 	case *wire.ReformTerm:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {

@@ -100,6 +100,9 @@ func (r *Replica) GetReformTerm() uint64 {
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
 func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
+	if h.env.Now() < h.site.OrderExpiry {
+		h.site.RecoveredGroups[closed.group] = true
+	}
 	state, _ := h.log.GetGroup(closed.group)
 	term, changes := closed.recovery.PlanQuorumRecovery(new(closed.getView()))
 	var entries []wal.Entry

@@ -65,6 +65,26 @@ func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
 	c.requireValue("key", "1")
 }
 
+func TestRepeatedOrderDoesNotSplitRecoveredGroup(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commit(newPut("key", "1"))
+	for _, id := range []kv.NodeID{1, 2} {
+		c.wipe(c.getNode(id))
+	}
+	survivor, order := c.getNode(3), &wire.ReformGroups{LostNodes: []uint32{1, 2}}
+	c.send(survivor, order)
+	c.waitForVoters(c.primary, 3)
+	c.start(c.getNode(1))
+	c.start(c.getNode(2))
+	c.waitForVoters(c.primary, 1, 2, 3)
+	c.setIsolated(survivor, true)
+	c.send(survivor, order)
+	c.advance(5 * time.Second)
+	if voters := survivor.report.GetVoters(); len(voters) == 1 {
+		t.Fatalf("node 3 leads a second group with the voters %v", voters)
+	}
+}
+
 // The old log is longer than the new one, and no append reveals that they differ.
 func TestOldDiskFromBeforeReformIsRebuiltInIdleGroup(t *testing.T) {
 	c := newCluster(t, 2)

@@ -48,7 +48,7 @@ const (
 // operator's order unless hasRemoteCopy says that the other site has the group's data,
 // and that site grants a term.
 func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, effects Effects) {
-	isOrdered := v.Now < v.OrderExpiry
+	isOrdered := v.Now < v.OrderExpiry && !v.RecoveredGroups[v.Group]
 	if !hasRemoteCopy && !isOrdered {
 		m.ResetSurvey()
 		return false, effects
