@@ -92,6 +92,18 @@ func TestCommitIsAtomicAcrossCrash(t *testing.T) {
 	}
 }
 
+// linkLockingFS holds mutex during Link. MemFS.Link takes a read lock twice, so it deadlocks with a concurrent CrashClone.
+type linkLockingFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (fs linkLockingFS) Link(oldName, newName string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.FS.Link(oldName, newName)
+}
+
 func checkCrashes(t *testing.T, firstTiersStep int) {
 	const stepCount = 2 * compactionRunCount
 	type crash struct {
@@ -105,7 +117,7 @@ func checkCrashes(t *testing.T, firstTiersStep int) {
 		acknowledgedStep int
 	)
 	disk, random, gate := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), version.NewGate(version.V1)
-	engine, b := openTestBase(t, Options{Gate: gate, SizeDivisor: tinySizeDivisor, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	engine, b := openTestBase(t, Options{Gate: gate, SizeDivisor: tinySizeDivisor, FS: errorfs.Wrap(linkLockingFS{disk, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
