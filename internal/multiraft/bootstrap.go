@@ -39,6 +39,3 @@ func loadInitialPosition(log wal.Log, group kv.ShardID) (*wire.LogPosition, erro
 	}
 	return position, nil
 }
-
-// NodeOfReplica is kv.NodeOfReplica.
-func NodeOfReplica(replicaID uint64) kv.NodeID { return kv.NodeOfReplica(replicaID) }

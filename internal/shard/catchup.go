@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -96,7 +95,7 @@ func (r *replica) findPeerSource() (kv.NodeID, bool) {
 	}
 	var peers []kv.NodeID
 	for _, voter := range r.raft.AppliedPosition().Voters {
-		node := multiraft.NodeOfReplica(voter)
+		node := kv.NodeOfReplica(voter)
 		isKnownStale := r.leader != nil && slices.Contains(r.repair.stalePeers, node)
 		if node != r.worker.config.Node && !r.worker.host.IsDead(node) && !isKnownStale {
 			peers = append(peers, node)

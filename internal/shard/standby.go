@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -59,7 +58,7 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 	r.leader.receiveStreamAck(from, ack)
 	if copied := r.subscription.TakeCopy(w.env.Now()); copied != nil {
 		for _, voter := range r.raft.AppliedPosition().Voters {
-			if node := multiraft.NodeOfReplica(voter); node != w.config.Node {
+			if node := kv.NodeOfReplica(voter); node != w.config.Node {
 				w.env.Send(node, copied)
 			}
 		}
