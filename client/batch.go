@@ -19,7 +19,8 @@ const (
 	// maxQueuedBytes plus the largest request stays below kv.MaxMessageBytes.
 	maxQueuedBytes = 32 << 20
 
-	batchRequestsField = 1
+	queueSampleInterval = 64
+	batchRequestsField  = 1
 )
 
 // batch is a BatchRequest under construction, in wire format. Callers encode
@@ -30,6 +31,10 @@ type batch struct {
 	hasWork bool
 	// isUrgent exempts the batch from the flush interval, unless the sender is already waiting.
 	isUrgent bool
+
+	// observeQueueTime is Config.ObserveQueueTime. sampleTimes is when the sampled requests were added.
+	observeQueueTime func(time.Duration)
+	sampleTimes      []time.Time
 }
 
 // add encodes request. It returns true if the batch became non-empty.
@@ -41,6 +46,9 @@ func (b *batch) add(request *pb.Request) bool {
 	// The generated encoder fails only for message types that Request does not contain.
 	_, _ = request.MarshalToSizedBufferVT(b.encoded)
 	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= urgentBatchBytes
+	if b.observeQueueTime != nil && request.Id%queueSampleInterval == 0 {
+		b.sampleTimes = append(b.sampleTimes, time.Now())
+	}
 	return b.markWork()
 }
 
@@ -66,7 +74,10 @@ func usesAdvisoryLock(request *pb.Request) bool {
 // take returns the encoded batch, or nil if it is empty, and starts a new one.
 func (b *batch) take() mem.Buffer {
 	encoded := b.encoded
-	*b = batch{}
+	for _, sampleTime := range b.sampleTimes {
+		b.observeQueueTime(time.Since(sampleTime))
+	}
+	*b = batch{observeQueueTime: b.observeQueueTime, sampleTimes: b.sampleTimes[:0]}
 	if encoded == nil {
 		return nil
 	}

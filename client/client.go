@@ -41,6 +41,9 @@ type Config struct {
 	// in an attempt that is retried. Turn it on for a few very hot rows, if the
 	// functions have no effect outside their transaction.
 	ReadPendingWrites bool
+	// ObserveQueueTime, unless nil, gets the time that one request in 64 has waited
+	// in this client to be sent. It is called concurrently, and must not block.
+	ObserveQueueTime func(time.Duration)
 }
 
 func (config Config) validate() error {

@@ -34,6 +34,7 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	conn := newConnection(ctx, address, cancel)
+	conn.batch.observeQueueTime = config.ObserveQueueTime
 	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, &conn.socketReadCount)...)
 	if err != nil {
 		cancel(err)

@@ -29,6 +29,9 @@ type Measurement struct {
 	MissCountByCause                                map[string]uint64
 	ReadMissCount, RetryCount                       uint64
 
+	// StartDelay is from an operation's intended start until the client has it, and ClientQueue a request's wait there.
+	StartDelay, ClientQueue Histogram
+
 	StandbyLag Histogram
 	// StandbyRoundTrip is a generator's fastest standby read, the highest of all generators.
 	StandbyRoundTrip time.Duration
@@ -56,6 +59,8 @@ func (m *Measurement) merge(other *Measurement) {
 	}
 	m.ReadMissCount += other.ReadMissCount
 	m.RetryCount += other.RetryCount
+	m.StartDelay.Merge(other.StartDelay)
+	m.ClientQueue.Merge(other.ClientQueue)
 	m.StandbyLag.Merge(other.StandbyLag)
 	m.StandbyRoundTrip = max(m.StandbyRoundTrip, other.StandbyRoundTrip)
 	m.LongestStall = max(m.LongestStall, other.LongestStall)

@@ -52,6 +52,7 @@ type Report struct {
 	CrossShardLatencyP99Ms  float64                `json:"cross_shard_latency_p99_ms"`
 	CrossShardLatencyP999Ms float64                `json:"cross_shard_latency_p999_ms"`
 	LatencyByKind           map[string]KindLatency `json:"latency_by_kind"`
+	GeneratorWaits          map[string]KindLatency `json:"generator_waits"`
 	Floor                   *Floor                 `json:"floor"`
 	IdleFloor               *Floor                 `json:"idle_floor"`
 
@@ -122,6 +123,7 @@ func (s *Session) NewReport(m Measurement, verdict workload.Verdict, verifyErr e
 		CrossShardLatencyP99Ms:  toMilliseconds(m.CrossShardLatency.Percentile(99)),
 		CrossShardLatencyP999Ms: toMilliseconds(m.CrossShardLatency.Percentile(99.9)),
 		LatencyByKind:           summarizeKinds(m.LatencyByKind),
+		GeneratorWaits:          summarizeKinds(map[string]*Histogram{"start": &m.StartDelay, "client_queue": &m.ClientQueue}),
 
 		MissCountByCause: m.MissCountByCause,
 		RetryCount:       m.RetryCount,
@@ -197,9 +199,13 @@ func (r Report) String() string {
 	addLine("latency", percentiles, r.LatencyP50Ms, r.LatencyP99Ms, r.LatencyP999Ms)
 	addLine("  one shard", percentiles, r.OneShardLatencyP50Ms, r.OneShardLatencyP99Ms, r.OneShardLatencyP999Ms)
 	addLine("  cross-shard", percentiles, r.CrossShardLatencyP50Ms, r.CrossShardLatencyP99Ms, r.CrossShardLatencyP999Ms)
-	for _, kind := range slices.Sorted(maps.Keys(r.LatencyByKind)) {
-		addLine("  "+kind, "p50 %.2f ms, p99 %.2f ms", r.LatencyByKind[kind].P50Ms, r.LatencyByKind[kind].P99Ms)
+	addKinds := func(latencies map[string]KindLatency, suffix string) {
+		for _, kind := range slices.Sorted(maps.Keys(latencies)) {
+			addLine("  "+kind, "p50 %.2f ms, p99 %.2f ms%s", latencies[kind].P50Ms, latencies[kind].P99Ms, suffix)
+		}
 	}
+	addKinds(r.LatencyByKind, "")
+	addKinds(r.GeneratorWaits, " of waiting in the generator")
 	if r.Floor != nil {
 		addLine("floor", "%v", r.Floor)
 		addLine("  when idle", "%v", r.IdleFloor)

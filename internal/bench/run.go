@@ -109,6 +109,7 @@ func (r *Run) execute(ctx context.Context) {
 	var usage Usage
 	monitors.Go(func() {
 		if waitFor(monitorContext, r.stage.WarmUp) {
+			options.QueueTimes.take()
 			usage = measureUsage(monitorContext, options.ReadClusterUsage)
 		}
 	})
@@ -139,6 +140,8 @@ func (r *Run) execute(ctx context.Context) {
 	r.measurement.AuditCounts = [2]uint64{r.auditCounts[workload.Primary].Load(), r.auditCounts[workload.Standby].Load()}
 	r.measurement.AuditErrorCount = r.auditErrorCount.Load()
 	r.measurement.Usage = usage
+	r.measurement.ClientQueue = options.QueueTimes.take()
+	r.measurement.StartDelay = operations.startDelay
 }
 
 func (r *Run) getPhase(offset time.Duration) workload.Phase {

@@ -57,8 +57,9 @@ type scheduler struct {
 	*Run
 	workload *workload.Workload
 	queue    *completionQueue
-	// round holds the operations that are about to start.
-	round []*workload.Execution
+	// round holds the operations that are about to start, and roundStartTimes their intended starts.
+	round           []*workload.Execution
+	roundStartTimes []time.Duration
 	// spare is the queue's previous slice.
 	spare []completion
 	// onFinish adds to queue. It runs on other cores, so it reads no field that the scheduler writes.
@@ -69,6 +70,7 @@ type scheduler struct {
 	scheduledCount      int
 	inFlightCount       int
 	nextLagSample       time.Duration
+	startDelay          Histogram
 }
 
 func newScheduler(run *Run) *scheduler {
@@ -124,11 +126,18 @@ func newTimeoutContext(parent context.Context, timeout time.Duration) context.Co
 // returns true if there may be more. Such a round is submitted on another
 // goroutine, so that the scheduler does not limit the rate.
 func (s *scheduler) startOperations(ctx context.Context, now time.Duration) (isBehind bool) {
-	s.round = s.round[:0]
+	s.round, s.roundStartTimes = s.round[:0], s.roundStartTimes[:0]
 	if isBehind = s.planRound(now); isBehind {
 		go startAll(ctx, slices.Clone(s.round))
 	} else {
 		startAll(ctx, s.round)
+	}
+	if s.isInWindow(now) {
+		// The round's operations have started at about equal intervals since now.
+		duration := s.Elapsed() - now
+		for index, startTime := range s.roundStartTimes {
+			s.startDelay.Add(now + duration*time.Duration(index+1)/time.Duration(len(s.round)) - startTime)
+		}
 	}
 	return isBehind
 }
@@ -156,7 +165,7 @@ func (s *scheduler) planRound(now time.Duration) bool {
 			continue
 		}
 		s.inFlightCount++
-		s.round = append(s.round, execution)
+		s.round, s.roundStartTimes = append(s.round, execution), append(s.roundStartTimes, intended)
 		if !s.workload.IsRead(execution.ID) {
 			s.stalls.beginRequest(execution.Shards(), intended)
 		}

@@ -46,6 +46,8 @@ type Options struct {
 	// ReadClusterUsage returns the cumulative usage of the nodes and the link
 	// emulator. It is nil if they run on other machines.
 	ReadClusterUsage func() Usage
+	// QueueTimes is nil unless the store's clients report to it.
+	QueueTimes *QueueTimes
 	// Progress receives about one line per second.
 	Progress io.Writer
 }

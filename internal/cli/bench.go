@@ -145,7 +145,10 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	if err != nil {
 		return err
 	}
-	store, err := workload.OpenClientStore(ctx, target.clientConfig, cmp.Or(flags.clientCount, target.countClients(flags)))
+	options.QueueTimes = &bench.QueueTimes{}
+	clientConfig := target.clientConfig
+	clientConfig.ObserveQueueTime = options.QueueTimes.Observe
+	store, err := workload.OpenClientStore(ctx, clientConfig, cmp.Or(flags.clientCount, target.countClients(flags)))
 	if err != nil {
 		return err
 	}
