@@ -12,9 +12,8 @@ import (
 type transactionPhase uint8
 
 const (
-	phaseNew transactionPhase = iota
 	// phaseAwaitingEpoch has sent all prepares but those of the late participants.
-	phaseAwaitingEpoch
+	phaseAwaitingEpoch transactionPhase = iota + 1
 	// phasePreparing repeats the unanswered prepares.
 	phasePreparing
 	// phaseQuerying makes the participants that have not voted replicate a vote or a refusal.
