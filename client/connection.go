@@ -192,7 +192,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		}
 		conn.flushNanoseconds.Store(message.FlushIntervalNanoseconds)
 		conn.recordTerms(message)
-		completed = conn.confirmer.filterCalls(conn.claimCalls(message.Responses, completed[:0]))
+		completed = conn.confirmer.filterCalls(conn, conn.claimCalls(message.Responses, completed[:0]))
 		for _, waiter := range completed {
 			waiter.complete()
 		}

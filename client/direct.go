@@ -19,6 +19,8 @@ const (
 	batchTermProbeField = 10
 	// After confirmationTimeoutTicks, a read is repeated with the leader's own confirmation.
 	confirmationTimeoutTicks = 3
+	// usualReplicaLimit sizes buffers on the stack.
+	usualReplicaLimit = 8
 )
 
 // directRead is the state of an exchange that may need a confirmation.
@@ -27,7 +29,6 @@ type directRead struct {
 	replicas []*connection
 	// lastProbe numbers the last probe that may have been sent before the read began.
 	lastProbe uint64
-	tickCount int
 }
 
 // termReport is a node's answer to a term probe.
@@ -86,7 +87,16 @@ func (p *termProbes) recordTerms(message *pb.BatchResponse) {
 type readConfirmer struct {
 	lastProbe atomic.Uint64
 	mutex     sync.Mutex
-	waiting   []*call
+	tickCount int
+	// waiting lists each read under every connection whose report it lacks, so that
+	// a report costs nothing for the reads that wait for other nodes.
+	waiting map[*connection][]*waitingRead
+}
+
+// waitingRead has no call once that is complete.
+type waitingRead struct {
+	call     *call
+	deadline int
 }
 
 // probeFollowers returns false unless selected leads shard, and enough of the other replicas can be asked.
@@ -104,57 +114,75 @@ func (r *readConfirmer) probeFollowers(e *exchange, selected route, shard int) b
 	return true
 }
 
-func (c *call) needsConfirmation() bool { return len(c.response.Get.GetVoters()) > 0 }
-
-// checkConfirmation returns false if c has to wait for more reports. It fails c if all are in and too few agree.
-func (c *call) checkConfirmation() bool {
-	direct, reports, isMissing := &c.exchange.direct, make([]*pb.ReplicaTerms, 0, 8), false
+// checkConfirmation appends to missing the connections for whose reports c has to wait.
+// It fails c if all reports are in and too few agree.
+func (c *call) checkConfirmation(missing []*connection) []*connection {
+	if len(c.response.Get.GetVoters()) == 0 {
+		return nil
+	}
+	direct, reports := &c.exchange.direct, make([]*pb.ReplicaTerms, 0, usualReplicaLimit)
 	for _, conn := range direct.replicas {
 		if report := conn.termReport.Load(); report != nil && report.probe > direct.lastProbe {
 			reports = append(reports, report.terms)
 		} else if conn != c.conn {
-			isMissing = true
+			missing = append(missing, conn)
 		}
 	}
-	switch {
-	case c.response.Get.IsConfirmedBy(direct.shard, reports):
-	case isMissing && direct.tickCount < confirmationTimeoutTicks:
-		return false
-	default:
-		c.failure = &Error{Kind: ErrUnavailable, Message: "no majority has confirmed the term of node " + c.conn.address, isUnconfirmed: true}
+	if c.response.Get.IsConfirmedBy(direct.shard, reports) {
+		return nil
 	}
-	return true
+	if len(missing) == 0 {
+		c.failure = errUnconfirmed
+	}
+	return missing
 }
 
-// filterCalls follows each BatchResponse. It keeps those of answered that lack their
+// errUnconfirmed never reaches a caller: the read is repeated as an ordinary one.
+var errUnconfirmed = newError(ErrUnavailable, "no majority has confirmed the leader's term")
+
+// filterCalls follows each BatchResponse of conn. It keeps those of answered that lack their
 // confirmation, and returns the others together with the earlier calls that have it now.
-func (r *readConfirmer) filterCalls(answered []*call) []*call {
+func (r *readConfirmer) filterCalls(conn *connection, answered []*call) []*call {
+	var buffer [usualReplicaLimit]*connection
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	answered = slices.DeleteFunc(answered, func(c *call) bool {
-		if c.needsConfirmation() {
-			r.waiting = append(r.waiting, c)
+		missing := c.checkConfirmation(buffer[:0])
+		if len(missing) > 0 {
+			read := &waitingRead{c, r.tickCount + confirmationTimeoutTicks}
+			for _, follower := range missing {
+				r.waiting[follower] = append(r.waiting[follower], read)
+			}
 		}
-		return c.needsConfirmation()
+		return len(missing) > 0
 	})
-	r.waiting = slices.DeleteFunc(r.waiting, func(c *call) bool {
-		isComplete := c.checkConfirmation()
-		if isComplete {
-			answered = append(answered, c)
+	return r.moveCalls(conn, answered, func(read *waitingRead) bool { return len(read.call.checkConfirmation(buffer[:0])) == 0 })
+}
+
+// moveCalls appends to completed the calls that wait for conn and satisfy isComplete.
+func (r *readConfirmer) moveCalls(conn *connection, completed []*call, isComplete func(*waitingRead) bool) []*call {
+	r.waiting[conn] = slices.DeleteFunc(r.waiting[conn], func(read *waitingRead) bool {
+		if read.call != nil && isComplete(read) {
+			completed, read.call = append(completed, read.call), nil
 		}
-		return isComplete
+		return read.call == nil
 	})
-	return answered
+	return completed
 }
 
 // advanceTicks fails the reads that have waited for confirmationTimeoutTicks.
 func (r *readConfirmer) advanceTicks(tickCount int) {
+	var expired []*call
 	r.mutex.Lock()
-	for _, c := range r.waiting {
-		c.exchange.direct.tickCount += tickCount
+	r.tickCount += tickCount
+	for conn := range r.waiting {
+		if expired = r.moveCalls(conn, expired, func(read *waitingRead) bool { return read.deadline <= r.tickCount }); len(r.waiting[conn]) == 0 {
+			delete(r.waiting, conn)
+		}
 	}
 	r.mutex.Unlock()
-	for _, c := range r.filterCalls(nil) {
+	for _, c := range expired {
+		c.failure = errUnconfirmed
 		c.complete()
 	}
 }

@@ -56,8 +56,6 @@ type Error struct {
 	permanent bool
 	// isAborted means that the transaction commits through no other node either.
 	isAborted bool
-	// isUnconfirmed means that a direct read has to be repeated as an ordinary one.
-	isUnconfirmed bool
 	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
 	keepsLocks bool
 	// lockPriority keeps the position of a retry in a full lock queue.

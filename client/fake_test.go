@@ -67,6 +67,9 @@ type fakeNode struct {
 	silent bool
 	// breakStream ends the stream in place of the next response.
 	breakStream bool
+	// terms, unless it is nil, answers the term probes.
+	terms         *pb.ReplicaTerms
+	acceptsFanOut bool
 }
 
 // startFakeCluster starts primary nodes 1 and 2, which lead shards 0 and 1, and standby node 3.
@@ -151,7 +154,7 @@ func (node *fakeNode) Batch(stream grpc.BidiStreamingServer[pb.BatchRequest, pb.
 		if broken {
 			return context.Canceled
 		}
-		if len(reply.Responses) > 0 {
+		if len(reply.Responses) > 0 || reply.TermProbe != 0 {
 			if err := stream.Send(reply); err != nil {
 				return err
 			}
@@ -163,7 +166,10 @@ func (node *fakeNode) answerBatch(message *pb.BatchRequest) (reply *pb.BatchResp
 	node.cluster.mutex.Lock()
 	defer node.cluster.mutex.Unlock()
 	node.cluster.batchCount++
-	reply = &pb.BatchResponse{}
+	reply = &pb.BatchResponse{AcceptsFanOut: node.acceptsFanOut}
+	if node.terms != nil {
+		reply.TermProbe, reply.ReplicaTerms = message.TermProbe, node.terms
+	}
 	for _, request := range message.Requests {
 		if response := node.answer(request); response != noResponse && !node.silent {
 			response.Id = request.Id

@@ -65,6 +65,7 @@ func startPool(config Config) *pool {
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	p.deploymentID = config.DeploymentID
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
+	p.confirmer.waiting = make(map[*connection][]*waitingRead)
 	p.retryBudget.tokenCount = maxRetryTokens
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

@@ -115,7 +115,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 				return response, nil
 			}
 		}
-		if failure.isUnconfirmed {
+		if failure == errUnconfirmed {
 			request.Get.Direct = false
 			continue
 		}

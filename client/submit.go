@@ -71,7 +71,7 @@ func (u *update) handleRead() {
 		u.attempt.reader.adoptReadPoint(response.Get.ReadPoint)
 		u.attempt.recordRead(u.keys[0], value)
 		u.buildAndCommit(value)
-	case failure == nil || failure.isUnconfirmed:
+	case failure == nil || failure == errUnconfirmed:
 		go u.restartBlocking()
 	default:
 		go u.continueBlocking(func(*exchange) *Error { return failure })
