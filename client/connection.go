@@ -138,7 +138,7 @@ func (conn *connection) sendBatches() {
 			return
 		case <-conn.wakeSender:
 		}
-		spacer.Wait(conn.getFlushInterval())
+		spacer.Wait(conn.getFlushInterval(), nil)
 		conn.mutex.Lock()
 		conn.appendTermProbe()
 		buffer := conn.batch.take()

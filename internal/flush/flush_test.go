@@ -46,9 +46,14 @@ func TestSpacerDelaysOnlyAFlushThatFollowsAnother(t *testing.T) {
 		for _, step := range []struct{ pause, expectedDelay time.Duration }{{0, 0}, {0, millisecond}, {300 * microsecond, 700 * microsecond}, {time.Second, 0}, {0, millisecond}} {
 			time.Sleep(step.pause)
 			start := time.Now()
-			if spacer.Wait(millisecond); time.Since(start) != step.expectedDelay {
+			if spacer.Wait(millisecond, nil); time.Since(start) != step.expectedDelay {
 				t.Errorf("a flush %v after another waited %v, expected %v", step.pause, time.Since(start), step.expectedDelay)
 			}
+		}
+		start, urgent := time.Now(), make(chan struct{})
+		time.AfterFunc(100*microsecond, func() { close(urgent) })
+		if spacer.Wait(millisecond, urgent); time.Since(start) != 100*microsecond {
+			t.Errorf("a flush that became urgent after 100µs waited %v", time.Since(start))
 		}
 	})
 }

@@ -55,8 +55,8 @@ type batchStream struct {
 	termProbes      termProbes
 	// isFinishing is set once the stream may end with its last response.
 	isFinishing atomic.Bool
-	// senderWakeup and receiverWakeup have capacity one.
-	senderWakeup, receiverWakeup chan struct{}
+	// These have capacity one. urgentWakeup ends the sender's wait for the flush interval.
+	senderWakeup, urgentWakeup, receiverWakeup chan struct{}
 
 	// staged holds the responses of the gateway's current batch, and belongs to its loop.
 	staged        []sizedResponse
@@ -73,7 +73,7 @@ type batchStream struct {
 func (f *frontend) serveBatch(stream *limitedStream) error {
 	b := &batchStream{
 		frontend: f, stream: stream, caller: getCaller(stream.Context()),
-		senderWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
+		senderWakeup: make(chan struct{}, 1), urgentWakeup: make(chan struct{}, 1), receiverWakeup: make(chan struct{}, 1),
 	}
 	b.publishStaged = func() {
 		b.publish(b.staged)
@@ -193,6 +193,10 @@ func (b *batchStream) publish(responses []sizedResponse) {
 				Code: pb.Error_THROTTLED, Message: "too many response bytes are waiting to be read by clients",
 			}})
 		}
+		// The delay of a lock grant would be added to every waiter in the lock's queue.
+		if next.response.Get.GetLockPriority() != 0 {
+			wakeup.Notify(b.urgentWakeup)
+		}
 		b.ready = append(b.ready, next)
 		b.unsentBytes += next.byteCount
 	}
@@ -217,7 +221,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 			return b.stream.Context().Err()
 		}
 		if b.isBusy() {
-			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write)
+			spacer.Wait(b.frontend.runtime.GetFlushIntervals().Write, b.urgentWakeup)
 		}
 		b.mutex.Lock()
 		taken, b.ready = b.ready, taken[:0]

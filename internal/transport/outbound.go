@@ -305,7 +305,7 @@ func (c *outbound) sendFrames(current *session) error {
 			return context.Cause(current.ended)
 		}
 		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
-			spacer.Wait(getIntervals().Write)
+			spacer.Wait(getIntervals().Write, nil)
 		}
 	}
 }
