@@ -60,6 +60,8 @@ Each was removed alone from `TestLostHistory` (`scripts/break-rules.sh '^H[0-9]'
 - Treating "unknown" as equal at version 1 brought the original fault back: a restored site with 4d6bfe6's data was fenced, rejoined, and was taken
   to agree. A timeline that follows lost history now requires proof at any version.
 - With no common incarnation, exporting every row above the common timestamp means the whole database. A comparison by digests exports only the rows that differ.
+- I took "outcome unknown" to make an entry inapplicable. With all of its parts it counted as committed, so a transaction that the primary may have too
+  could be applied again. Only a test with a standby that had missed the upgrade showed it.
 - The fence alone left a restored site serving outdated reads while the link was down. A node that knows its disk to be a copy now waits for the check.
   An ordinary restart cannot, because reads must survive a cut link.
 - A promoted site can be restored to before the rejoin. The reconciliation entries are then themselves lost history, and are carried over.

@@ -208,3 +208,39 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	requireNoError(t, rejoin.Wait())
 	s.expectRepair([]string{"common", "later"}, []string{"deleted"})
 }
+
+func TestReleaseStandbyThatMissedTheUpgradeDoesNotFenceThePrimary(t *testing.T) {
+	previous, current := startRelease(t)
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	previous.run("local", "kill", "west", "east")
+	current.run("local", "restart", "east")
+	current.run("standby", "suspend")
+	current.run("upgrade", "finalize", "--force")
+	current.run("put", "later", "1")
+	current.run("local", "restart", "west")
+	current.waitForOutput("1", "get", "--standby", "later")
+	current.waitForOutput("are equal", "verify")
+	if entries := current.run("reconcile", "export"); strings.Contains(entries, `"complete":true`) {
+		t.Errorf("a live transaction could be applied again:\n%s", entries)
+	}
+}
+
+func TestReleaseStandbyFencesReinitializedPrimary(t *testing.T) {
+	previous, current := startRelease(t)
+	historyScenario{commandLine: previous}.putInBothSites("common")
+	previous.run("local", "kill", "west")
+	current.run("local", "wipe", "east")
+	for _, node := range []string{"1", "2", "3"} {
+		current.run("init", "--node", node)
+	}
+	current.run("local", "restart", "east")
+	current.run("standby", "suspend")
+	current.run("local", "restart", "east")
+	current.run("put", "new", "1")
+	current.run("local", "restart", "west")
+	current.waitForOutput("the primary has lost commits", "status")
+	current.waitForOutput("is the primary", "promote", "--force")
+	current.run("rejoin")
+	current.expectOutput("1", "get", "common")
+	current.expectOutput(`"key":"new"`, "reconcile", "export")
+}

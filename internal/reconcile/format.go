@@ -151,7 +151,10 @@ func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit 
 		chunks = [][]byte{nil}
 	}
 	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
-	if lost.OutcomeUnknown {
+	if lost.OutcomeUnknown && lost.Diverged {
+		// The primary may have the commit too. No shard reports for this participant, so the entry cannot be applied.
+		commit.Participants = append(kv.ShardList(nil).Append(kv.ControlGroup), commit.Participants...)
+	} else if lost.OutcomeUnknown {
 		// Each shard has its own vote, and the parts must share one entry.
 		id.timestamp = kv.Timestamp(lost.ForkTimestamp) + 1
 	}
