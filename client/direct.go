@@ -17,8 +17,8 @@ import (
 
 const (
 	batchTermProbeField = 10
-	// After confirmationTimeoutTicks, a read is repeated with the leader's own confirmation.
-	confirmationTimeoutTicks = 3
+	// After confirmationTimeoutTicks, a read is repeated with the leader's own confirmation. A shorter time would add load to a backlog.
+	confirmationTimeoutTicks = probeTimeoutTicks
 	// usualReplicaLimit sizes buffers on the stack.
 	usualReplicaLimit = 8
 )
@@ -170,13 +170,16 @@ func (r *readConfirmer) moveCalls(conn *connection, completed []*call, isComplet
 	return completed
 }
 
-// advanceTicks fails the reads that have waited for confirmationTimeoutTicks.
+// advanceTicks fails the reads that have waited for confirmationTimeoutTicks, or whose context has ended.
 func (r *readConfirmer) advanceTicks(tickCount int) {
 	var expired []*call
 	r.mutex.Lock()
 	r.tickCount += tickCount
+	isExpired := func(read *waitingRead) bool {
+		return read.deadline <= r.tickCount || read.call.exchange.ctx.Err() != nil
+	}
 	for conn := range r.waiting {
-		if expired = r.moveCalls(conn, expired, func(read *waitingRead) bool { return read.deadline <= r.tickCount }); len(r.waiting[conn]) == 0 {
+		if expired = r.moveCalls(conn, expired, isExpired); len(r.waiting[conn]) == 0 {
 			delete(r.waiting, conn)
 		}
 	}
