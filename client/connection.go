@@ -38,7 +38,7 @@ type connection struct {
 
 	mutex   sync.Mutex
 	batch   batch
-	pending map[uint64]*call
+	pending callTable
 	// Requests with IDs in (lastSentID, lastID] are still in batch.
 	lastID, lastSentID uint64
 	tickCount          uint64
@@ -61,7 +61,6 @@ func newConnection(ctx context.Context, address string, cancel context.CancelCau
 		ctx:        ctx,
 		cancel:     cancel,
 		wakeSender: make(chan struct{}, 1),
-		pending:    make(map[uint64]*call),
 		lastID:     probeID,
 		lastSentID: probeID,
 	}
@@ -83,8 +82,8 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	conn.lastID++
 	request.Id = conn.lastID
 	if waiter != nil {
-		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, len(conn.pending) >= underLoadCallCount
-		conn.pending[request.Id] = waiter
+		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, conn.pending.count >= underLoadCallCount
+		conn.pending.add(waiter)
 	}
 	wake := conn.batch.add(request)
 	conn.mutex.Unlock()
@@ -98,9 +97,9 @@ func (conn *connection) checkCapacity() *Error {
 	switch {
 	case conn.closed:
 		return newError(ErrUnavailable, "the connection to node %s is closed", conn.address)
-	case len(conn.pending) >= maxPendingCalls || len(conn.batch.encoded) >= maxQueuedBytes:
+	case conn.pending.count >= maxPendingCalls || len(conn.batch.encoded) >= maxQueuedBytes:
 		return newError(ErrThrottled, "the queue to node %s is full: %d pending requests, %d unsent bytes",
-			conn.address, len(conn.pending), len(conn.batch.encoded))
+			conn.address, conn.pending.count, len(conn.batch.encoded))
 	}
 	return nil
 }
@@ -159,7 +158,7 @@ func (conn *connection) sendBatches() {
 func (conn *connection) getFlushInterval() time.Duration {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	if conn.batch.isUrgent || len(conn.pending) < flush.MinStreamRequestCount {
+	if conn.batch.isUrgent || conn.pending.count < flush.MinStreamRequestCount {
 		return 0
 	}
 	return min(cmp.Or(time.Duration(conn.flushNanoseconds.Load()), defaultFlushInterval), flush.MaxInterval)
@@ -205,8 +204,7 @@ func (conn *connection) claimCalls(responses []*pb.Response, completed []*call) 
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	for _, response := range responses {
-		if waiter := conn.pending[response.Id]; waiter != nil {
-			delete(conn.pending, response.Id)
+		if waiter := conn.pending.remove(response.Id); waiter != nil {
 			waiter.response = response
 			completed = append(completed, waiter)
 		}
@@ -220,19 +218,18 @@ func (conn *connection) failPendingCalls(message string) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	conn.closed = true
-	for id := range conn.pending {
-		conn.failCall(id, &Error{Kind: ErrUnavailable, Message: message})
+	for waiter := range conn.pending.listCalls {
+		conn.failCall(waiter.id, &Error{Kind: ErrUnavailable, Message: message})
 	}
 }
 
 // failCall completes a call without a response, if it is still pending. The
 // caller holds the mutex.
 func (conn *connection) failCall(id uint64, failure *Error) {
-	waiter := conn.pending[id]
+	waiter := conn.pending.remove(id)
 	if waiter == nil {
 		return
 	}
-	delete(conn.pending, id)
 	// A queued request of an open connection will still be sent.
 	failure.replyLost = id <= conn.lastSentID || !conn.closed
 	waiter.failure = failure

@@ -146,16 +146,16 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	conn.tickCount++
-	if conn.tickCount%uint64(min(1+len(conn.pending)/scannedCallsPerTick, maxScanPeriodTicks)) != 0 {
-		return conn.tickCount, len(conn.pending)
+	if conn.tickCount%uint64(min(1+conn.pending.count/scannedCallsPerTick, maxScanPeriodTicks)) != 0 {
+		return conn.tickCount, conn.pending.count
 	}
-	for id, waiter := range conn.pending {
+	for waiter := range conn.pending.listCalls {
 		switch {
 		case waiter.exchange.ctx.Err() != nil:
-			conn.failCall(id, newContextError(waiter.exchange.ctx))
+			conn.failCall(waiter.id, newContextError(waiter.exchange.ctx))
 		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
-			conn.failCall(id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
+			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
 		}
 	}
-	return conn.tickCount, len(conn.pending)
+	return conn.tickCount, conn.pending.count
 }

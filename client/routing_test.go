@@ -218,7 +218,7 @@ func TestOnlyABusyConnectionFollowsTheFlushIntervalOfItsNode(t *testing.T) {
 	} {
 		conn := newConnection(t.Context(), "", nil)
 		for id := range test.pendingCount {
-			conn.pending[uint64(id)] = &call{}
+			conn.pending.add(&call{id: uint64(id)})
 		}
 		conn.flushNanoseconds.Store(uint32(test.reported))
 		conn.batch.add(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}})
