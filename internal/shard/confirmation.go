@@ -36,7 +36,9 @@ func (l *leader) receiveReadNotice(notice *wire.ReadNotice) {
 // notice has announced request, that round begins after its timestamp was issued.
 func (l *leader) requestConfirmation(request *wire.Read) uint64 {
 	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
-	if request.PendingFetch != 0 || !l.replica.isOnTimeline(request.Timeline) || timestamp <= l.replica.state.Complete() {
+	// Every later leader applies this log, and so votes above its closed timestamp and its last commit.
+	isSettled := timestamp <= max(l.replica.state.Complete(), l.replica.state.Closed(), l.replica.state.LastCommit())
+	if isSettled || request.PendingFetch != 0 || !l.replica.isOnTimeline(request.Timeline) {
 		return 0
 	}
 	if notice := q.notices[request.FetchSequence%noticeSlotCount]; request.FetchSequence != 0 && notice.fetchSequence == request.FetchSequence {

@@ -9,7 +9,7 @@
 //   - A leader votes above every timestamp that it has read at, voted or closed,
 //     and only after it has fetched a fresh epoch (T2, T3).
 //   - A vote or refusal is reported only once its record has been applied (C3).
-//   - A read above the resolved timestamp is answered only after a majority has
+//   - A read above the closed timestamp and the last commit is answered only after a majority has
 //     confirmed the leader's term, unless its client does that (T6).
 //   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
 //   - Reads of the base and checkpoints run as jobs, outside the worker's loop.
