@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 )
 
 // Sink receives the responses of calls.
@@ -208,9 +209,9 @@ func (g *Gateway) abandonCall(call *Call, err *pb.Error) {
 
 // recordLatency adds a successful call to histogram and, unless its latency
 // includes a wait for something other than capacity, to overload control.
-func (g *Gateway) recordLatency(call *Call, histogram *Histogram, indicatesLoad bool) {
+func (g *Gateway) recordLatency(call *Call, histogram *stagetime.Histogram, indicatesLoad bool) {
 	latency := max(0, g.env.Now()-call.arrivalTime)
-	histogram.recordLatency(latency)
+	histogram.Record(latency, 1)
 	if indicatesLoad {
 		g.overload.recordLatency(latency)
 	}

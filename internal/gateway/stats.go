@@ -1,11 +1,11 @@
 package gateway
 
 import (
-	"slices"
 	"sync/atomic"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 )
 
 // Stats holds a gateway's counters and gauges. Any goroutine may read them.
@@ -34,25 +34,5 @@ type Stats struct {
 	SlowedShardCount atomic.Int64
 
 	// The time from arrival to the reply, for successful calls.
-	CommitLatency, ReadLatency Histogram
-}
-
-// LatencyBounds holds the inclusive upper bounds of a Histogram's buckets.
-var LatencyBounds = [...]time.Duration{
-	250 * time.Microsecond, 500 * time.Microsecond, time.Millisecond, 2500 * time.Microsecond,
-	5 * time.Millisecond, 10 * time.Millisecond, 25 * time.Millisecond, 50 * time.Millisecond,
-	100 * time.Millisecond, 250 * time.Millisecond, 500 * time.Millisecond, time.Second, 2500 * time.Millisecond,
-}
-
-// Histogram counts latencies.
-type Histogram struct {
-	// Counts is not cumulative. Its last element counts latencies above all of LatencyBounds.
-	Counts         [len(LatencyBounds) + 1]atomic.Uint64
-	SumNanoseconds atomic.Int64
-}
-
-func (histogram *Histogram) recordLatency(latency time.Duration) {
-	index, _ := slices.BinarySearch(LatencyBounds[:], latency)
-	histogram.Counts[index].Add(1)
-	histogram.SumNanoseconds.Add(int64(latency))
+	CommitLatency, ReadLatency stagetime.Histogram
 }

@@ -100,19 +100,6 @@ func (s scrape) addFlag(name, help string, isSet bool, labels ...string) {
 	s.addGauge(name, help, value, labels...)
 }
 
-func (s scrape) addHistogram(name, help string, histogram *gateway.Histogram) {
-	buckets := make(map[float64]uint64, len(gateway.LatencyBounds))
-	count := uint64(0)
-	for index := range histogram.Counts {
-		count += histogram.Counts[index].Load()
-		if index < len(gateway.LatencyBounds) {
-			buckets[gateway.LatencyBounds[index].Seconds()] = count
-		}
-	}
-	sum := time.Duration(histogram.SumNanoseconds.Load()).Seconds()
-	s <- prometheus.MustNewConstHistogram(describeMetric(name, help, nil), count, sum, buckets)
-}
-
 func describeMetric(name, help string, labels []string) *prometheus.Desc {
 	constantLabels := prometheus.Labels{}
 	for index := 0; index < len(labels); index += 2 {

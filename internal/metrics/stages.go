@@ -15,7 +15,7 @@ func (s scrape) collectStages(sources Sources) {
 		if stage == stagetime.PeerQueue {
 			histogram = &sources.Transport.QueueTimes
 		}
-		s.addDurations("stage_duration_seconds", "Time that requests and their messages spent in each stage.", histogram, "stage", stage.String())
+		s.addHistogram("stage_duration_seconds", "Time that requests and their messages spent in each stage.", histogram, "stage", stage.String())
 	}
 }
 
@@ -25,7 +25,7 @@ func (s scrape) collectBackground(stats background.Stats) {
 	s.addCounter("background_wait_seconds_total", "Time that background jobs slept to stay within their limit.", stats.WaitTime.Seconds())
 }
 
-func (s scrape) addDurations(name, help string, histogram *stagetime.Histogram, labels ...string) {
+func (s scrape) addHistogram(name, help string, histogram *stagetime.Histogram, labels ...string) {
 	buckets, count := make(map[float64]uint64, len(stagetime.Bounds)), uint64(0)
 	for index, bound := range stagetime.Bounds {
 		count += histogram.Counts[index].Load()

@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 )
 
 const (
@@ -29,7 +30,7 @@ type sample struct {
 	Lag *uint64 `json:"lag_ms"`
 }
 
-type latencyCounts [len(gateway.LatencyBounds) + 1]uint64
+type latencyCounts [len(stagetime.Bounds) + 1]uint64
 
 // totals holds the counters at one instant.
 type totals struct {
@@ -112,7 +113,7 @@ func (counts latencyCounts) estimateQuantile(quantile float64) *float64 {
 		return nil
 	}
 	rank, lowerBound := quantile*float64(total), 0.0
-	for index, bound := range gateway.LatencyBounds {
+	for index, bound := range stagetime.Bounds {
 		count, upperBound := float64(counts[index]), bound.Seconds()*1000
 		if rank <= count {
 			return new(lowerBound + (upperBound-lowerBound)*rank/count)

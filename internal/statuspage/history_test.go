@@ -44,9 +44,9 @@ func TestHistoryKeepsTheNewestSamples(t *testing.T) {
 }
 
 func TestEstimateQuantile(t *testing.T) {
-	// 80 latencies are between 0.5 and 1 ms, and 20 exceed the last bound of 2.5 s.
+	// 80 latencies are between 0.25 and 0.5 ms, and 20 exceed the last bound of 2.5 s.
 	counts := latencyCounts{2: 80, len(latencyCounts{}) - 1: 20}
-	for quantile, expected := range map[float64]float64{0.4: 0.75, 0.8: 1, 0.99: 2500} {
+	for quantile, expected := range map[float64]float64{0.4: 0.375, 0.8: 0.5, 0.99: 2500} {
 		if estimate := *counts.estimateQuantile(quantile); math.Abs(estimate-expected) > 1e-9 {
 			t.Errorf("quantile %v is %v ms, expected %v", quantile, estimate, expected)
 		}
