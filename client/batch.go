@@ -29,7 +29,7 @@ type batch struct {
 	encoded []byte
 	// hasWork is also set for a term probe, which is encoded last.
 	hasWork bool
-	// isUrgent exempts the batch from the flush interval, unless the sender is already waiting.
+	// isUrgent exempts the batch from the flush interval.
 	isUrgent bool
 
 	// observeQueueTime is Config.ObserveQueueTime. sampleTimes is when the sampled requests were added.
@@ -37,7 +37,7 @@ type batch struct {
 	sampleTimes      []time.Time
 }
 
-// add encodes request. It returns true if the batch became non-empty.
+// add encodes request. It returns true if the batch became non-empty or urgent.
 func (b *batch) add(request *pb.Request) bool {
 	size := request.SizeVT()
 	b.appendTag(batchRequestsField, protowire.BytesType)
@@ -45,11 +45,12 @@ func (b *batch) add(request *pb.Request) bool {
 	b.encoded = slices.Grow(b.encoded, size)[:len(b.encoded)+size]
 	// The generated encoder fails only for message types that Request does not contain.
 	_, _ = request.MarshalToSizedBufferVT(b.encoded)
-	b.isUrgent = b.isUrgent || usesAdvisoryLock(request) || len(b.encoded) >= urgentBatchBytes
+	wasUrgent := b.isUrgent
+	b.isUrgent = wasUrgent || usesAdvisoryLock(request) || len(b.encoded) >= urgentBatchBytes
 	if b.observeQueueTime != nil && request.Id%queueSampleInterval == 0 {
 		b.sampleTimes = append(b.sampleTimes, time.Now())
 	}
-	return b.markWork()
+	return b.markWork() || b.isUrgent != wasUrgent
 }
 
 func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
@@ -59,7 +60,7 @@ func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
 	b.encoded = protowire.AppendTag(b.encoded, field, fieldType)
 }
 
-// markWork accounts for a request or a term probe, and returns what add does.
+// markWork accounts for a request or a term probe.
 func (b *batch) markWork() (isFirst bool) {
 	isFirst, b.hasWork = !b.hasWork, true
 	return isFirst

@@ -31,7 +31,7 @@ type connection struct {
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	stream  grpc.BidiStreamingClient[pb.BatchRequest, pb.BatchResponse]
-	// wakeSender signals that the batch became non-empty.
+	// wakeSender signals that the batch became non-empty or, after that, urgent.
 	wakeSender chan struct{}
 	// flushNanoseconds is the flush interval in the latest BatchResponse.
 	flushNanoseconds atomic.Uint32
@@ -137,7 +137,7 @@ func (conn *connection) sendBatches() {
 			return
 		case <-conn.wakeSender:
 		}
-		spacer.Wait(conn.getFlushInterval(), nil)
+		spacer.Wait(conn.getFlushInterval(), conn.wakeSender)
 		conn.mutex.Lock()
 		conn.appendTermProbe()
 		buffer := conn.batch.take()
