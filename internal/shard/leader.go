@@ -51,6 +51,7 @@ type leader struct {
 	// transactions has every transaction that is waiting, proposed or undecided.
 	transactions kv.TxnMap[*transaction]
 	locks        *locks.Table[*transaction]
+	intents      intentTable
 	advisory     *locks.Advisory
 	// advisoryWaits is keyed by owner.
 	advisoryWaits map[uint64]*advisoryWait

@@ -37,6 +37,8 @@ type transaction struct {
 	// vote is not zero exactly while the transaction holds locks.
 	vote  kv.Timestamp
 	grant *locks.Grant[*transaction]
+	// intent is set while the transaction is in leader.intents.
+	intent *locks.Grant[*transaction]
 	// commitTimestamp is set once the leader has appended a record whose application commits the transaction.
 	commitTimestamp kv.Timestamp
 

@@ -88,7 +88,7 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 		l.refuse(t, failure, key)
 		return
 	}
-	if l.waitForLocks(t) {
+	if l.waitForIntents(t) || l.waitForLocks(t) {
 		return
 	}
 	if l.waitForAdvisoryLocks(t) || l.waitForDirectReads(t) {
@@ -143,6 +143,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 
 func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
+	l.intents.remove(t)
 	t.grant = l.locks.Acquire(t)
 	t.stageStart, l.unproposed = l.env.Now(), append(l.unproposed, t)
 	l.closing.unusedCount = 0
@@ -163,6 +164,8 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 // refuse replicates a no vote, so that no duplicate of the request can get a yes
 // (C1). Its commit also confirms the leadership for a failed condition.
 func (l *leader) refuse(t *transaction, failure wire.Failure, key []byte) {
+	l.intents.remove(t)
+	l.scheduleWaiters(t)
 	// A refusal that waits for a slow log must not retain the request.
 	t.phase, t.failure, t.failedKey, t.request, t.claim = phaseVoting, failure, bytes.Clone(key), nil, locks.Claim{}
 	if !l.isForking() {
@@ -178,6 +181,9 @@ func (l *leader) waitOrDie(t, holder *transaction, key []byte) {
 	if canDeadlock && !isOlder(t, holder) {
 		l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
 		return
+	}
+	if t.hasWaited {
+		l.intents.add(t)
 	}
 	l.startLockWait(t, key)
 	l.waitForRelease(holder, func() { l.tryVote(t, nil) })

@@ -1,0 +1,41 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// The holders' locks are compatible with each other and overlap in time, so the key is never free by itself.
+func TestWriteIsNotStarvedByOverlappingHolders(t *testing.T) {
+	for name, newHolder := range map[string]func(*testCluster) *wire.Prepare{
+		"adds": func(c *testCluster) *wire.Prepare {
+			return c.newCrossShardPrepare(newAdd("key", kv.UnboundedOperand(1)))
+		},
+		"reads": func(c *testCluster) *wire.Prepare {
+			prepare := c.newCrossShardPrepare()
+			prepare.ReadKeys = [][]byte{[]byte("key")}
+			return prepare
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := startWithRow(t)
+			holder := newHolder(c)
+			vote := c.requestVote(holder)
+			c.send(leader, c.newPrepare(newPut("key", "100")))
+			for count := 0; vote.State == prepared; count++ {
+				if count == 3 {
+					t.Fatalf("%d younger transactions have overtaken the write", count)
+				}
+				next := newHolder(c)
+				nextVote := c.requestVote(next)
+				c.decide(holder, kv.Timestamp(vote.Timestamp))
+				holder, vote = next, nextVote
+			}
+			c.requireVote(take[*wire.Vote](c), committed, noFailure)
+			c.requireValue("key", "100")
+			c.requireVote(c.requestVote(newHolder(c)), prepared, noFailure)
+		})
+	}
+}
