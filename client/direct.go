@@ -105,12 +105,8 @@ func (r *readConfirmer) probeFollowers(e *exchange, selected route, shard int) b
 	if selected.conn != selected.site.leaders[shard] || len(replicas) < 2 || !selected.conn.acceptsFanOut.Load() {
 		return false
 	}
-	e.direct = directRead{shard: shard, replicas: replicas, lastProbe: r.lastProbe.Load()}
-	for _, conn := range replicas {
-		if conn != selected.conn {
-			conn.queueTermProbe()
-		}
-	}
+	// A leader without its lease asks for a confirmation, and the read is then repeated.
+	e.direct = directRead{shard: shard}
 	return true
 }
 
