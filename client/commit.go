@@ -67,11 +67,7 @@ func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) 
 	c.result.Timeline, c.result.TransactionID = idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	c.point.Timeline, c.request.Commit = uint64(idPoint.Timeline), &c.commit
 	c.commit.TransactionId, c.commit.ReadPoint, c.commit.Priority = c.result.TransactionID[:], &c.point, c.priority
-	c.commit.CountsAcknowledgments, e.direct = true, directRead{site: selected.site}
 	if !c.trySendToLeaders(e, selected.site) {
-		if shards := c.appendShards(make([]uint32, 0, 2)); len(shards) == 1 && len(c.commit.ReadRanges) == 0 && c.byteCount < maxFanOutBytes {
-			c.commit.VoteShards = shards
-		}
 		e.start(selected.conn, &c.request)
 	}
 }

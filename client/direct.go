@@ -25,7 +25,6 @@ const (
 
 // directRead is the state of an exchange that may need a confirmation.
 type directRead struct {
-	site     *siteRoutes
 	shard    int
 	replicas []*connection
 	// lastProbe numbers the last probe that may have been sent before the read began.
@@ -44,7 +43,6 @@ type termProbes struct {
 	// isTermProbeQueued changes only while the connection's mutex is held.
 	isTermProbeQueued atomic.Bool
 	termReport        atomic.Pointer[termReport]
-	acknowledged      atomic.Pointer[[]uint64]
 	// acceptsFanOut is that of the latest BatchResponse.
 	acceptsFanOut atomic.Bool
 }
@@ -74,9 +72,6 @@ func (conn *connection) appendTermProbe() {
 func (p *termProbes) recordTerms(message *pb.BatchResponse) {
 	if message.AcceptsFanOut != p.acceptsFanOut.Load() {
 		p.acceptsFanOut.Store(message.AcceptsFanOut)
-	}
-	if len(message.Acknowledged) > 0 {
-		p.acknowledged.Store(&message.Acknowledged)
 	}
 	if message.TermProbe == 0 {
 		return
@@ -110,27 +105,20 @@ func (r *readConfirmer) probeFollowers(e *exchange, selected route, shard int) b
 	if selected.conn != selected.site.leaders[shard] || len(replicas) < 2 || !selected.conn.acceptsFanOut.Load() {
 		return false
 	}
-	// A leader without its lease asks for a confirmation, and the read is then repeated.
-	e.direct = directRead{shard: shard}
+	e.direct = directRead{shard: shard, replicas: replicas, lastProbe: r.lastProbe.Load()}
+	for _, conn := range replicas {
+		if conn != selected.conn {
+			conn.queueTermProbe()
+		}
+	}
 	return true
 }
 
 // checkConfirmation appends to missing the connections for whose reports c has to wait.
 // It fails c if all reports are in and too few agree.
 func (c *call) checkConfirmation(missing []*connection) []*connection {
-	for position := range slices.Chunk(c.response.Commit.GetPositions(), 2) {
-		replicas, start := c.exchange.direct.site.replicas[position[0]], len(missing)
-		for _, conn := range replicas {
-			if indexes := conn.acknowledged.Load(); indexes == nil || (*indexes)[position[0]] < position[1] {
-				missing = append(missing, conn)
-			}
-		}
-		if len(replicas)-len(missing[start:]) >= 2 {
-			missing = missing[:start]
-		}
-	}
 	if len(c.response.Get.GetVoters()) == 0 {
-		return missing
+		return nil
 	}
 	direct, reports := &c.exchange.direct, make([]*pb.ReplicaTerms, 0, usualReplicaLimit)
 	for _, conn := range direct.replicas {
@@ -197,9 +185,7 @@ func (r *readConfirmer) advanceTicks(tickCount int) {
 	}
 	r.mutex.Unlock()
 	for _, c := range expired {
-		if c.failure = errUnconfirmed; c.response.Commit != nil {
-			c.response, c.failure = nil, &Error{Kind: ErrUnavailable, Message: "no majority has acknowledged the vote", replyLost: true}
-		}
+		c.failure = errUnconfirmed
 		c.complete()
 	}
 }

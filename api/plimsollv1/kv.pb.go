@@ -1278,11 +1278,9 @@ type CommitRequest struct {
 	LockOwner uint64 `protobuf:"fixed64,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// Permits a response with highest_vote as soon as these shards of the transaction have voted yes. A caller
 	// saves a round trip by sending the request to the leaders of all its shards, each with those that it leads.
-	VoteShards []uint32 `protobuf:"varint,9,rep,packed,name=vote_shards,json=voteShards,proto3" json:"vote_shards,omitempty"`
-	// Permits votes that are proposed and not yet replicated.
-	CountsAcknowledgments bool `protobuf:"varint,40,opt,name=counts_acknowledgments,json=countsAcknowledgments,proto3" json:"counts_acknowledgments,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	VoteShards    []uint32 `protobuf:"varint,9,rep,packed,name=vote_shards,json=voteShards,proto3" json:"vote_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -1378,21 +1376,12 @@ func (x *CommitRequest) GetVoteShards() []uint32 {
 	return nil
 }
 
-func (x *CommitRequest) GetCountsAcknowledgments() bool {
-	if x != nil {
-		return x.CountsAcknowledgments
-	}
-	return false
-}
-
 type CommitResponse struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	CommitTimestamp uint64                 `protobuf:"varint,1,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// In place of commit_timestamp: the highest vote of vote_shards. Once such responses cover every shard
 	// that the request reads, checks or writes, it has committed at the highest of them.
-	HighestVote uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
-	// With counts_acknowledgments: pairs of a shard and the log index that a majority must have acknowledged.
-	Positions     []uint64 `protobuf:"varint,3,rep,packed,name=positions,proto3" json:"positions,omitempty"`
+	HighestVote   uint64 `protobuf:"varint,2,opt,name=highest_vote,json=highestVote,proto3" json:"highest_vote,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1439,13 +1428,6 @@ func (x *CommitResponse) GetHighestVote() uint64 {
 		return x.HighestVote
 	}
 	return 0
-}
-
-func (x *CommitResponse) GetPositions() []uint64 {
-	if x != nil {
-		return x.Positions
-	}
-	return nil
 }
 
 type ResolveRequest struct {
@@ -2246,10 +2228,8 @@ type BatchResponse struct {
 	AcceptsFanOut bool `protobuf:"varint,12,opt,name=accepts_fan_out,json=acceptsFanOut,proto3" json:"accepts_fan_out,omitempty"`
 	// A client with 8 or more unanswered requests should send at most one message in this time. Zero means unknown.
 	FlushIntervalNanoseconds uint32 `protobuf:"varint,15,opt,name=flush_interval_nanoseconds,json=flushIntervalNanoseconds,proto3" json:"flush_interval_nanoseconds,omitempty"`
-	// The durable log index of each shard's replica on this node.
-	Acknowledged  []uint64 `protobuf:"varint,13,rep,packed,name=acknowledged,proto3" json:"acknowledged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2329,13 +2309,6 @@ func (x *BatchResponse) GetFlushIntervalNanoseconds() uint32 {
 		return x.FlushIntervalNanoseconds
 	}
 	return 0
-}
-
-func (x *BatchResponse) GetAcknowledged() []uint64 {
-	if x != nil {
-		return x.Acknowledged
-	}
-	return nil
 }
 
 // ReplicaTerms describes a node's Raft replicas. Both lists are indexed by shard.
@@ -2496,7 +2469,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aPRESENT\x10\x02\x12\x10\n" +
 	"\fVALUE_EQUALS\x10\x03\x12\x12\n" +
-	"\x0eVERSION_EQUALS\x10\x04\"\xc2\x03\n" +
+	"\x0eVERSION_EQUALS\x10\x04\"\x8b\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x125\n" +
 	"\n" +
@@ -2512,12 +2485,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\b \x01(\x06R\tlockOwner\x12\x1f\n" +
 	"\vvote_shards\x18\t \x03(\rR\n" +
-	"voteShards\x125\n" +
-	"\x16counts_acknowledgments\x18( \x01(\bR\x15countsAcknowledgments\"|\n" +
+	"voteShards\"^\n" +
 	"\x0eCommitResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12!\n" +
-	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\x12\x1c\n" +
-	"\tpositions\x18\x03 \x03(\x04R\tpositions\"F\n" +
+	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\"F\n" +
 	"\x0eResolveRequest\x124\n" +
 	"\arequest\x18\x01 \x01(\v2\x1a.plimsoll.v1.CommitRequestR\arequest\"Z\n" +
 	"\x0fResolveResponse\x12\x1c\n" +
@@ -2593,7 +2564,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"term_probe\x18\n" +
-	" \x01(\x04R\ttermProbe\"\xee\x02\n" +
+	" \x01(\x04R\ttermProbe\"\xca\x02\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2603,8 +2574,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	" \x01(\x04R\ttermProbe\x12>\n" +
 	"\rreplica_terms\x18\v \x01(\v2\x19.plimsoll.v1.ReplicaTermsR\freplicaTerms\x12&\n" +
 	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\x12<\n" +
-	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\x12\"\n" +
-	"\facknowledged\x18\r \x03(\x04R\facknowledged\"E\n" +
+	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\"E\n" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +

@@ -56,7 +56,6 @@ func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
 	for index, shard := range shards {
 		prepare := &commit.prepares[index]
 		prepare.Shard, prepare.Priority, prepare.LockOwner = uint32(shard), request.Priority, request.LockOwner
-		prepare.ReportsProposal = request.CountsAcknowledgments && slices.Contains(request.VoteShards, prepare.Shard)
 	}
 	packWrites(writes, shards, commit.prepares)
 	p.splitReads(request, ranges, shards, commit.prepares)

@@ -139,10 +139,6 @@ func (c *coordinator) receiveVote(from kv.NodeID, vote *wire.Vote) *transaction 
 	if p == nil {
 		return nil
 	}
-	if vote.ProposedIndex != 0 {
-		p.proposal = vote
-		return t
-	}
 	switch vote.State {
 	case wire.TxnState_TXN_STATE_COMMITTED:
 		p.state = vote.State

@@ -53,9 +53,8 @@ type transaction struct {
 
 type participant struct {
 	exchange
-	state    wire.TxnState
-	vote     kv.Timestamp
-	proposal *wire.Vote
+	state wire.TxnState
+	vote  kv.Timestamp
 	// isLate keeps the prepare back until a fresh epoch has arrived, even if the others are sent early.
 	isLate bool
 	// isInWindow means that the shard's prepareWindow counts this participant as pending.

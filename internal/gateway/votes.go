@@ -34,13 +34,8 @@ func (g *Gateway) maybeReportVotes(t *transaction) {
 		return
 	}
 	var highestVote kv.Timestamp
-	var positions []uint64
 	for _, shard := range call.operation.(*commitOperation).voteShards {
 		p := t.findParticipant(kv.ShardID(shard))
-		if p.state == wire.TxnState_TXN_STATE_UNKNOWN && p.proposal != nil {
-			highestVote, positions = max(highestVote, kv.Timestamp(p.proposal.Timestamp)), append(positions, uint64(shard), p.proposal.ProposedIndex)
-			continue
-		}
 		if p.state != wire.TxnState_TXN_STATE_PREPARED {
 			return
 		}
@@ -48,7 +43,7 @@ func (g *Gateway) maybeReportVotes(t *transaction) {
 	}
 	// These votes may be the last that the client needs, and the commit timestamp is not known (P7).
 	if g.admission.mayAcknowledge(kv.MaxTimestamp) {
-		t.voteCall, call.response.Commit = nil, &pb.CommitResponse{HighestVote: uint64(highestVote), Positions: positions}
+		t.voteCall, call.response.Commit = nil, &pb.CommitResponse{HighestVote: uint64(highestVote)}
 		g.sendResponse(call, nil)
 	}
 }

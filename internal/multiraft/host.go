@@ -217,13 +217,6 @@ func (h *Host) writeBatch() {
 	h.log.Append(batch, func() {
 		h.env.Post(complete)
 		h.env.PostMessages(acknowledgments)
-		for _, update := range batch.Updates {
-			if count := len(update.Entries); count > 0 && update.Group != kv.ControlGroup && Acknowledged.OnChange != nil {
-				Acknowledged.Indexes[update.Group].Store(update.Entries[count-1].Index)
-				Acknowledged.Version.Add(1)
-				Acknowledged.OnChange()
-			}
-		}
 	})
 }
 

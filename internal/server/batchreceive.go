@@ -91,9 +91,6 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 		group.answered = append(group.answered, measureResponse(response))
 		return
 	}
-	if request.Commit != nil {
-		b.termProbes.countsAcknowledgments.Store(request.Commit.CountsAcknowledgments)
-	}
 	var sink gateway.Sink = b
 	if reservation != (requestReservation{}) {
 		sink = &releasingSink{b, reservation}

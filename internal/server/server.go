@@ -281,7 +281,6 @@ func (s *server) startActors() (err error) {
 	}
 	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets)
 	s.frontend.terms = &s.node.Terms
-	s.frontend.pushAcknowledgments()
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	if s.deployment.Debug.FaultControls {

@@ -66,7 +66,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 		return
 	}
 	for _, r := range w.replicas {
-		if l := r.leader; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence && w.env.Now() > l.startTime+leaseWait {
+		if l := r.leader; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
 			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime)
 		}

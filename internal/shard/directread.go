@@ -109,7 +109,6 @@ func (barriers readBarriers) removeUpTo(fetch uint64) readBarriers {
 // directReads is a leader's state for direct reads.
 type directReads struct {
 	barriers readBarriers
-	lease    leaderLease
 	// newestFetch is the highest that a direct read has named.
 	newestFetch uint64
 	// waiters are resumed by the next wire.FetchResult.
@@ -145,9 +144,8 @@ func (rd *read) startDirect() {
 		return
 	}
 	l.direct.newestFetch = max(l.direct.newestFetch, request.PendingFetch)
-	if raft := rd.replica.raft; !l.renewLease() {
-		rd.result.Voters, rd.result.Leader, rd.result.Term = raft.AppliedPosition().Voters, raft.ID(), raft.Term()
-	}
+	raft := rd.replica.raft
+	rd.result.Voters, rd.result.Leader, rd.result.Term = raft.AppliedPosition().Voters, raft.ID(), raft.Term()
 	switch latest := l.getLatestFetch(); {
 	case latest.number >= request.PendingFetch:
 		rd.at = max(rd.at, latest.timestamp)

@@ -26,8 +26,7 @@ type leader struct {
 	replica *replica
 	env     actor.Env
 	// token is random, and tells this leader from every other (T5).
-	token     uint64
-	startTime time.Duration
+	token uint64
 
 	// entry has the records that are not proposed yet. Their order is final.
 	entry shardstate.EntryBuilder
@@ -87,7 +86,7 @@ type leader struct {
 func newLeader(r *replica) *leader {
 	w, mode := r.worker, r.state.Mode()
 	l := &leader{
-		replica: r, env: w.env, token: w.env.Random() | 1, mode: mode, startTime: w.env.Now(),
+		replica: r, env: w.env, token: w.env.Random() | 1, mode: mode,
 		maxTimestamp:  max(r.state.Closed(), r.state.LastCommit()),
 		locks:         locks.NewTable[*transaction](),
 		advisory:      locks.NewAdvisory(advisoryLockTTL),

@@ -28,11 +28,6 @@ func (l *leader) maybePropose() {
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime
-		if raft := l.replica.raft; t.request.GetReportsProposal() {
-			vote := l.newVote(t.id, t.fingerprint, l.replica.state.GetStatus(t.id))
-			vote.Timestamp, vote.ProposedIndex = uint64(t.vote), raft.AppliedPosition().Index+uint64(raft.UnappliedCount())+1
-			l.env.Send(t.coordinator, vote)
-		}
 	}
 	clear(l.unproposed)
 	l.unproposed = l.unproposed[:0]

@@ -1088,9 +1088,8 @@ type Prepare struct {
 	// sending node is alive, up to 8 seconds.
 	Hold bool `protobuf:"varint,13,opt,name=hold,proto3" json:"hold,omitempty"`
 	// If not zero, only the leader that returned this ReadResult.leader_token may vote yes (T5).
-	LeaderToken     uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
-	Fingerprint     uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	ReportsProposal bool   `protobuf:"varint,31,opt,name=reports_proposal,json=reportsProposal,proto3" json:"reports_proposal,omitempty"`
+	LeaderToken uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
+	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// If not zero, start_timestamp is not fresh. The leader with leader_token votes above the epoch of this fetch (T6).
 	PendingFetch  uint64 `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1232,13 +1231,6 @@ func (x *Prepare) GetFingerprint() uint64 {
 	return 0
 }
 
-func (x *Prepare) GetReportsProposal() bool {
-	if x != nil {
-		return x.ReportsProposal
-	}
-	return false
-}
-
 func (x *Prepare) GetPendingFetch() uint64 {
 	if x != nil {
 		return x.PendingFetch
@@ -1334,12 +1326,10 @@ type Vote struct {
 	// The vote if prepared, the commit timestamp if committed.
 	Timestamp uint64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// If aborted: the reason, or FAILURE_NONE if it is no longer known.
-	Failure     Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
-	Key         []byte  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
-	Fingerprint uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Timeline    uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	// If not zero, the vote has only been proposed, at this log index.
-	ProposedIndex uint64 `protobuf:"varint,30,opt,name=proposed_index,json=proposedIndex,proto3" json:"proposed_index,omitempty"`
+	Failure       Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
+	Key           []byte  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint   uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Timeline      uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1433,13 +1423,6 @@ func (x *Vote) GetFingerprint() uint64 {
 func (x *Vote) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
-	}
-	return 0
-}
-
-func (x *Vote) GetProposedIndex() uint64 {
-	if x != nil {
-		return x.ProposedIndex
 	}
 	return 0
 }
@@ -1956,7 +1939,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xc7\x04\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x9c\x04\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1977,15 +1960,14 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\tmutations\x18\f \x01(\fR\tmutations\x12\x12\n" +
 	"\x04hold\x18\r \x01(\bR\x04hold\x12!\n" +
 	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\x12 \n" +
-	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12)\n" +
-	"\x10reports_proposal\x18\x1f \x01(\bR\x0freportsProposal\x12#\n" +
+	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12#\n" +
 	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xc2\x02\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x9b\x02\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -1995,8 +1977,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x10\n" +
 	"\x03key\x18\a \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\b \x01(\x06R\vfingerprint\x12\x1a\n" +
-	"\btimeline\x18\t \x01(\x06R\btimeline\x12%\n" +
-	"\x0eproposed_index\x18\x1e \x01(\x04R\rproposedIndex\"\xdb\x01\n" +
+	"\btimeline\x18\t \x01(\x06R\btimeline\"\xdb\x01\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -321,7 +321,6 @@ func (m *Prepare) CloneVT() *Prepare {
 	r.Hold = m.Hold
 	r.LeaderToken = m.LeaderToken
 	r.Fingerprint = m.Fingerprint
-	r.ReportsProposal = m.ReportsProposal
 	r.PendingFetch = m.PendingFetch
 	if rhs := m.Participants; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -409,7 +408,6 @@ func (m *Vote) CloneVT() *Vote {
 	r.Failure = m.Failure
 	r.Fingerprint = m.Fingerprint
 	r.Timeline = m.Timeline
-	r.ProposedIndex = m.ProposedIndex
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1367,18 +1365,6 @@ func (m *Prepare) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ReportsProposal {
-		i--
-		if m.ReportsProposal {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.PendingFetch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingFetch))
 		i--
@@ -1612,13 +1598,6 @@ func (m *Vote) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.ProposedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProposedIndex))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.Timeline != 0 {
 		i -= 8
@@ -2437,9 +2416,6 @@ func (m *Prepare) SizeVT() (n int) {
 	if m.PendingFetch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PendingFetch))
 	}
-	if m.ReportsProposal {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2502,9 +2478,6 @@ func (m *Vote) SizeVT() (n int) {
 	}
 	if m.Timeline != 0 {
 		n += 9
-	}
-	if m.ProposedIndex != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProposedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4980,26 +4953,6 @@ func (m *Prepare) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsProposal", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportsProposal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5311,25 +5264,6 @@ func (m *Vote) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProposedIndex", wireType)
-			}
-			m.ProposedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProposedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8470,26 +8404,6 @@ func (m *Prepare) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReportsProposal", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ReportsProposal = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8798,25 +8712,6 @@ func (m *Vote) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProposedIndex", wireType)
-			}
-			m.ProposedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ProposedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
