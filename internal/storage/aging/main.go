@@ -59,7 +59,7 @@ func (r *replica) open() (err error) {
 	r.engine, err = pebblebase.Open(r.directory, pebblebase.Options{
 		Gate: version.NewGate(version.Deployment(*formatVersion)), SizeDivisor: *sizeDivisor, PageCacheBytes: 1, MinCompactionRate: math.MaxFloat32,
 		CacheBytes: int64(*endGigabytes*1e9 / *cacheDivisor) / *sizeDivisor, DiffBudgetBytes: 32 << 20 / *sizeDivisor,
-		CompactionConcurrency: 1, FS: newShippingFS(), MaxOpenTableCount: 8192,
+		CompactionConcurrency: 1, MaxOpenTableCount: 8192,
 		OnFailure: func(err error) { log.Fatal(err) },
 		WaitToWrite: func(byteCount int) {
 			r.rowFileBytes.Add(int64(byteCount))
@@ -115,7 +115,6 @@ func (r *replica) ageUntil(endBytes float64) error {
 		runCount += float64(end.MaxReadAmplification)
 	}
 	commitCount := checkpointCount * float64(r.workload.commitsPerCheckpoint)
-	defer printShippingCost(commitCount)
 	rowFileBytes, compactedBytes := float64(r.rowFileBytes.Load()-startRowFileBytes), float64(end.CompactedBytes-start.CompactedBytes)
 	// A model's state files are as large as those of the real replica.
 	writtenBytes := rowFileBytes + (float64(end.WrittenBytes-start.WrittenBytes)-rowFileBytes)/divisor
