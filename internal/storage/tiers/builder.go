@@ -98,45 +98,37 @@ func (builder *Builder) finishTable() error {
 	return cmp.Or(writeErr, err)
 }
 
-// finish returns an Edit that calls apply.
-func (builder *Builder) finish(apply func(draft *layout, files []*file) error) (*Edit, error) {
-	builder.edit.applyTo = func(draft *layout) error { return apply(draft, builder.edit.files) }
+// finish returns an Edit that calls prepare, and then inserts the tables with the sequence number that it returns.
+func (builder *Builder) finish(prepare func(draft *layout) (sequence uint64, err error)) (*Edit, error) {
+	tree := builder.edit.tree
+	builder.edit.applyTo = func(draft *layout) error {
+		sequence, err := prepare(draft)
+		if err != nil {
+			return err
+		}
+		return draft.insertTables(builder.edit.files, sequence, tree.getMinAppendedBytes())
+	}
 	return &builder.edit, builder.finishTable()
 }
 
 // FinishBatch returns the Edit that adds the changes as the newest of the Tree.
 func (builder *Builder) FinishBatch() (*Edit, error) {
-	return builder.finish(func(draft *layout, files []*file) error {
-		if len(files) == 0 {
-			return nil
-		}
-		// The tables of an ascending load become bottoms, which no merge has to rewrite.
-		if firstKey, _ := files[0].GetBounds(); files[0].BlockBytes >= builder.maxSmallBytes {
-			if err := draft.splitAfterLastKey(firstKey); err != nil {
-				return err
-			}
-		}
+	return builder.finish(func(draft *layout) (uint64, error) {
 		draft.sequence++
-		return draft.insertTables(files, draft.sequence)
+		return draft.sequence, nil
 	})
 }
 
 // FinishOldest returns the Edit that adds the changes as older than all others. Such edits must
 // cover ascending ranges, of which this one ends at end. An empty end is no bound.
 func (builder *Builder) FinishOldest(end []byte) (*Edit, error) {
-	return builder.finish(func(draft *layout, files []*file) error {
-		if err := draft.split(end); err != nil {
-			return err
-		}
-		return draft.insertTables(files, 0)
-	})
+	return builder.finish(func(draft *layout) (uint64, error) { return 0, draft.split(end) })
 }
 
 // Abort deletes the tables, unless they have been applied.
 func (builder *Builder) Abort() {
 	if builder.HasOpenTable() {
-		_ = builder.output.Close() // The content does not matter.
-		builder.edit.tree.deleteTable(builder.info.Number)
+		builder.edit.tree.abandonTable(builder.output, builder.info.Number)
 		builder.output = nil
 	}
 	builder.edit.Discard()

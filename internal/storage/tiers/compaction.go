@@ -31,8 +31,8 @@ func (plan *mergePlan) addInput(p *partition, start, end int) {
 	plan.partitionBytes += sumBytes(p.runs)
 }
 
-// applyTo replaces the inputs with outputs. Batches may have added runs and split partitions since the plan was made.
-func (plan *mergePlan) applyTo(draft *layout, outputs []*file) error {
+// removeInputs returns the sequence number of the outputs. Batches may have added runs and split partitions since the plan was made.
+func (plan *mergePlan) removeInputs(draft *layout) (uint64, error) {
 	for _, input := range plan.inputs {
 		start, end := draft.findPartitions(input.Range)
 		for index := start; index < end; index++ {
@@ -42,14 +42,12 @@ func (plan *mergePlan) applyTo(draft *layout, outputs []*file) error {
 			})
 		}
 	}
-	if plan.isFull {
-		keys := kv.Range{Start: plan.inputs[0].Start, End: plan.inputs[len(plan.inputs)-1].End}
-		start, end := draft.findPartitions(keys)
-		if err := draft.repartition(start, end, keys); err != nil {
-			return err
-		}
+	if !plan.isFull {
+		return plan.sequence, nil
 	}
-	return draft.insertTables(outputs, plan.sequence)
+	keys := kv.Range{Start: plan.inputs[0].Start, End: plan.inputs[len(plan.inputs)-1].End}
+	start, end := draft.findPartitions(keys)
+	return plan.sequence, draft.repartition(start, end, keys)
 }
 
 // CompactionOptions configures Tree.Compact.
@@ -90,7 +88,7 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 			return true, err
 		}
 	}
-	edit, err := builder.finish(plan.applyTo)
+	edit, err := builder.finish(plan.removeInputs)
 	if err != nil {
 		return true, err
 	}

@@ -80,8 +80,7 @@ func (p *partition) insertTable(f *file) error {
 	}
 	inserted, err := measureRun(f, p.Range)
 	if err == nil && inserted.byteCount > 0 {
-		index := sort.Search(len(p.runs), func(index int) bool { return p.runs[index].Sequence <= f.Sequence })
-		p.runs = slices.Insert(p.runs, index, inserted)
+		p.runs = slices.Insert(p.runs, p.findOlderRuns(f), inserted)
 	}
 	return err
 }
@@ -142,13 +141,14 @@ func (l *layout) split(key []byte) error {
 	return l.repartition(index, index+1, kv.Range{Start: whole.Start, End: key}, kv.Range{Start: key, End: whole.End})
 }
 
-// insertTables adds ascending tables to their partitions, and splits any that two of them would share.
-func (l *layout) insertTables(files []*file, sequence uint64) error {
+// insertTables adds ascending tables to their partitions, and splits any that two of them would share. A table
+// of minAppendedBytes that follows all older keys of its partition also starts a new one, and so needs no further merge.
+func (l *layout) insertTables(files []*file, sequence uint64, minAppendedBytes int64) error {
 	lastIndex := -1
 	for _, f := range files {
 		f.Sequence = sequence
 		firstKey, lastKey := f.GetBounds()
-		if l.findPartition(firstKey) == lastIndex {
+		if index := l.findPartition(firstKey); index == lastIndex || f.BlockBytes >= minAppendedBytes && l.partitions[index].isContinuedBy(f) {
 			if err := l.split(firstKey); err != nil {
 				return err
 			}
@@ -163,13 +163,14 @@ func (l *layout) insertTables(files []*file, sequence uint64) error {
 	return nil
 }
 
-// splitAfterLastKey starts a partition at key if its partition has only lower keys.
-func (l *layout) splitAfterLastKey(key []byte) error {
-	p := l.partitions[l.findPartition(key)]
-	for _, r := range p.runs {
-		if rest, err := measureRun(r.file, kv.Range{Start: key, End: p.End}); err != nil || rest.byteCount > 0 {
-			return err
-		}
-	}
-	return l.split(key)
+// isContinuedBy reports whether p has runs that are older than f, and they are known to have only lower keys.
+func (p *partition) isContinuedBy(f *file) bool {
+	firstKey, _ := f.GetBounds()
+	older := p.runs[p.findOlderRuns(f):]
+	return len(older) > 0 && !slices.ContainsFunc(older, func(r run) bool { return !r.HasIndex() || r.Overlaps(kv.Range{Start: firstKey}) })
+}
+
+// findOlderRuns returns the index of the first run that is not newer than f.
+func (p *partition) findOlderRuns(f *file) int {
+	return sort.Search(len(p.runs), func(index int) bool { return p.runs[index].Sequence <= f.Sequence })
 }

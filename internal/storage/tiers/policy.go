@@ -26,6 +26,9 @@ const (
 	targetPartitionCount = 32
 	minPartitionBytes    = 64 << 20
 	maxPartitionBytes    = 2 << 30
+	// An ascending load makes smaller partitions, which save it a merge.
+	appendedPartitionDivisor = 128
+	minAppendedBytes         = 1 << 20
 	// maxTableEntryCount bounds the memory that building a filter takes.
 	maxTableEntryCount = 16 << 20
 	// A tier merge takes partitions until it has tierMergeBytes of input. They share an output table until that has sharedTableBytes.
@@ -54,6 +57,12 @@ const (
 func (tree *Tree) getTargetPartitionBytes(stats Stats) int64 {
 	scale := tree.environment.ScaleSize
 	return min(max(stats.BottomBytes/targetPartitionCount, scale(minPartitionBytes)), scale(maxPartitionBytes))
+}
+
+// getMinAppendedBytes grows with the Tree, which bounds the partitions of an ascending load.
+func (tree *Tree) getMinAppendedBytes() int64 {
+	scale := tree.environment.ScaleSize
+	return min(max(tree.GetStats().BottomBytes/appendedPartitionDivisor, scale(minAppendedBytes)), scale(minPartitionBytes))
 }
 
 // epoch is a range of sequence numbers. Tier 0 is the epoch of tier 1 that has not ended.
