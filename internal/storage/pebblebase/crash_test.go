@@ -20,6 +20,24 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
+// crashableDisk keeps Link and CrashClone apart. MemFS.Link takes a read lock twice, so they can deadlock.
+type crashableDisk struct {
+	*vfs.MemFS
+	mutex sync.Mutex
+}
+
+func (disk *crashableDisk) Link(oldName, newName string) error {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	return disk.MemFS.Link(oldName, newName)
+}
+
+func (disk *crashableDisk) CrashClone(config vfs.CrashCloneCfg) *vfs.MemFS {
+	disk.mutex.Lock()
+	defer disk.mutex.Unlock()
+	return disk.MemFS.CrashClone(config)
+}
+
 // tinySizeDivisor makes a partition of every few blocks.
 const tinySizeDivisor = 1 << 19
 
@@ -92,18 +110,6 @@ func TestCommitIsAtomicAcrossCrash(t *testing.T) {
 	}
 }
 
-// linkLockingFS holds mutex during Link. MemFS.Link takes a read lock twice, so it deadlocks with a concurrent CrashClone.
-type linkLockingFS struct {
-	vfs.FS
-	mutex *sync.Mutex
-}
-
-func (fs linkLockingFS) Link(oldName, newName string) error {
-	fs.mutex.Lock()
-	defer fs.mutex.Unlock()
-	return fs.FS.Link(oldName, newName)
-}
-
 func checkCrashes(t *testing.T, firstTiersStep int) {
 	const stepCount = 2 * compactionRunCount
 	type crash struct {
@@ -116,8 +122,8 @@ func checkCrashes(t *testing.T, firstTiersStep int) {
 		crashes          []crash
 		acknowledgedStep int
 	)
-	disk, random, gate := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 2)), version.NewGate(version.V1)
-	engine, b := openTestBase(t, Options{Gate: gate, SizeDivisor: tinySizeDivisor, FS: errorfs.Wrap(linkLockingFS{disk, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	disk, random, gate := &crashableDisk{MemFS: vfs.NewCrashableMem()}, rand.New(rand.NewPCG(1, 2)), version.NewGate(version.V1)
+	engine, b := openTestBase(t, Options{Gate: gate, SizeDivisor: tinySizeDivisor, FS: errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {

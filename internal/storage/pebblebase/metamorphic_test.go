@@ -128,7 +128,7 @@ func compareLayouts(t *testing.T, seed int) {
 	inMemory, err := membase.NewEngine().OpenBase(0)
 	requireNoError(t, err)
 	_, inLevels := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
-	disk := vfs.NewCrashableMem()
+	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	options := Options{FS: disk, Gate: version.NewGate(version.V1), SizeDivisor: 1 << (9 + seed/2%3*3), MaxOpenTableCount: 16}
 	engine := openTestEngine(t, options)
 	defer func() { requireNoError(t, engine.Close()) }()
@@ -161,7 +161,7 @@ func compareLayouts(t *testing.T, seed int) {
 		if g.IntN(40) > 0 {
 			continue
 		}
-		disk = disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(g.Uint64(), 0))})
+		disk = &crashableDisk{MemFS: disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(g.Uint64(), 0))})}
 		requireNoError(t, engine.Close())
 		options.FS = disk
 		engine = openTestEngine(t, options)

@@ -10,8 +10,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
-// maxCheckedRunBytes is more than two ordinary blocks. A range that meets more blocks includes a whole one.
-const maxCheckedRunBytes = 32 << 10
+const (
+	// maxCheckedRunBytes is more than two ordinary blocks. The index overestimates a smaller run, so that is read.
+	maxCheckedRunBytes = 32 << 10
+	// With these overheads, the size of a checked run is at least its share of the blocks.
+	entryOverheadBytes = 16
+	runOverheadBytes   = 64
+)
 
 // run is the part of a table that lies in one partition.
 type run struct {
@@ -32,17 +37,24 @@ func measureRun(f *file, keys kv.Range) (run, error) {
 		return run{}, err
 	}
 	measured := run{file: f, byteCount: f.EstimateBytes(keys)}
-	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) || keys.Contains(lastKey) {
+	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) && keys.Contains(lastKey) {
 		return measured, nil
 	}
 	iterator := f.NewIterator(keys.End, table.SequentialAccess)
 	defer iterator.Close()
 	var batch table.Batch
 	batch.Add(iterator, keys.Start)
-	if err := batch.Read(); err != nil || iterator.Seek(keys.Start) {
-		return measured, err
+	if err := batch.Read(); err != nil {
+		return run{}, err
 	}
-	return run{}, iterator.Err()
+	var entryBytes int64
+	for isValid := iterator.Seek(keys.Start); isValid && entryBytes < measured.byteCount; isValid = iterator.Next() {
+		entryBytes += int64(len(iterator.GetKey()) + len(iterator.GetChange().Value) + entryOverheadBytes)
+	}
+	if measured.byteCount = min(measured.byteCount, entryBytes+runOverheadBytes); entryBytes == 0 {
+		measured.byteCount = 0
+	}
+	return measured, iterator.Err()
 }
 
 // partition is a key range and its runs, newest first.
