@@ -146,7 +146,7 @@ func (b *base) Close() (err error) {
 	}
 	b.pins.releaseAll()
 	if source := b.levels.Load(); source != nil {
-		err = errors.Join(err, source.db.Close())
+		err = errors.Join(err, source.close())
 	}
 	b.engine.setBase(b.shard, nil)
 	return err

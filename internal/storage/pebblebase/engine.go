@@ -29,7 +29,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
@@ -84,12 +83,11 @@ type Options struct {
 
 // Engine implements storage.Engine. It is safe for concurrent use.
 type Engine struct {
-	directory       string
-	options         Options
-	environment     tiers.Environment
-	levelsCache     *pebble.Cache
-	levelsFileCache *pebble.FileCache
-	scheduler       *compactionScheduler
+	directory   string
+	options     Options
+	environment tiers.Environment
+	levelsCache levelsCache
+	scheduler   *compactionScheduler
 	// compactionLimiter has a token for each byte that compactions may write.
 	compactionLimiter *rate.Limiter
 	// writtenBytes counts the bytes of batches and compactions, and compactedBytes those of compactions.
@@ -131,10 +129,9 @@ func Open(directory string, options Options) (*Engine, error) {
 			Reader: diskread.NewReader(descriptorCount), Cache: table.NewCache(options.CacheBytes),
 			Logger: options.Logger, SizeDivisor: options.SizeDivisor,
 		},
-		levelsCache:     pebble.NewCache(options.CacheBytes),
-		levelsFileCache: pebble.NewFileCache(min(runtime.GOMAXPROCS(0), 8), descriptorCount),
-		scheduler:       newCompactionScheduler(options.CompactionConcurrency),
-		bases:           map[kv.ShardID]*base{},
+		levelsCache: levelsCache{capacityBytes: options.CacheBytes, maxOpenTableCount: descriptorCount},
+		scheduler:   newCompactionScheduler(options.CompactionConcurrency),
+		bases:       map[kv.ShardID]*base{},
 
 		compactionLimiter: rate.NewLimiter(defaultMinCompactionRate, 4*writeBufferBytes),
 	}
@@ -244,8 +241,6 @@ func (engine *Engine) Close() error {
 		err = errors.Join(err, b.Close())
 	}
 	engine.scheduler.stop()
-	engine.levelsFileCache.Unref()
-	engine.levelsCache.Unref()
 	return errors.Join(err, engine.environment.Reader.Close())
 }
 

@@ -16,6 +16,7 @@ import (
 // it only as ingested tables, so it needs neither a WAL nor a memtable.
 type levels struct {
 	db            *pebble.DB
+	cache         *levelsCache
 	scheduler     *pebbleScheduler
 	writerOptions sstable.WriterOptions
 	// metrics is as old as the last commit.
@@ -32,14 +33,21 @@ type levelsMetrics struct {
 }
 
 func openLevels(engine *Engine, shard kv.ShardID, directory string) (_ *levels, err error) {
-	opened := &levels{scheduler: &pebbleScheduler{scheduler: engine.scheduler}}
+	opened := &levels{cache: &engine.levelsCache, scheduler: &pebbleScheduler{scheduler: engine.scheduler}}
 	options := engine.newPebbleOptions(shard, opened.scheduler)
+	options.Cache, options.FileCache = opened.cache.acquire()
 	if opened.db, err = pebble.Open(directory, options); err != nil {
+		opened.cache.release()
 		return nil, err
 	}
 	opened.writerOptions = options.MakeWriterOptions(0, opened.db.TableFormat())
 	opened.refreshMetrics(engine)
 	return opened, nil
+}
+
+func (l *levels) close() error {
+	defer l.cache.release()
+	return l.db.Close()
 }
 
 func (l *levels) refreshMetrics(engine *Engine) {

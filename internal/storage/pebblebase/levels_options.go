@@ -47,11 +47,9 @@ const (
 func (engine *Engine) newPebbleOptions(shard kv.ShardID, scheduler pebble.CompactionScheduler) *pebble.Options {
 	scale := engine.environment.ScaleSize
 	options := &pebble.Options{
-		FS:        yieldingFS{engine.environment.FS, &engine.levelsReadCount},
-		Cache:     engine.levelsCache,
-		FileCache: engine.levelsFileCache,
-		Logger:    pebbleLogger{engine.options.Logger.With("shard", shard), engine},
-		Merger:    sumMerger,
+		FS:     yieldingFS{engine.environment.FS, &engine.levelsReadCount},
+		Logger: pebbleLogger{engine.options.Logger.With("shard", shard), engine},
+		Merger: sumMerger,
 		// This format has row tables. The columnar writer passes every block to another
 		// goroutine, and each later format adds fsyncs to the creation of a database.
 		FormatMajorVersion: pebble.FormatFlushableIngest,

@@ -80,7 +80,7 @@ func (b *base) runMigrationStep() (bool, error) {
 	b.commitMutex.Lock()
 	b.levels.Store(nil)
 	b.commitMutex.Unlock()
-	if err := source.db.Close(); err != nil {
+	if err := source.close(); err != nil {
 		return true, err
 	}
 	return true, b.fs.RemoveAll(b.getPath(rowsName))

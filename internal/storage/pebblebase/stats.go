@@ -24,7 +24,7 @@ type Stats struct {
 
 // GetStats returns current statistics. It does not wait for the disk.
 func (engine *Engine) GetStats() Stats {
-	cache, levelsCache, reads := engine.environment.Cache.GetStats(), engine.levelsCache.Metrics(), engine.environment.Reader.GetStats()
+	cache, levelsCache, reads := engine.environment.Cache.GetStats(), engine.levelsCache.getMetrics(), engine.environment.Reader.GetStats()
 	stats := Stats{
 		WrittenBytes: engine.writtenBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
 		DiskReadCount: reads.ReadCount + engine.levelsReadCount.Load(), DiskReadBytes: reads.ReadBytes, BypassesPageCache: reads.BypassesPageCache,
