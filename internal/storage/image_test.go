@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -108,16 +110,26 @@ func TestImageCopyResumesAfterPowerLoss(t *testing.T) {
 	}
 }
 
-func TestImageWithDamagedTableIsRejected(t *testing.T) {
+func TestDamagedOrNewerImageIsRejected(t *testing.T) {
 	source, _ := newImageSource(t, version.V2)
-	partCount := 0
-	_, err := copyImage(t, source, openPartitionedStore(t, vfs.NewMem(), version.V2), func(response *diffpb.Response) bool {
-		if partCount++; partCount == 200 {
-			clear(response.Image)
+	for expectedText, damage := range map[string]func(partIndex int, part []byte){
+		table.ErrCorrupt.Error(): func(partIndex int, part []byte) {
+			if partIndex == 200 {
+				clear(part)
+			}
+		},
+		"format version 2": func(_ int, part []byte) {
+			copy(part, bytes.Replace(part, []byte(`"format_version":1`), []byte(`"format_version":2`), 1))
+		},
+	} {
+		partCount := 0
+		_, err := copyImage(t, source, openPartitionedStore(t, vfs.NewMem(), version.V2), func(response *diffpb.Response) bool {
+			damage(partCount, response.Image)
+			partCount++
+			return true
+		})
+		if err == nil || !strings.Contains(err.Error(), expectedText) {
+			t.Errorf("the copy returned %v, expected an error with %q", err, expectedText)
 		}
-		return true
-	})
-	if !errors.Is(err, table.ErrCorrupt) {
-		t.Fatalf("the copy returned %v, expected table.ErrCorrupt", err)
 	}
 }

@@ -38,6 +38,7 @@ var (
 	profilePath     = flag.String("cpu-profile", "", "file for a CPU profile, in which the label \"probe\" names each read measurement")
 	probePattern    = flag.String("reads", "", "text that the names of the read measurements to run contain")
 	intervalSeconds = flag.Int("interval", 10, "seconds between two checkpoints")
+	readerCount     = flag.Int("readers", 12, "concurrent reads; the default is about those of a node at the peak")
 	probeDuration   = flag.Duration("probe", 2*time.Second, "duration of each read measurement; 0 skips them")
 )
 

@@ -20,12 +20,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
-const (
-	// nodeConcurrency is about the number of lookups that a node at the peak has waiting for the disk.
-	nodeConcurrency = 12
-	// diffCheckpointCount is the checkpoints that the target of a row diff has missed.
-	diffCheckpointCount = 6
-)
+// diffCheckpointCount is the checkpoints that the target of a row diff has missed.
+const diffCheckpointCount = 6
 
 // checkRow verifies a row that is not an account.
 func checkRow(row kv.Row) error {
@@ -120,15 +116,15 @@ func (r *replica) measureReads() error {
 		return 1, err
 	}
 	fmt.Printf("%2d runs        concurrency    reads   cpu-us latency-us\n", r.engine.GetStats().MaxReadAmplification)
-	for _, concurrency := range []int{1, nodeConcurrency} {
+	for _, concurrency := range []int{1, *readerCount} {
 		err = errors.Join(err,
 			r.measure("existing row", concurrency, *probeDuration, func() (int, error) { return r.lookUp(view, shipment) }),
 			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(drawKey(event))) }),
 			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}) }))
 	}
 	return errors.Join(err,
-		r.measure("absent key", nodeConcurrency, *probeDuration, func() (int, error) { return r.lookUp(view, declaration) }),
-		r.measure("counter", nodeConcurrency, *probeDuration, func() (int, error) { return r.lookUp(view, account) }),
+		r.measure("absent key", *readerCount, *probeDuration, func() (int, error) { return r.lookUp(view, declaration) }),
+		r.measure("counter", *readerCount, *probeDuration, func() (int, error) { return r.lookUp(view, account) }),
 		r.measure("row of a backup", 1, *probeDuration, func() (int, error) { return scanRows(view, kv.Range{Start: drawKey(event)}, 1_000_000) }),
 		r.measure("row of a row diff", 1, 0, func() (count int, err error) {
 			for index := 0; index < len(changedKeys) && err == nil; index++ {
