@@ -17,10 +17,12 @@ Any commit changes what a seed does. These mutants were too rare for a sweep tha
 | The sequencer is trusted without a majority | 491 |
 | A validation below the checkpoint succeeds | 253; no package test caught it, so one was added |
 | Reads do not confirm the leadership | 240 |
+| Each gateway chooses its own late participant | 151 |
+| A restored disk is trusted | 8, and 86 on a later commit |
 | Any leader accepts a bound read point | 77 |
 | A new leader votes without a fresh epoch | 50 |
 
-All others failed within 25 seeds, and get 3,000.
+The others get 3,000 seeds. Most fail within 30; the slowest needed 273.
 
 The race detector runs only on packages that share memory between goroutines. It made the tests of `shard`, a single-threaded actor, take 145 s instead of 12 s.
 

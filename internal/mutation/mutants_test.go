@@ -28,7 +28,7 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "T1 each gateway chooses its own late participant", test: "TestSeeds",
+		name: "T1 each gateway chooses its own late participant", test: "TestOnlyLatePreparesWaitForFreshEpoch",
 		original: `call.timestamp = g.epochs.newest.Timestamp()`,
 		replacement: `call.timestamp = g.epochs.newest.Timestamp()
 			for index, all := 0, commit.transaction.participants; commit.isBlind && index < len(all); index++ {
@@ -216,7 +216,7 @@ var mutants = []mutant{
 		replacement: `return true`,
 	},
 	{
-		name: "P10 a restored disk is trusted", test: "TestSeeds",
+		name: "P10 a restored disk is trusted", test: "TestRestoredDiskDoesNotVoteUntilAllVotersAnswer",
 		original:    `check: newStartupCheck(v, random(), isSuspect)`,
 		replacement: `check: &startupCheck{nonce: random(), hasReports: true, membership: v.Applied.CloneVT()}`,
 	},
