@@ -2,6 +2,7 @@ package client
 
 import (
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 
@@ -17,8 +18,9 @@ import (
 
 const (
 	batchTermProbeField = 10
-	// After confirmationTimeoutTicks, a read is repeated with the leader's own confirmation. A shorter time would add load to a backlog.
-	confirmationTimeoutTicks = probeTimeoutTicks
+	// A read that has waited this long for a silent follower is repeated with the leader's
+	// own confirmation. Repeating it because of a backlog would add to that backlog.
+	confirmationTimeoutTicks = 3
 	// usualReplicaLimit sizes buffers on the stack.
 	usualReplicaLimit = 8
 )
@@ -87,16 +89,16 @@ func (p *termProbes) recordTerms(message *pb.BatchResponse) {
 type readConfirmer struct {
 	lastProbe atomic.Uint64
 	mutex     sync.Mutex
-	tickCount int
-	// waiting lists each read under every connection whose report it lacks, so that
-	// a report costs nothing for the reads that wait for other nodes.
+	tickCount uint64
+	// waiting lists each read under every connection whose report it lacks, ordered by
+	// lastProbe, so that the cost of a report does not grow with the backlog.
 	waiting map[*connection][]*waitingRead
 }
 
 // waitingRead has no call once that is complete.
 type waitingRead struct {
-	call     *call
-	deadline int
+	call                 *call
+	lastProbe, startTick uint64
 }
 
 // probeFollowers returns false unless selected leads shard, and enough of the other replicas can be asked.
@@ -149,37 +151,50 @@ func (r *readConfirmer) filterCalls(conn *connection, answered []*call) []*call 
 	answered = slices.DeleteFunc(answered, func(c *call) bool {
 		missing := c.checkConfirmation(buffer[:0])
 		if len(missing) > 0 {
-			read := &waitingRead{c, r.tickCount + confirmationTimeoutTicks}
+			read := &waitingRead{c, c.exchange.direct.lastProbe, r.tickCount}
 			for _, follower := range missing {
-				r.waiting[follower] = append(r.waiting[follower], read)
+				reads := r.waiting[follower]
+				r.waiting[follower] = slices.Insert(reads, countReadsBefore(reads, read.lastProbe+1), read)
 			}
 		}
 		return len(missing) > 0
 	})
-	return r.moveCalls(conn, answered, func(read *waitingRead) bool { return len(read.call.checkConfirmation(buffer[:0])) == 0 })
-}
-
-// moveCalls appends to completed the calls that wait for conn and satisfy isComplete.
-func (r *readConfirmer) moveCalls(conn *connection, completed []*call, isComplete func(*waitingRead) bool) []*call {
-	r.waiting[conn] = slices.DeleteFunc(r.waiting[conn], func(read *waitingRead) bool {
-		if read.call != nil && isComplete(read) {
-			completed, read.call = append(completed, read.call), nil
+	reads, report := r.waiting[conn], conn.termReport.Load()
+	if len(reads) == 0 || report == nil {
+		return answered
+	}
+	reportedCount := countReadsBefore(reads, report.probe)
+	for _, read := range reads[:reportedCount] {
+		if read.call != nil && len(read.call.checkConfirmation(buffer[:0])) == 0 {
+			answered, read.call = append(answered, read.call), nil
 		}
-		return read.call == nil
-	})
-	return completed
+	}
+	r.waiting[conn] = reads[reportedCount:]
+	return answered
 }
 
-// advanceTicks fails the reads that have waited for confirmationTimeoutTicks, or whose context has ended.
-func (r *readConfirmer) advanceTicks(tickCount int) {
+// countReadsBefore returns how many of reads began before probe was sent.
+func countReadsBefore(reads []*waitingRead, probe uint64) int {
+	return sort.Search(len(reads), func(index int) bool { return reads[index].lastProbe >= probe })
+}
+
+// advanceTicks fails the reads that have timed out, or whose context has ended. It must not run beside connection.tick.
+func (r *readConfirmer) advanceTicks(tickCount uint64) {
 	var expired []*call
 	r.mutex.Lock()
 	r.tickCount += tickCount
-	isExpired := func(read *waitingRead) bool {
-		return read.deadline <= r.tickCount || read.call.exchange.ctx.Err() != nil
-	}
-	for conn := range r.waiting {
-		if expired = r.moveCalls(conn, expired, isExpired); len(r.waiting[conn]) == 0 {
+	for conn, reads := range r.waiting {
+		timeoutTicks := callTimeoutTicks
+		if conn.ctx.Err() != nil || conn.silentTicks >= confirmationTimeoutTicks {
+			timeoutTicks = confirmationTimeoutTicks
+		}
+		r.waiting[conn] = slices.DeleteFunc(reads, func(read *waitingRead) bool {
+			if read.call != nil && (r.tickCount-read.startTick >= timeoutTicks || read.call.exchange.ctx.Err() != nil) {
+				expired, read.call = append(expired, read.call), nil
+			}
+			return read.call == nil
+		})
+		if len(r.waiting[conn]) == 0 {
 			delete(r.waiting, conn)
 		}
 	}

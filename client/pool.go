@@ -81,7 +81,7 @@ func (p *pool) close() {
 	p.cancel()
 	p.routeWaiters.releaseAll(true)
 	p.goroutines.Wait()
-	p.confirmer.advanceTicks(confirmationTimeoutTicks)
+	p.confirmer.advanceTicks(callTimeoutTicks)
 }
 
 // addNode returns the node at address, and starts connecting if it is new. The

@@ -38,6 +38,8 @@ type reader struct {
 	// mayBind permits a read point that is bound to a shard's leader, which saves
 	// a round trip. A change of that leader fails later reads with ErrConflict.
 	mayBind bool
+	// avoidsDirectRead is set after one has not been confirmed.
+	avoidsDirectRead bool
 	// mayReadPendingWrites requires mayBind.
 	mayReadPendingWrites bool
 	// binding belongs to point, unless it is nil.
@@ -207,7 +209,7 @@ func (r *reader) buildGet(scratch *getScratch, keys [][]byte) {
 	isOnOtherShard := func(key []byte) bool { return r.client.ShardOfKey(key) != r.client.ShardOfKey(keys[0]) }
 	scratch.request, scratch.point = pb.Request{Get: &scratch.get}, pb.ReadPoint{}
 	scratch.get = pb.GetRequest{Keys: keys, ReadPoint: &scratch.point, BindToLeader: r.mayBind, ReadPendingWrites: r.mayReadPendingWrites}
-	scratch.get.Direct = r.mayBind && r.point.Timestamp == 0 && (len(keys) == 1 || !slices.ContainsFunc(keys, isOnOtherShard))
+	scratch.get.Direct = r.mayBind && !r.avoidsDirectRead && r.point.Timestamp == 0 && (len(keys) == 1 || !slices.ContainsFunc(keys, isOnOtherShard))
 }
 
 // get reads keys, after queueing for the advisory locks in lock. A non-nil error is an *Error.

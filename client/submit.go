@@ -72,6 +72,7 @@ func (u *update) handleRead() {
 		u.attempt.recordRead(u.keys[0], value)
 		u.buildAndCommit(value)
 	case failure == nil || failure == errUnconfirmed:
+		u.attempt.reader.avoidsDirectRead = true
 		go u.restartBlocking()
 	default:
 		go u.continueBlocking(func(*exchange) *Error { return failure })

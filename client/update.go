@@ -76,11 +76,11 @@ func (u *update) runAttempts(fn func(*Txn) error) {
 }
 
 func (u *update) startAttempt() {
+	source := reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead}
 	if u.failureCount > 0 {
 		u.attempt, u.failure, u.err = attempt{}, nil, nil
 	}
-	u.attempt.ctx, u.attempt.locks = u.exchange.ctx, &u.locks
-	u.attempt.reader = reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites}
+	u.attempt.ctx, u.attempt.locks, u.attempt.reader = u.exchange.ctx, &u.locks, source
 	u.result = Result{AttemptCount: u.failureCount + 1}
 }
 
