@@ -34,5 +34,12 @@ A primary of the large run with a budget of 4 GiB, on Pebble's levels, from `pli
 The shrinking had a purpose: it kept a node with 1,000 overloaded connections within its budget. That now rests on the bounds of
 requests, responses and connections themselves.
 
-These were measured only together with the [pins](pinned-snapshots.md) and the [row cache](row-cache.md), in
+One of three local primaries with 256 MiB beside two with 2 GiB, 6 shards, `freight-heavy` at 4,000 a second for 25 s. Single runs on a shared machine:
+
+| Version | Commits/s | Misses | p99 | The small node's leaderships and peak memory |
+|---|---|---|---|---|
+| 4d6bfe6 | 2,385 | 35,339 | over 5 s | 2, 323 MiB |
+| With these changes | 4,000 | 0 | 32 ms | 0, 268 MiB |
+
+At full size these were measured only together with the [pins](pinned-snapshots.md) and the [row cache](row-cache.md), in
 [large-run.md](large-run.md). An earlier experiment that only fixed the bound had 0, 0 and 159 misses in three cold runs, against up to 182,630.
