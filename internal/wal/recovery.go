@@ -241,7 +241,7 @@ func (l *FileLog) resumeLastSegment(tail logTail) (*segmentWriter, error) {
 		return nil, errors.Join(err, segment.file.Close())
 	}
 	l.syncedSize = tail.endOffset
-	enableDirectIO(segment.file)
+	fsutil.SetDirectIO(segment.file, true)
 	return segment, nil
 }
 

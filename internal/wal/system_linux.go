@@ -22,15 +22,4 @@ func getFileIdentity(file vfs.File) (fileIdentity, error) {
 	return identity, nil
 }
 
-// enableDirectIO makes writes bypass the page cache, which saves CPU and leaves the
-// cache to the table. A file system without direct I/O stays buffered.
-func enableDirectIO(file vfs.File) {
-	if file.Fd() == vfs.InvalidFd {
-		return
-	}
-	if flags, err := unix.FcntlInt(file.Fd(), unix.F_GETFL, 0); err == nil {
-		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, flags|unix.O_DIRECT)
-	}
-}
-
 func extendFile(descriptor uintptr, size int64) error { return unix.Ftruncate(int(descriptor), size) }

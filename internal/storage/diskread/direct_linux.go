@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 )
 
 // getAlignment returns the unit of direct reads of file.
@@ -22,11 +24,7 @@ func getAlignment(file vfs.File) int {
 }
 
 func setDirect(file vfs.File) bool {
-	if file.Fd() == vfs.InvalidFd || getAlignment(file) > maxAlignment {
-		return false
-	}
-	_, err := unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
-	return err == nil
+	return getAlignment(file) <= maxAlignment && fsutil.SetDirectIO(file, true)
 }
 
 // controlBlock is struct iocb of linux/aio_abi.h. The opcode of a read is zero.

@@ -3,6 +3,8 @@ package pebblebase
 import (
 	"bufio"
 	"errors"
+	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,21 +29,26 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return file, err
 	}
 	buffer := writeBufferPool.Get().(*bufio.Writer)
+	paced := pacedWriter{file, fs.engine.admitCompactionWrite}
 	if category == tiers.BatchWrites {
-		buffer.Reset(pacedWriter{file, fs.engine.admitWrite})
-	} else {
-		buffer.Reset(pacedWriter{file, fs.engine.admitCompactionWrite})
+		paced.admitWrite = fs.engine.admitWrite
 	}
-	if file = (&bufferedFile{File: file, buffer: buffer}); isPebbleTable {
-		return file, nil // Pebble spreads the writeback itself.
+	buffer.Reset(&paced)
+	buffered := &bufferedFile{File: file, buffer: buffer}
+	if isPebbleTable {
+		return buffered, nil // Pebble spreads the writeback itself.
 	}
-	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}), nil
+	options, isDirect := vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}, false
+	if paced.file, isDirect = fs.engine.environment.Reader.NewDirectWriter(file); isDirect {
+		options.BytesPerSync = 0
+	}
+	return vfs.NewSyncingFile(buffered, options), nil
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }
 
 type pacedWriter struct {
-	file       vfs.File
+	file       io.Writer
 	admitWrite func(byteCount int)
 }
 
@@ -56,7 +63,15 @@ type bufferedFile struct {
 	buffer *bufio.Writer
 }
 
-func (file *bufferedFile) Write(data []byte) (int, error) { return file.buffer.Write(data) }
+// Write divides large data, which the buffer would otherwise pass on at an address that direct I/O refuses.
+func (file *bufferedFile) Write(data []byte) (int, error) {
+	for part := range slices.Chunk(data, writeBufferBytes) {
+		if _, err := file.buffer.Write(part); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
 
 func (file *bufferedFile) Sync() error { return errors.Join(file.buffer.Flush(), file.File.Sync()) }
 

@@ -1,0 +1,32 @@
+package diskread
+
+import (
+	"io"
+	"unsafe"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/jinhai-freight/plimsoll/internal/fsutil"
+)
+
+// NewDirectWriter returns a writer that appends to the empty file without the page cache, which
+// would only cost CPU time. It returns false while reads use that cache, or if the file needs it.
+// The writer falls back to the cache from the first write that is not aligned, which is usually the last.
+func (reader *Reader) NewDirectWriter(file vfs.File) (io.Writer, bool) {
+	if !reader.GetStats().BypassesPageCache || !setDirect(file) {
+		return file, false
+	}
+	return &directWriter{file: file, isDirect: true}, true
+}
+
+type directWriter struct {
+	file     vfs.File
+	isDirect bool
+}
+
+func (w *directWriter) Write(data []byte) (int, error) {
+	if w.isDirect && (len(data)%maxAlignment != 0 || uintptr(unsafe.Pointer(unsafe.SliceData(data)))%maxAlignment != 0) {
+		w.isDirect = !fsutil.SetDirectIO(w.file, false)
+	}
+	return w.file.Write(data)
+}
