@@ -78,3 +78,25 @@ func TestConditionsOnLargeValueInTheBase(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryQueuedScanIsAnswered(t *testing.T) {
+	const scanCount = 100
+	c := newCluster(t, 1)
+	c.commit(newPut("large", strings.Repeat("x", 1<<20)))
+	// The replica is known to have a large row in the second round.
+	for range 2 {
+		request := c.newCrossShardPrepare(newPut("key", ""))
+		vote := c.requireVote(c.requestVote(request), prepared, noFailure)
+		for index := range uint64(scanCount) {
+			read := c.newRead("", c.issueTimestamp())
+			read.RequestId, read.Range, read.ByteLimit, read.StrictByteLimit = index, &plimsollv1.KeyRange{}, 100, true
+			c.send(c.waitForLeader(c.primary), read)
+		}
+		c.decide(request, vote)
+		for index := range scanCount {
+			if result := take[*wire.ReadResult](c); len(result.GetRows()) != 1 {
+				t.Fatalf("result %d is {%v}, expected one row", index, result)
+			}
+		}
+	}
+}

@@ -17,25 +17,42 @@ const (
 	// rows from each, which costs little more than starting the job.
 	maxShortScanRowCount = 16
 	maxBatchScanCount    = 16
+	// A worker exceeds maxRunningScanJobs by at most one job of short scans per replica.
+	maxRunningScanJobs    = 8
+	maxWaitingScansPerJob = 2048
 )
 
 // pendingScan is a scan that waits for the end of the worker's batch.
 type pendingScan struct {
 	read *read
 	job  *storage.Scan
-	// isExclusive means that the worker's largeRowScans wait for this one.
-	isExclusive bool
 }
 
-// largeRowScans runs a worker's scans of replicas with large rows one at a time. Even one that
-// returns no row decodes megabytes, so together they would take the node's memory and cores.
-type largeRowScans struct {
-	isRunning bool
-	waiting   []*read
+// scanQueue bounds the running jobs of a worker's scans. A scan that meets a large row decodes
+// megabytes even if it returns nothing, so a burst of jobs would take the node's memory and cores.
+type scanQueue struct {
+	runningCount, maxRunningCount int
+	waiting                       []*read
 }
 
-func (queue *largeRowScans) startNext() {
-	for queue.isRunning = false; !queue.isRunning && len(queue.waiting) > 0; {
+// scanQueues keeps the scans of replicas that have met large rows from delaying the others.
+type scanQueues struct{ smallRows, largeRows scanQueue }
+
+func newScanQueues() scanQueues {
+	return scanQueues{smallRows: scanQueue{maxRunningCount: maxRunningScanJobs}, largeRows: scanQueue{maxRunningCount: 1}}
+}
+
+func (r *replica) getScanQueue() *scanQueue {
+	if r.hasLargeRows {
+		return &r.worker.scanQueues.largeRows
+	}
+	return &r.worker.scanQueues.smallRows
+}
+
+func (queue *scanQueue) isSaturated() bool { return queue.runningCount >= queue.maxRunningCount }
+
+func (queue *scanQueue) finishJob() {
+	for queue.runningCount--; !queue.isSaturated() && len(queue.waiting) > 0; {
 		next := queue.waiting[0]
 		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 		next.run()
@@ -51,12 +68,12 @@ func (rd *read) scan() {
 			return
 		}
 	}
-	queue := &r.worker.largeRowScans
-	if r.jobCount >= maxJobCount || r.hasLargeRows && len(queue.waiting) >= maxJobCount {
+	queue := r.getScanQueue()
+	if r.jobCount >= maxJobCount || len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
-	if r.hasLargeRows && queue.isRunning {
+	if queue.isSaturated() {
 		queue.waiting = append(queue.waiting, rd)
 		return
 	}
@@ -65,9 +82,8 @@ func (rd *read) scan() {
 		rd.fail(wire.Failure_FAILURE_EXPIRED)
 		return
 	}
-	r.scans = append(r.scans, pendingScan{rd, scan, r.hasLargeRows})
-	queue.isRunning = queue.isRunning || r.hasLargeRows
-	if limit := rd.request.RowLimit; limit == 0 || limit > maxShortScanRowCount || len(r.scans) >= maxBatchScanCount {
+	r.scans = append(r.scans, pendingScan{rd, scan})
+	if limit := rd.request.RowLimit; limit == 0 || limit > maxShortScanRowCount || len(r.scans) >= maxBatchScanCount || r.hasLargeRows {
 		r.startScans()
 	} else {
 		r.markDirty()
@@ -80,6 +96,8 @@ func (r *replica) startScans() {
 	if r.scans = nil; len(scans) == 0 {
 		return
 	}
+	queue := r.getScanQueue()
+	queue.runningCount++
 	r.runJob(func() (err error) {
 		for _, pending := range scans {
 			err = errors.Join(err, pending.read.setRows(pending.job.Run()))
@@ -88,10 +106,9 @@ func (r *replica) startScans() {
 	}, func() {
 		r.hasLargeRows = slices.ContainsFunc(scans, func(pending pendingScan) bool { return pending.read.hasMetLargeRow })
 		for _, pending := range scans {
-			if pending.read.finish(); pending.isExclusive {
-				r.worker.largeRowScans.startNext()
-			}
+			pending.read.finish()
 		}
+		queue.finishJob()
 	})
 }
 

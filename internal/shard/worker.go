@@ -97,7 +97,7 @@ type Worker struct {
 	slowReads slowReads
 	sizeHints sizeHints
 
-	largeRowScans largeRowScans
+	scanQueues scanQueues
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
 	nextCheckpoint time.Duration
 	maintenance    time.Duration // when it is next due
@@ -127,7 +127,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		host:    multiraft.NewHost(env, log, config.Node),
 		byShard: map[kv.ShardID]*replica{}, changing: map[kv.ShardID]bool{},
 		site: &wire.SiteState{}, progress: &wire.SiteProgress{},
-		slowReads: slowReads{}, sizeHints: sizeHints{},
+		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
 	w.budgets = newBudgets(config)

@@ -15,6 +15,9 @@ const (
 	maxGroupBytes    = 1 << 20
 )
 
+// largeGroupSlots bounds the process's concurrent groups of maxGroupBytes or more. A node may run hundreds of lookups of 4 MiB.
+var largeGroupSlots = make(chan struct{}, 8)
+
 // IsFinal reports whether change makes older entries of its key irrelevant. A zero Kind stands for no entry.
 func IsFinal(change storage.Change) bool { return change.Kind == kv.Put || change.Kind == kv.Delete }
 
@@ -123,6 +126,24 @@ func (group *lookupGroup) runRounds(access table.Access) error {
 	return nil
 }
 
+// finish runs the group and visits its results, which it numbers from firstKeyIndex.
+func (group *lookupGroup) finish(firstKeyIndex int, access table.Access, visit func(keyIndex int, change storage.Change) error) error {
+	if group.batch.GetBytes() >= maxGroupBytes {
+		largeGroupSlots <- struct{}{}
+		defer func() { <-largeGroupSlots }()
+	}
+	if err := group.runRounds(access); err != nil {
+		return err
+	}
+	for index, l := range group.lookups {
+		l.change.Key = l.key
+		if err := visit(firstKeyIndex+index, l.change); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (group *lookupGroup) reset() {
 	for _, l := range group.lookups {
 		if l.iterator != nil {
@@ -143,16 +164,10 @@ func (version *Version) Get(keys [][]byte, access table.Access, visit func(keyIn
 		if err := group.start(version, keys[keyIndex:], access); err != nil {
 			return err
 		}
-		if err := group.runRounds(access); err != nil {
+		if err := group.finish(keyIndex, access, visit); err != nil {
 			return err
 		}
-		for _, l := range group.lookups {
-			l.change.Key = l.key
-			if err := visit(keyIndex, l.change); err != nil {
-				return err
-			}
-			keyIndex++
-		}
+		keyIndex += len(group.lookups)
 	}
 	lookupGroupPool.Put(group)
 	return nil
