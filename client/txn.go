@@ -71,8 +71,13 @@ var errTxnFinished = newError(ErrClosed, "the Txn was used after its function re
 // finishedAttempt is never modified, because it has failed.
 var finishedAttempt = &attempt{locks: &advisoryLocks{}, failure: errTxnFinished, writes: OneShot{failure: errTxnFinished}}
 
-// reset empties a and keeps its memory.
+// reset empties a. It keeps the memory, unless that is large or a scan's iterator may refer to it.
 func (a *attempt) reset() {
+	const maxKeptBytes = 16 << 10
+	if a.observed.isIncomplete || cap(a.writes.arena) > maxKeptBytes {
+		*a = attempt{}
+		return
+	}
 	a.writes.Reset()
 	clear(a.observed.values)
 	*a = attempt{writes: a.writes, readKeys: a.readKeys[:0], observed: observations{values: a.observed.values[:0]}}
@@ -224,6 +229,11 @@ func (t *Txn) Scan(keyRange Range) iter.Seq2[Row, error] {
 			}
 			scanned.lastKey = append(scanned.lastKey[:0], row.Key...)
 			if rowCount++; !yield(row, nil) || rowCount == keyRange.Limit {
+				return
+			}
+			if t.attempt == finishedAttempt {
+				// A pull iterator has outlived the function, and another transaction may have its reader by now.
+				yield(Row{}, errTxnFinished)
 				return
 			}
 		}

@@ -44,9 +44,6 @@ type update struct {
 	submission
 }
 
-// maxRecycledBytes bounds the keys and values that a recycled update has held.
-const maxRecycledBytes = 16 << 10
-
 var updatePool = sync.Pool{New: func() any { return new(update) }}
 
 func (c *Client) acquireUpdate(ctx context.Context) *update {
@@ -55,12 +52,9 @@ func (c *Client) acquireUpdate(ctx context.Context) *update {
 	return u
 }
 
-// release unlocks the remaining keys, and recycles u unless it is large or a scan's iterator may refer to it.
+// release unlocks the remaining keys, and recycles u.
 func (u *update) release() {
 	u.locks.release(u.client)
-	if u.failureCount > 0 || u.attempt.observed.isIncomplete || cap(u.attempt.writes.arena) > maxRecycledBytes {
-		return
-	}
 	u.committer, u.locks, u.failure, u.err, u.handler = committer{}, advisoryLocks{}, nil, nil, nil
 	u.exchange.reset()
 	u.attempt.reset()
@@ -78,7 +72,8 @@ func (u *update) runAttempts(fn func(*Txn) error) {
 func (u *update) startAttempt() {
 	source := reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead}
 	if u.failureCount > 0 {
-		u.attempt, u.failure, u.err = attempt{}, nil, nil
+		u.attempt.reset()
+		u.failure, u.err = nil, nil
 	}
 	u.attempt.ctx, u.attempt.locks, u.attempt.reader = u.exchange.ctx, &u.locks, source
 	u.result = Result{AttemptCount: u.failureCount + 1}
