@@ -27,13 +27,16 @@ and no reservation, so small reads never wait. The fields need no version gate: 
 |---|---|---|---|---|
 | Strict limits, trimmed in the shard | 1.7% | 2 s (the timeout) | 110.3% | 348 |
 | One scan of large rows at a time per worker; the table layout also changed in between | 0, 0 | 1.5 s, 1.7 s | 106%, 107% | 139 |
-| The limit inside the storage scan | 0 | 0.67 s | 97% | 225 |
+| The limit inside the storage scan | 0, 0 | 0.67 s, 0.83 s | 97%, 138% | 225, 218 |
+| At most 8 scan jobs per worker; three runs | 0 | 0.52-0.80 s | 101-104% | 184-202 |
 
 Wrong guess: that bytes on the network were the whole cost. A shard decodes a 2 MiB block to learn its first key, and every scan was its own
 goroutine. It also copied that row and decoded the next. One block per shard remains; only values stored apart from their keys would remove it.
+The 138% had no heap profile. The likely cause is the first burst, before a replica is known to have large rows, which the last step bounds.
 
 2,000 readers of 4 MiB failed 1.02%, 0 and 0 of the probe in three runs with the same code on that path. In the first, the drill's own process
 sent only 782 of 1,000 probes, so it was short of CPU too. Refused readers retry, so a worker remembers the sizes of large values and answers without a load.
+With at most 8 large lookups at a time, three more runs failed nothing and peaked at 96-98%. Conditions skip large values too.
 
 A gateway repeats a read after 200 ms. The shard now drops a repeat of one that still waits, and a large read or prepare is first repeated after 1.6 s.
 
@@ -58,6 +61,18 @@ Large transactions filled the deltas, and then all writes were refused. Leaders 
 | Also: a refusal is delayed by 1 s per 16 MiB, large prepares are repeated later, and the deltas' memory is reserved | 0 | 0.64 s | 97% |
 
 The last three were not measured apart. Without the delay, 16 clients with a backoff of at most 0.5 s can upload 600 MB/s only to be refused.
+
+## The cost for small requests
+
+`plimsoll bench --workload freight --rate 60000 --duration 10s --scale 0.05` on 32 cores, alternating, in µs of the primary's CPU per commit:
+
+| Commit | Runs |
+|---|---|
+| fd0d71a, before | 143.3, 146.4, and 178.5 in a run that the host starved |
+| c5c2e4c, with the read and request budgets | 148.6, 150.4, 153.9 |
+
+The medians differ by 2.7%, but the host took three times as much CPU from the first commit, which makes batches larger. In a later profile of a
+node on separate machines, the added functions take 0.9% of the samples, of which the table of slow reads is 0.4%.
 
 ## A full disk
 

@@ -17,3 +17,4 @@ placement interleaves the domains and takes the six nearest nodes of other domai
 `/readyz` ignores replicas that a move is still copying to a node. Otherwise a re-replication would take all survivors out of a load balancer at once.
 
 In the `rereplication` drill at test size, with a delay of 2 s, all shards had three current replicas 3.2 s after the first kill and 4.1 s after the second.
+With 64 shards and `--rate 200` on 3 cores, that took 7.9 s and 9.5 s, and none of 4,510 probe requests failed.
