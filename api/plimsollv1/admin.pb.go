@@ -717,11 +717,17 @@ type StandbyStatus struct {
 	WritesRefused     bool   `protobuf:"varint,6,opt,name=writes_refused,json=writesRefused,proto3" json:"writes_refused,omitempty"`
 	// What holds the cut back. pinning_cause is empty while nothing does, and
 	// pinning_node is zero if the cause is not one shard's leader.
-	PinningShard  uint32 `protobuf:"varint,7,opt,name=pinning_shard,json=pinningShard,proto3" json:"pinning_shard,omitempty"`
-	PinningNode   uint32 `protobuf:"varint,8,opt,name=pinning_node,json=pinningNode,proto3" json:"pinning_node,omitempty"`
-	PinningCause  string `protobuf:"bytes,9,opt,name=pinning_cause,json=pinningCause,proto3" json:"pinning_cause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinningShard uint32 `protobuf:"varint,7,opt,name=pinning_shard,json=pinningShard,proto3" json:"pinning_shard,omitempty"`
+	PinningNode  uint32 `protobuf:"varint,8,opt,name=pinning_node,json=pinningNode,proto3" json:"pinning_node,omitempty"`
+	PinningCause string `protobuf:"bytes,9,opt,name=pinning_cause,json=pinningCause,proto3" json:"pinning_cause,omitempty"`
+	// On a standby, while shards fetch rows from the primary.
+	Refill *RefillStatus `protobuf:"bytes,60,opt,name=refill,proto3" json:"refill,omitempty"`
+	// auto_suspend_delay is in effect.
+	AutoSuspensionEnabled bool `protobuf:"varint,61,opt,name=auto_suspension_enabled,json=autoSuspensionEnabled,proto3" json:"auto_suspension_enabled,omitempty"`
+	// Some of the live nodes of both sites have auto_suspend_delay, and these do not.
+	NodesWithoutAutoSuspension []uint32 `protobuf:"varint,62,rep,packed,name=nodes_without_auto_suspension,json=nodesWithoutAutoSuspension,proto3" json:"nodes_without_auto_suspension,omitempty"`
+	unknownFields              protoimpl.UnknownFields
+	sizeCache                  protoimpl.SizeCache
 }
 
 func (x *StandbyStatus) Reset() {
@@ -817,6 +823,113 @@ func (x *StandbyStatus) GetPinningCause() string {
 	return ""
 }
 
+func (x *StandbyStatus) GetRefill() *RefillStatus {
+	if x != nil {
+		return x.Refill
+	}
+	return nil
+}
+
+func (x *StandbyStatus) GetAutoSuspensionEnabled() bool {
+	if x != nil {
+		return x.AutoSuspensionEnabled
+	}
+	return false
+}
+
+func (x *StandbyStatus) GetNodesWithoutAutoSuspension() []uint32 {
+	if x != nil {
+		return x.NodesWithoutAutoSuspension
+	}
+	return nil
+}
+
+type RefillStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The shards that have not finished, and their leaders.
+	ShardCount     uint32   `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	Nodes          []uint32 `protobuf:"varint,2,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	ReceivedBytes  uint64   `protobuf:"varint,3,opt,name=received_bytes,json=receivedBytes,proto3" json:"received_bytes,omitempty"`
+	BytesPerSecond uint64   `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	// Estimates. Zero means unknown.
+	RemainingBytes uint64 `protobuf:"varint,5,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	RemainingMs    uint64 `protobuf:"varint,6,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RefillStatus) Reset() {
+	*x = RefillStatus{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillStatus) ProtoMessage() {}
+
+func (x *RefillStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
+func (*RefillStatus) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RefillStatus) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *RefillStatus) GetNodes() []uint32 {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *RefillStatus) GetReceivedBytes() uint64 {
+	if x != nil {
+		return x.ReceivedBytes
+	}
+	return 0
+}
+
+func (x *RefillStatus) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *RefillStatus) GetRemainingBytes() uint64 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
+func (x *RefillStatus) GetRemainingMs() uint64 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 type ReformGroupsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nodes that will not return with their disks.
@@ -828,7 +941,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -840,7 +953,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -853,7 +966,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -883,7 +996,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +1008,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +1021,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -942,7 +1055,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -954,7 +1067,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -967,7 +1080,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -987,7 +1100,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -999,7 +1112,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1012,7 +1125,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1036,7 +1149,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1161,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1174,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1173,7 +1286,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\blearners\x18\x05 \x03(\rR\blearners\x12\"\n" +
 	"\fsynchronized\x18\x06 \x03(\rR\fsynchronized\x12-\n" +
 	"\x12complete_timestamp\x18\a \x01(\x04R\x11completeTimestamp\x12$\n" +
-	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xbf\x02\n" +
+	"\x0ein_doubt_count\x18\b \x01(\rR\finDoubtCount\"\xed\x03\n" +
 	"\rStandbyStatus\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12\x1f\n" +
 	"\vvisible_cut\x18\x02 \x01(\x04R\n" +
@@ -1185,7 +1298,18 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x0ewrites_refused\x18\x06 \x01(\bR\rwritesRefused\x12#\n" +
 	"\rpinning_shard\x18\a \x01(\rR\fpinningShard\x12!\n" +
 	"\fpinning_node\x18\b \x01(\rR\vpinningNode\x12#\n" +
-	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\"M\n" +
+	"\rpinning_cause\x18\t \x01(\tR\fpinningCause\x121\n" +
+	"\x06refill\x18< \x01(\v2\x19.plimsoll.v1.RefillStatusR\x06refill\x126\n" +
+	"\x17auto_suspension_enabled\x18= \x01(\bR\x15autoSuspensionEnabled\x12A\n" +
+	"\x1dnodes_without_auto_suspension\x18> \x03(\rR\x1anodesWithoutAutoSuspension\"\xe2\x01\n" +
+	"\fRefillStatus\x12\x1f\n" +
+	"\vshard_count\x18\x01 \x01(\rR\n" +
+	"shardCount\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\rR\x05nodes\x12%\n" +
+	"\x0ereceived_bytes\x18\x03 \x01(\x04R\rreceivedBytes\x12(\n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x04R\x0ebytesPerSecond\x12'\n" +
+	"\x0fremaining_bytes\x18\x05 \x01(\x04R\x0eremainingBytes\x12!\n" +
+	"\fremaining_ms\x18\x06 \x01(\x04R\vremainingMs\"M\n" +
 	"\x13ReformGroupsRequest\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\x12\x17\n" +
@@ -1228,7 +1352,7 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_admin_proto_rawDescData
 }
 
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*GetStatusRequest)(nil),                 // 0: plimsoll.v1.GetStatusRequest
 	(*SiteStatus)(nil),                       // 1: plimsoll.v1.SiteStatus
@@ -1237,62 +1361,64 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*AdmissionStatus)(nil),                  // 4: plimsoll.v1.AdmissionStatus
 	(*ShardStatus)(nil),                      // 5: plimsoll.v1.ShardStatus
 	(*StandbyStatus)(nil),                    // 6: plimsoll.v1.StandbyStatus
-	(*ReformGroupsRequest)(nil),              // 7: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 8: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 9: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 10: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 11: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 12: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 13: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 14: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 15: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 16: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 17: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 18: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 19: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 20: plimsoll.v1.RestoreLostTransactionsRequest
-	(*ListSnapshotsResponse)(nil),            // 21: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 22: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 23: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 24: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 25: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 26: plimsoll.v1.RestoreLostTransactionsResponse
+	(*RefillStatus)(nil),                     // 7: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 8: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 9: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 10: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 11: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 12: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 13: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 14: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 15: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 16: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 17: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 18: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 19: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 20: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 21: plimsoll.v1.RestoreLostTransactionsRequest
+	(*ListSnapshotsResponse)(nil),            // 22: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 23: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 24: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 25: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 26: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 27: plimsoll.v1.RestoreLostTransactionsResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	12, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	13, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
 	3,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
 	5,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
 	6,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	13, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	13, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	14, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	14, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
 	2,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
 	4,  // 7: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	11, // 8: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	0,  // 9: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	14, // 10: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	7,  // 11: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	9,  // 12: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	15, // 13: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	16, // 14: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	17, // 15: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	18, // 16: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	19, // 17: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	20, // 18: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	1,  // 19: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	13, // 20: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	8,  // 21: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	10, // 22: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	21, // 23: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	22, // 24: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	23, // 25: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	24, // 26: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	25, // 27: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	26, // 28: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	19, // [19:29] is the sub-list for method output_type
-	9,  // [9:19] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	7,  // 8: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	12, // 9: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	0,  // 10: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	15, // 11: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	8,  // 12: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	10, // 13: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	16, // 14: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	17, // 15: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	18, // 16: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	19, // 17: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	20, // 18: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	21, // 19: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	1,  // 20: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	14, // 21: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	9,  // 22: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	11, // 23: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	22, // 24: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	23, // 25: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	24, // 26: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	25, // 27: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	26, // 28: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	27, // 29: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	20, // [20:30] is the sub-list for method output_type
+	10, // [10:20] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1310,7 +1436,7 @@ func file_api_plimsollv1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -316,7 +316,7 @@ type ProcedureRequest struct {
 	// PROMOTE requires it. For SWITCHOVER it accepts a standby with fewer replicas.
 	Force bool `protobuf:"varint,4,opt,name=force,proto3" json:"force,omitempty"`
 	// For ATTACH_STANDBY and ADD_NODES. REMOVE_NODES uses only the IDs, and so does
-	// REJOIN, for the nodes whose disks are lost.
+	// REJOIN, for the nodes whose disks are lost, and SUSPEND_STANDBY, for those that will restart.
 	Nodes []*NodeDescription `protobuf:"bytes,5,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// For SET_REPLICA_COUNT.
 	ReplicaCount  uint32 `protobuf:"varint,6,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`

@@ -80,6 +80,8 @@ var randomFaults = []struct {
 	{"failover-then-disk", 1, (*run).loseDiskAfterPromotion},
 	{"restore-primary", 1, (*run).restorePrimary},
 	{"long-outage", 1, (*run).outlastCloseRecords},
+	{"replace-standby-disk", 1, (*run).replaceStandbyDisk},
+	{"failover-auto-suspended", 1, (*run).failOverAfterAutoSuspension},
 	{"reform-standby", 1, (*run).restoreDiskBetweenReforms},
 	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},
 }

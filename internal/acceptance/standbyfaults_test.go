@@ -122,3 +122,21 @@ func (r *run) switchOverDuringOutage() {
 	r.requireNoError(<-restored)
 	r.requireNoError(err)
 }
+
+// replaceStandbyDisk requires that one command keeps the primary writing, and that the limit returns without another.
+func (r *run) replaceStandbyDisk() {
+	node := r.shuffleNodes(r.standby)[0]
+	r.repeatCommand(nil, "standby", "suspend", "--node", fmt.Sprint(node), "--site", r.primary)
+	r.requireNoError(r.cluster.Kill(node))
+	r.emptyDisk(node)
+	time.Sleep(r.history.LagLimit)
+	r.waitForCommits()
+	r.startNodes(node)
+	r.waitUntil("the lag limit is in force", func() error {
+		status, err := r.cluster.FetchStatus(r.t.Context(), r.listNodes(r.primary)[0])
+		if reason := status.GetStandby().GetLimitLiftedReason(); reason != "" {
+			return fmt.Errorf("it is lifted: %s", reason)
+		}
+		return err
+	})
+}

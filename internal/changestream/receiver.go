@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -23,8 +24,8 @@ const (
 	// searchTimePerNode stretches both, so that a large primary that has stalled
 	// does not get an acknowledgment per shard and node ten times a second.
 	searchTimePerNode = 10 * time.Millisecond
-	// restartTimeout is the silence after which the batches in flight are taken
-	// as lost. It is long, because on a slow link they are only late.
+	// restartTimeout is the silence after which the batches in flight are taken as lost, if the
+	// sender may be of version.V1. A later one sends probes, because on a slow link batches are only late.
 	restartTimeout = 2 * time.Second
 	// gapTimeout is how long a missing batch may be late. A stream that moves to another
 	// connection overtakes its own batches, and a restart would send its whole window again.
@@ -52,6 +53,7 @@ type Receiver struct {
 	gapSince time.Duration
 
 	refillTimestamp kv.Timestamp
+	version         version.Deployment
 
 	lastBatch, lastRestart, nextAck time.Duration
 	// lastIdle is the last tick at which the primary was idle, and so expected to be silent.
@@ -60,13 +62,13 @@ type Receiver struct {
 
 // NewReceiver returns a receiver that continues history after received.
 func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp, history *wire.History) *Receiver {
-	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received, history: history}
+	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received, history: history, streamID: env.Random()}
 	r.restart()
 	return r
 }
 
 func (r *Receiver) restart() {
-	r.streamID, r.lastRestart, r.nextAck = r.env.Random(), r.env.Now(), 0
+	r.streamID, r.lastRestart, r.nextAck = r.streamID+1, r.env.Now(), 0
 	r.early, r.earlyBytes = nil, 0
 }
 
@@ -99,6 +101,10 @@ func (r *Receiver) hasPredecessor(batch *wire.ChangeBatch) bool {
 }
 
 func (r *Receiver) holdBatch(batch *wire.ChangeBatch) {
+	// What was in flight at a restart is sent again, and must not cause another one.
+	if batch.StreamTag != 0 && batch.StreamTag != getStreamTag(r.streamID) {
+		return
+	}
 	if len(r.early) == 0 {
 		r.gapSince = r.env.Now()
 	}
@@ -130,6 +136,9 @@ func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
 // SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
 func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
 
+// SetVersion sets the deployment's version.
+func (r *Receiver) SetVersion(deployment version.Deployment) { r.version = deployment }
+
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
@@ -144,7 +153,8 @@ type Log interface {
 // Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
 func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
 	now := r.env.Now()
-	if now-max(r.lastBatch, r.lastRestart) >= restartTimeout || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
+	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= restartTimeout
+	if isSilent || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
 		r.restart()
 	}
 	if isSiteIdle {

@@ -26,6 +26,8 @@ const (
 	ackTimeout = time.Second
 	// subscriptionTimeout is the silence after which no commits are retained for a receiver.
 	subscriptionTimeout = 3 * time.Second
+	// lossProbeInterval is the pause after which an empty batch is sent. If the batches before it were lost, the receiver sees a gap.
+	lossProbeInterval = time.Second
 )
 
 // Source is the primary replica's state.
@@ -53,10 +55,10 @@ type Sender struct {
 	scratch  *wire.Scratch
 	buffer   []byte
 
-	subscriber kv.NodeID
-	streamID   uint64
-	lastAck    time.Duration
-	window     int
+	subscriber        kv.NodeID
+	streamID          uint64
+	lastAck, lastSend time.Duration
+	window            int
 	// isTruncationReported is reset by every acknowledgment.
 	isTruncationReported bool
 	// sent is the end of the last batch sent.
@@ -83,10 +85,11 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	received := kv.Timestamp(ack.Received)
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
+		s.lastSend = s.env.Now()
 		if ack.WindowBytes == 0 || received >= s.source.Complete() {
 			// A new leader may get no batch, because its backlog is full or the primary has paused
 			// its close records. It must still learn where to fetch a refill.
-			s.env.Send(from, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: ack.Received, UpTo: ack.Received})
+			s.sendEmptyBatch()
 		}
 	}
 	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
@@ -107,16 +110,35 @@ func (s *Sender) Tick() {
 	if s.subscriber == 0 || s.env.Now()-s.lastAck >= ackTimeout {
 		return
 	}
+	defer s.maybeSendLossProbe()
 	if s.sent < s.source.CheckpointTimestamp() {
 		s.reportTruncation()
 		return
 	}
 	for s.sent < s.source.Complete() && s.inflightBytes < s.window {
 		batch := s.buildBatch()
-		s.env.Send(s.subscriber, batch)
+		s.sendBatch(batch)
 		s.sent = kv.Timestamp(batch.UpTo)
 		s.inflight = append(s.inflight, inflightBatch{s.sent, batch.SizeVT()})
 		s.inflightBytes += batch.SizeVT()
+	}
+}
+
+func (s *Sender) sendBatch(batch *wire.ChangeBatch) {
+	batch.Shard, batch.Timeline, batch.StreamTag, s.lastSend = uint32(s.shard), s.timeline, getStreamTag(s.streamID), s.env.Now()
+	s.env.Send(s.subscriber, batch)
+}
+
+// getStreamTag returns a value of one encoded byte that differs for consecutive stream IDs.
+func getStreamTag(streamID uint64) uint32 { return uint32(streamID%127) + 1 }
+
+func (s *Sender) sendEmptyBatch() {
+	s.sendBatch(&wire.ChangeBatch{After: uint64(s.sent), UpTo: uint64(s.sent)})
+}
+
+func (s *Sender) maybeSendLossProbe() {
+	if s.env.Now()-s.lastSend >= lossProbeInterval {
+		s.sendEmptyBatch()
 	}
 }
 
@@ -124,7 +146,7 @@ func (s *Sender) Tick() {
 // diff. It ignores the window, which may stay closed until every shard has staged one.
 func (s *Sender) reportTruncation() {
 	if len(s.inflight) == 0 && !s.isTruncationReported {
-		s.env.Send(s.subscriber, &wire.ChangeBatch{Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), Truncated: true})
+		s.sendBatch(&wire.ChangeBatch{After: uint64(s.sent), Truncated: true})
 		s.isTruncationReported = true
 	}
 }
@@ -140,7 +162,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp
 	}
 	batch := &wire.ChangeBatch{
-		Shard: uint32(s.shard), Timeline: s.timeline, After: uint64(s.sent), UpTo: uint64(upTo),
+		After: uint64(s.sent), UpTo: uint64(upTo),
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo),
 	}
 	if len(s.buffer) > 0 {

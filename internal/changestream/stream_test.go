@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -118,12 +119,14 @@ func (s *stream) injectFaults(random *rand.Rand) {
 
 func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 	const faultyTickCount, healedTickCount = 300, int(2 * restartTimeout / actor.TickInterval)
-	for seed := range uint64(20) {
+	for index := range uint64(40) {
+		seed, deployment := index/2, version.V1+version.Deployment(index%2)
 		s, random := newStream(seed), rand.New(rand.NewPCG(seed, 1))
 		var logged []kv.Commit
 		for tick := range faultyTickCount + healedTickCount {
 			s.env.Clock += actor.TickInterval
 			s.sender.Tick()
+			s.receiver.SetVersion(deployment)
 			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
 			if tick < faultyTickCount {
 				s.source.resolveNext(random.IntN(3), 10)
@@ -166,6 +169,40 @@ func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	}
 	if deliverBatch(4); getStreamIDAfter(gapTimeout) == streamID {
 		t.Error("the stream did not restart after a gap of gapTimeout")
+	}
+}
+
+// The link delivers a batch with commits every 2*restartTimeout, and may lose the first.
+func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
+	const batchCount = 5
+	for lostCount := range 2 {
+		s := newStream(1)
+		s.receiver.SetVersion(version.Latest)
+		for range batchCount {
+			s.source.resolveNext(1, maxBatchBytes)
+		}
+		var queue []actortest.Envelope[*wire.ChangeBatch]
+		carriedCount := 0
+		for s.receiver.GetAccepted() < batchCount && s.env.Clock < time.Hour {
+			s.env.Clock += ackInterval
+			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
+			for _, ack := range actortest.Take[*wire.StreamAck](s.env) {
+				s.sender.ReceiveAck(standbyNode, ack.Message)
+			}
+			s.sender.Tick()
+			for queue = append(queue, actortest.Take[*wire.ChangeBatch](s.env)...); len(queue) > 0; queue = queue[1:] {
+				if s.env.Clock < time.Duration(carriedCount+1)*2*restartTimeout {
+					break
+				}
+				if carriedCount += min(len(queue[0].Message.Commits), 1); carriedCount > lostCount {
+					s.receiver.Accept(primaryNode, queue[0].Message)
+				}
+			}
+		}
+		hasCommits := func(sent actortest.Envelope[*wire.ChangeBatch]) bool { return len(sent.Message.Commits) > 0 }
+		if expected := batchCount * (1 + lostCount); carriedCount != expected || slices.ContainsFunc(queue, hasCommits) {
+			t.Errorf("with %d lost, the link carried %d batches and has %d queued, expected %d and only probes", lostCount, carriedCount, len(queue), expected)
+		}
 	}
 }
 

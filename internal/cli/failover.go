@@ -18,8 +18,17 @@ func newStandbyCommand(a *app) *cobra.Command {
 		Long: `Lift the lag limit, so that writes go on without the standby.
 
 While it is lifted, a forced failover can lose any number of commits. The limit
-returns by itself once the standby has fallen behind and caught up again.`,
+returns by itself once the standby has fallen behind and caught up again.
+With --node, it returns once those nodes have restarted or been removed, and the
+standby has caught up.`,
 		Args: cobra.NoArgs,
+	}
+	nodes := suspend.Flags().StringSlice("node", nil, "`IDs` of the standby nodes that you will reboot or replace")
+	prepareSuspension := func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
+		if _, err := p.setRequestNodes(*nodes); err != nil {
+			return "", err
+		}
+		return findPrimarySite(ctx, p, nil)
 	}
 	resume := &cobra.Command{Use: "resume", Short: "End a suspension as soon as the standby has caught up", Args: cobra.NoArgs}
 	attach := &cobra.Command{
@@ -36,7 +45,7 @@ lost. The lag limit stays lifted until the standby has taken its first copy.`,
 		command    *cobra.Command
 		chooseSite func(context.Context, *procedureCommand, []string) (string, error)
 	}{
-		{pb.ProcedureKind_SUSPEND_STANDBY, suspend, findPrimarySite},
+		{pb.ProcedureKind_SUSPEND_STANDBY, suspend, prepareSuspension},
 		{pb.ProcedureKind_RESUME_STANDBY, resume, findPrimarySite},
 		{pb.ProcedureKind_ATTACH_STANDBY, attach, prepareAttachment},
 	} {
@@ -139,12 +148,8 @@ have started with empty disks, or have been removed.`,
 	}
 	var lost []string
 	p := newProcedureCommand(a, pb.ProcedureKind_REJOIN, command, func(ctx context.Context, p *procedureCommand, _ []string) (string, error) {
-		ids, err := parseNodeIDs(lost)
-		if err != nil {
+		if _, err := p.setRequestNodes(lost); err != nil {
 			return "", err
-		}
-		for _, id := range ids {
-			p.request.Nodes = append(p.request.Nodes, &pb.NodeDescription{Id: uint32(id)})
 		}
 		return p.findSite(ctx, "fenced", p.hasRun(pb.Procedure_RUNNING), hasRole(pb.SiteRole_FENCED), hasRole(pb.SiteRole_STANDBY))
 	})

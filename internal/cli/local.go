@@ -79,6 +79,8 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "number of shards")
 	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
 	flags.DurationVar(&options.LagLimit, "lag-limit", config.DefaultLagLimit, "standby lag before which writes are refused")
+	flags.DurationVar(&options.AutoSuspendDelay, "auto-suspend-delay", 0, "time without progress of the standby until the lag limit is lifted (default: never)")
+	flags.Var(&options.RefillRate, "refill-rate", "bytes per second for refilling the standby (default: the link's spare bandwidth)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")
 	flags.TextVar(&options.LogLevel, "log-level", slog.LevelInfo, "`level` of the nodes' logs: debug, info, warn or error")
 	flags.Var(&options.Budgets.Memory, "memory", "memory budget of each node (default: an equal share of half the machine)")

@@ -28,7 +28,11 @@ waits until the replicas are balanced; interrupting it does not stop the moves.`
 	remove := &cobra.Command{
 		Use:   "remove ID...",
 		Short: "Move all replicas off nodes, which may be down, and remove them from their site",
-		Args:  cobra.MinimumNArgs(1),
+		Long: `Move all replicas off nodes, which may be down, and remove them from their site.
+
+If the standby cannot follow without the nodes, the command first lifts the lag
+limit, which returns once the other nodes have been refilled from the primary.`,
+		Args: cobra.MinimumNArgs(1),
 	}
 	p := newProcedureCommand(a, pb.ProcedureKind_REMOVE_NODES, remove, prepareNodeRemoval)
 	remove.Flags().StringVar(&p.site, "site", "", "`name` of the nodes' site (default: found by membership)")
@@ -55,12 +59,34 @@ func prepareNodeAddition(_ context.Context, p *procedureCommand, arguments []str
 }
 
 func prepareNodeRemoval(ctx context.Context, p *procedureCommand, arguments []string) (string, error) {
-	ids, err := parseNodeIDs(arguments)
+	site, err := findSiteOfNodes(ctx, p, arguments)
 	if err != nil {
 		return "", err
 	}
+	clientConfig, err := p.loadClientConfig()
+	if err != nil {
+		return "", err
+	}
+	prefix := ""
+	if p.request.DryRun {
+		prefix = "Dry run: "
+	}
+	return site, adminclient.PrepareRemoval(ctx, clientConfig, p.request, func(step string) { p.reportProgress("%s%s", prefix, step) })
+}
+
+// setRequestNodes parses arguments as node IDs, and puts them into the request.
+func (p *procedureCommand) setRequestNodes(arguments []string) ([]kv.NodeID, error) {
+	ids, err := parseNodeIDs(arguments)
 	for _, id := range ids {
 		p.request.Nodes = append(p.request.Nodes, &pb.NodeDescription{Id: uint32(id)})
+	}
+	return ids, err
+}
+
+func findSiteOfNodes(ctx context.Context, p *procedureCommand, arguments []string) (string, error) {
+	ids, err := p.setRequestNodes(arguments)
+	if err != nil {
+		return "", err
 	}
 	if cfg, err := p.loadConfig(); err == nil && p.site == "" {
 		if node, err := cfg.FindNode(ids[0]); err == nil {

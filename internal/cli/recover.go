@@ -6,21 +6,14 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/spf13/cobra"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/health"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
-)
-
-const (
-	recoveryTimeout      = 30 * time.Second
-	recoveryPollInterval = 500 * time.Millisecond
 )
 
 // recoverCommand re-forms the groups of one site from their surviving replicas.
@@ -75,11 +68,11 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if r.clientConfig, err = r.loadClientConfig(); err != nil {
 		return err
 	}
-	survivors, err := r.findSurvivors(ctx)
+	survivors, err := adminclient.FindSurvivors(ctx, r.clientConfig, r.lostNodes)
 	if err != nil {
 		return err
 	}
-	plan, err := r.sendOrder(ctx, survivors[0].Endpoint, true)
+	plan, err := adminclient.SendReformOrder(ctx, r.clientConfig, survivors[0].Endpoint, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: true})
 	if err != nil {
 		return err
 	}
@@ -104,7 +97,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	if err := r.reformGroups(ctx); err != nil {
+	if err := adminclient.ReformGroups(ctx, r.clientConfig, r.lostNodes, r.isRecovered); err != nil {
 		return err
 	}
 	return r.printLine(plan, "Done: %s.", outcome)
@@ -122,50 +115,6 @@ func (r *recoverCommand) isRecovered(reply adminclient.Reply) bool {
 		return reply.Status.Available
 	}
 	return reply.Status.ControlLeader != 0 && len(placement.Subtract(adminclient.FindLeaderlessShards(reply.Status), r.skippedShards)) == 0
-}
-
-// reformGroups repeats the order, which expires, until the site is available.
-func (r *recoverCommand) reformGroups(ctx context.Context) error {
-	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
-		survivors, err := r.findSurvivors(ctx)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(survivors, r.isRecovered) {
-			return nil
-		}
-		for _, survivor := range survivors {
-			if _, err := r.sendOrder(ctx, survivor.Endpoint, false); err != nil {
-				return err
-			}
-		}
-	}
-	return fmt.Errorf("the site is still unavailable after %v: every node that is not in --lost must be running; see `plimsoll status`", recoveryTimeout)
-}
-
-// findSurvivors returns the other nodes of the lost nodes' site that reply.
-func (r *recoverCommand) findSurvivors(ctx context.Context) ([]adminclient.Reply, error) {
-	survivors := slices.DeleteFunc(adminclient.FetchAllStatuses(ctx, r.clientConfig), func(reply adminclient.Reply) bool {
-		isInSite := slices.ContainsFunc(reply.Status.GetNodes(), func(node *pb.NodeStatus) bool { return node.Id == r.lostNodes[0] })
-		return !isInSite || slices.Contains(r.lostNodes, reply.Status.NodeId)
-	})
-	if len(survivors) == 0 {
-		return nil, fmt.Errorf("no other node of the site of node %d replied", r.lostNodes[0])
-	}
-	return survivors, nil
-}
-
-func (r *recoverCommand) sendOrder(ctx context.Context, endpoint string, isDry bool) (*pb.ReformGroupsResponse, error) {
-	connection, err := adminclient.Dial(r.clientConfig, endpoint)
-	if err != nil {
-		return nil, err
-	}
-	defer connection.Close()
-	response, err := connection.ReformGroups(ctx, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: isDry})
-	if err != nil {
-		return nil, fmt.Errorf("%s: %s", endpoint, status.Convert(err).Message())
-	}
-	return response, nil
 }
 
 // describeRecovery returns "" if no group has to be re-formed.

@@ -92,6 +92,9 @@ func describeLag(standby *plimsollv1.StandbyStatus) string {
 	}
 	lag := time.Duration(standby.GetLagMs()) * time.Millisecond
 	text := fmt.Sprintf("%v (limit %v)", lag, time.Duration(standby.GetLagLimitMs())*time.Millisecond)
+	if standby.GetAutoSuspensionEnabled() {
+		text += ", suspended automatically if the standby is lost"
+	}
 	if standby.GetWritesRefused() {
 		text += ", writes are refused"
 	}

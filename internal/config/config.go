@@ -54,6 +54,12 @@ type Config struct {
 	Debug         Debug      `toml:"debug"`
 	// RereplicationDelay is how long a node must be dead until its replicas are rebuilt on others. Zero means never.
 	RereplicationDelay Duration `toml:"rereplication_delay"`
+	// RefillRate bounds the bytes per second of all refills from the other site. Zero is no limit.
+	RefillRate ByteSize `toml:"refill_rate"`
+	// AutoSuspendDelay is how long the standby must make no progress until the lag limit is lifted. That keeps
+	// the primary writing without an operator, but leaves a forced failover's loss unbounded, so the default is
+	// zero, for never. Set it where availability matters more. See journal/standby-machines.md.
+	AutoSuspendDelay Duration `toml:"auto_suspend_delay"`
 	// Budgets applies to every node that does not set its own. See BudgetsOf.
 	Budgets Budgets `toml:"budgets"`
 	// Sites has one primary and at most one standby.

@@ -63,6 +63,12 @@ func (c *Config) Validate() error {
 	if delay := c.RereplicationDelay; delay.Duration != 0 && delay.Duration < time.Second {
 		v.reject("rereplication_delay", "%v is below the minimum of 1s; \"0s\" turns re-replication off", delay)
 	}
+	if delay := c.AutoSuspendDelay; delay.Duration != 0 && delay.Duration < time.Second {
+		v.reject("auto_suspend_delay", "%v is below the minimum of 1s; \"0s\" turns automatic suspension off", delay)
+	}
+	if minRate := 64 * KiB; c.RefillRate != 0 && c.RefillRate < minRate {
+		v.reject("refill_rate", "%v is below the minimum of %v; omit the field for no limit", c.RefillRate, minRate)
+	}
 	if c.LagLimit.Duration < MinLagLimit {
 		v.reject("lag_limit", "%v is below the minimum of %v", c.LagLimit, MinLagLimit)
 	}

@@ -18,6 +18,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -40,6 +42,10 @@ type Config struct {
 	BinaryVersion version.Deployment
 	// RereplicationDelay is rereplication_delay in the configuration file. Zero turns automatic moves off.
 	RereplicationDelay time.Duration
+	// RefillBytesPerSecond is refill_rate in the configuration file.
+	RefillBytesPerSecond uint64
+	// AutoSuspendDelay is auto_suspend_delay in the configuration file.
+	AutoSuspendDelay time.Duration
 	// Build is the version of the binary, for the status.
 	Build string
 	// GetCounters, which may be nil, returns the node's counters for the status.
@@ -83,6 +89,7 @@ type Agent struct {
 	reporter      reporter
 	view          leaderView
 	link          link
+	outages       outageNotices
 	epochRequests []epochRequest
 	calls         []*pendingCall
 	isStarted     bool
@@ -99,7 +106,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{env: env, log: log, config: config, settings: newNodeSettings(config), host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
+	a := &Agent{env: env, log: log, config: config, settings: newNodeSettings(config, env.Random()|1), host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
 	if known != nil {
 		a.state, a.hasState = known.State, true
 	}
@@ -165,6 +172,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		a.receiveUpdate(from, message)
 	case *wire.Beacon:
 		a.receiveBeacon(from, message)
+	case *wire.StandbyOutage:
+		a.outages.last, a.outages.receivedAt = message, a.env.Now()
 	case *wire.ControlSnapshotRequest:
 		a.sendSnapshot(from)
 	case *wire.ControlSnapshot:
@@ -194,6 +203,7 @@ func (a *Agent) Tick() {
 	a.retryCalls()
 	a.maybeConfirmState()
 	a.maybeClearRestoreMark()
+	a.maybeSendOutageNotice()
 	a.followPlacement()
 	a.maybeReformGroup()
 	if a.group != nil {
@@ -290,13 +300,15 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
-		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) {
+		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
+		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
+		RefillPacing: update.RefillPacing, LagCause: update.LagCause,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

@@ -28,13 +28,15 @@ type leader struct {
 	versionGrant     multiraft.TermGrant
 	nextGrantRequest time.Duration
 
-	table      shardTable
-	shards     failover.Shards
-	redundancy failover.Redundancy
-	nodes      failover.Nodes
-	frontiers  frontierHistory
-	backlogs   []*wire.ShardBacklog
-	lag        lagProbe
+	table        shardTable
+	shards       failover.Shards
+	redundancy   failover.Redundancy
+	nodes        failover.Nodes
+	frontiers    frontierHistory
+	backlogs     []*wire.ShardBacklog
+	lag          lagProbe
+	lagCause     string
+	standbyStall stallTimer
 
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
@@ -51,6 +53,10 @@ type leader struct {
 	nextLostSources time.Duration
 
 	rereplicator rereplicator
+
+	refillMeter   refillMeter
+	streamMonitor streamMonitor
+	refillPacing  *wire.RefillPacing
 
 	updates updateSchedule
 	beacons beaconSchedule
@@ -79,6 +85,8 @@ func (l *leader) tick() {
 	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now, l.activity.isSiteIdle)
 	if now-l.lastBacklogs >= backlogInterval {
 		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
+		l.superviseRefills()
+		l.lagCause = l.describeLagCause()
 	}
 	if !l.isProposingState {
 		l.advanceMembership()
@@ -135,7 +143,7 @@ func (l *leader) updateProgress() {
 		}
 		l.planRefills(progress)
 	} else {
-		progress.Watermark = uint64(l.shards.Complete)
+		progress.Watermark, progress.LagCause = uint64(l.shards.Complete), l.lagCause
 		l.adoptStandbyProgress(progress)
 	}
 	if l.adoptProgress(progress) {
@@ -156,8 +164,8 @@ func (l *leader) observe() failover.Observation {
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.beacon.GetEmpty(),
-		Nodes: l.nodes,
-		Lag:   l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
+		Nodes: l.nodes, StandbyStallTime: l.standbyStall.update(l.progress, now),
+		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
 		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),

@@ -35,7 +35,7 @@ func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 func (l *leader) planRefills(progress *wire.SiteProgress) {
 	hasCut := l.shards.HasCut(kv.Timestamp(progress.Cut))
 	timestamp := l.chooseRefillTimestamp(hasCut)
-	progress.RefillTimestamp = uint64(timestamp)
+	progress.RefillTimestamp, progress.RefillPacing = uint64(timestamp), l.refillPacing
 	if l.shards.PendingCount > 0 || !hasCut {
 		progress.RefillsStaged = l.shards.PendingCount == 0
 		return

@@ -142,17 +142,6 @@ func getFailureDomains(state *wire.SiteState) placement.Domains {
 // SetDiskUsage replaces what the node announces about its disk.
 func (a *Agent) SetDiskUsage(usage *wire.DiskUsage) { a.diskUsage = usage }
 
-// getRereplicationDelay returns the longest delay of the site's live nodes, or zero if one of them has turned it off.
-func (a *Agent) getRereplicationDelay() (delay time.Duration) {
-	for _, settings := range a.listLocalSettings() {
-		if settings.RereplicationDelayMs == 0 {
-			return 0
-		}
-		delay = max(delay, time.Duration(settings.RereplicationDelayMs)*time.Millisecond)
-	}
-	return delay
-}
-
 func (l *leader) maybeRereplicate() {
 	r, now := &l.rereplicator, l.detector.clock
 	if now < r.nextCheck || l.isProposingState {
@@ -170,7 +159,8 @@ func (l *leader) maybeRereplicate() {
 	if r.recordConditions(conditions, now); len(l.shards.Leaderless) > 0 {
 		return
 	}
-	if next := r.planChange(l.state, l.getRereplicationDelay(), now); next != nil {
+	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
+	if next := r.planChange(l.state, delay, now); next != nil {
 		l.env.Logger().Warn("moving replicas automatically", "dead", l.detector.liveness.Dead, "plan", next.MembershipProcedure.Message)
 		l.proposeState(next)
 	}

@@ -13,10 +13,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-func newNodeSettings(config Config) *wire.NodeSettings {
+func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
 	return &wire.NodeSettings{
 		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
 		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
+		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelayMs: uint64(config.AutoSuspendDelay.Milliseconds()), ProcessId: processID,
 	}
 }
 
@@ -70,6 +71,7 @@ func (a *Agent) surveyNodes() failover.Nodes {
 		HaveCurrentState: !slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < a.state.Version }),
 	}
 	all := a.listSettings()
+	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)
 		if supported < nodes.LowestVersion {
@@ -84,6 +86,30 @@ func (a *Agent) surveyNodes() failover.Nodes {
 		if !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return settings.Node == member.Id }) {
 			nodes.Silent = append(nodes.Silent, kv.NodeID(member.Id))
 		}
+	}
+	return nodes
+}
+
+// findSafestDelay returns the longest delay of an automatic action, or zero if a node has turned that off.
+func findSafestDelay(all []*wire.NodeSettings, getMilliseconds func(*wire.NodeSettings) uint64) (delay time.Duration) {
+	for _, settings := range all {
+		if getMilliseconds(settings) == 0 {
+			return 0
+		}
+		delay = max(delay, time.Duration(getMilliseconds(settings))*time.Millisecond)
+	}
+	return delay
+}
+
+// listNodesWithoutAutoSuspension returns nil if no node has auto_suspend_delay.
+func listNodesWithoutAutoSuspension(all []*wire.NodeSettings) (nodes []uint32) {
+	for _, settings := range all {
+		if settings.AutoSuspendDelayMs == 0 {
+			nodes = append(nodes, settings.Node)
+		}
+	}
+	if len(nodes) == len(all) {
+		return nil
 	}
 	return nodes
 }

@@ -140,9 +140,9 @@ func (table shardTable) listBacklogs(mode *wire.Mode, reference frontier) []*wir
 		case entry.ClosingPaused && entry.InDoubtCount == 0:
 			// The shard is waiting for the cut or the watermark, which something else holds back.
 		case mode.Role.IsStandby() && entry.AppliedTimestamp < reference.cut:
-			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.AppliedTimestamp})
+			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.AppliedTimestamp, Node: uint32(entry.leader)})
 		case entry.CompleteTimestamp < reference.complete:
-			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.CompleteTimestamp})
+			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.CompleteTimestamp, Node: uint32(entry.leader)})
 		}
 	}
 	slices.SortStableFunc(backlogs, func(left, right *wire.ShardBacklog) int { return cmp.Compare(left.Timestamp, right.Timestamp) })

@@ -53,6 +53,7 @@ func (a *Agent) GetStatus() *pb.SiteStatus {
 	standby := status.Standby
 	standby.Cut, standby.VisibleCut = a.progress.Cut, a.progress.VisibleCut
 	standby.LagLimitMs, standby.LimitLiftedReason = uint64(a.getLagLimit().Milliseconds()), state.LimitLiftedReason
+	standby.AutoSuspensionEnabled = state.LagLimit.GetAutoSuspensionEnabled()
 	if status.ControlLeader == 0 {
 		standby.PinningShard, standby.PinningNode = 0, 0
 		standby.PinningCause = fmt.Sprintf("node %d knows no leader of the control group of site %q", a.config.Self, state.Site)
@@ -130,9 +131,10 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 	pin := l.findPin()
 	status := &pb.SiteStatus{
 		Available: l.shards.PendingCount == 0 && len(l.shards.Leaderless) == 0,
-		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause()},
+		Standby:   &pb.StandbyStatus{PinningShard: pin.GetShard(), PinningNode: pin.GetNode(), PinningCause: pin.GetCause(), Refill: l.refillMeter.status},
 		Shards:    make([]*pb.ShardStatus, len(l.table)),
 	}
+	status.Standby.NodesWithoutAutoSuspension = listNodesWithoutAutoSuspension(l.nodes.Live)
 	status.RereplicationObstacle = l.rereplicator.obstacle
 	status.DivergedShards = l.listDivergedShards()
 	status.LaggingControlNodes = placement.Subtract(l.state.Control.Nodes, l.group.replica.ListMembers().CurrentVoters)
@@ -161,6 +163,9 @@ func (l *leader) isLinkSilent() bool {
 func (l *leader) findPin() *wire.CutPin {
 	if l.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
 		return l.findShardPin()
+	}
+	if pin := l.findOutagePin(); pin != nil {
+		return pin
 	}
 	if l.link.beacon == nil {
 		return &wire.CutPin{Cause: "nothing has arrived from the other site"}

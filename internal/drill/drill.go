@@ -63,7 +63,7 @@ type Scenario struct {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, snapshotScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios)
+	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, snapshotScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios, standbyMachineScenarios)
 }
 
 // FindScenario returns the scenario called name.

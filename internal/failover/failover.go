@@ -114,6 +114,8 @@ type Observation struct {
 	Lag           time.Duration
 	IsLagMeasured bool
 	LagLimit      time.Duration
+	// StandbyStallTime is how long the visible cut has stood still below a primary's watermark.
+	StandbyStallTime time.Duration
 	// ProcedureTime is how long this leader has seen the current site procedure.
 	ProcedureTime time.Duration
 	// LeadershipTime is how long this leader has led.
@@ -159,6 +161,7 @@ func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
 	}
 	t.advanceLimit()
 	t.advanceLagLimit()
+	t.advanceAutoSuspension()
 	t.advanceTombstones()
 	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
 		t.edit().HasStartedShards = true

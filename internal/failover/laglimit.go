@@ -14,8 +14,6 @@ import (
 // one is announced first and enforced once the other site has replicated that.
 func (t *transition) advanceLagLimit() {
 	current, target := t.state.LagLimit, uint64(t.Nodes.LowestLagLimit.Milliseconds())
-	isKnownToOtherSite := t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY ||
-		t.state.Remote.GetKnownLagLimitAnnouncement() == current.GetAnnouncement()
 	switch {
 	case target == 0:
 	case current == nil:
@@ -28,12 +26,16 @@ func (t *transition) advanceLagLimit() {
 	case target > current.AnnouncedMs:
 		t.announceLagLimit(target)
 	case target > current.EnforcedMs:
-		if isKnownToOtherSite {
+		if t.isAnnouncementKnown() {
 			t.edit().LagLimit.EnforcedMs = target
 		}
 	case target < current.AnnouncedMs && t.Nodes.HaveCurrentState && (t.getRole().IsStandby() || t.hasStandbyCaughtUp()):
 		t.announceLagLimit(target)
 	}
+}
+
+func (t *transition) isAnnouncementKnown() bool {
+	return t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY || t.state.Remote.GetKnownLagLimitAnnouncement() == t.state.LagLimit.GetAnnouncement()
 }
 
 func (t *transition) announceLagLimit(milliseconds uint64) {

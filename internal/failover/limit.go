@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -16,13 +17,15 @@ const (
 	behindDivisor   = 2
 )
 
+const catchingUpReason = "suspended by an operator until the standby has caught up"
+
 func (t *transition) setLimit(limit wire.LimitState, reason string) {
 	if t.state.IsAwaitingStandby() && t.getRole() == wire.Role_ROLE_PRIMARY {
 		t.chooseFirstVersion()
 	}
 	if t.state.LimitState != limit || t.state.LimitLiftedReason != reason {
 		state := t.edit()
-		state.LimitState, state.LimitLiftedReason = limit, reason
+		state.LimitState, state.LimitLiftedReason, state.Maintenance = limit, reason, nil
 	}
 }
 
@@ -33,9 +36,13 @@ func (t *transition) advanceLimit() {
 		return
 	}
 	switch t.state.LimitState {
+	case wire.LimitState_LIMIT_ENFORCED:
+		t.maybeSuspendAutomatically()
 	case wire.LimitState_LIMIT_SUSPENDED:
-		if t.Lag >= t.LagLimit/behindDivisor {
-			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "suspended by an operator until the standby has caught up")
+		if t.state.Maintenance != nil {
+			t.advanceMaintenance()
+		} else if t.Lag >= t.LagLimit/behindDivisor {
+			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, catchingUpReason)
 		}
 	case wire.LimitState_LIMIT_CATCHING_UP, wire.LimitState_LIMIT_FIRST_COPY:
 		if t.hasStandbyCaughtUp() {
@@ -55,12 +62,19 @@ func (t *transition) hasStandbyCaughtUp() bool {
 	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < LinkTimeout
 }
 
-func (t *transition) suspendStandby(*pb.ProcedureRequest) (*pb.Procedure, error) {
+func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requirePrimary(); err != nil {
 		return nil, err
 	}
 	if limit := t.state.LimitState; limit == wire.LimitState_LIMIT_NO_STANDBY || limit == wire.LimitState_LIMIT_FIRST_COPY {
 		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
+	}
+	maintenance, err := t.addMaintenanceNodes(request.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Nodes) > 0 && t.state.Allows(version.V2) {
+		return t.beginMaintenance(maintenance), nil
 	}
 	t.setLimit(wire.LimitState_LIMIT_SUSPENDED, "suspended by an operator")
 	return newSuccess("the lag limit is lifted, so a failover can lose any number of commits; " +

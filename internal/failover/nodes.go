@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // Nodes aggregates what the live nodes of both sites say about their binaries and configuration files.
@@ -13,6 +14,9 @@ type Nodes struct {
 	LowestVersion, HighestVersion   version.Deployment
 	Oldest                          kv.NodeID
 	LowestLagLimit, HighestLagLimit time.Duration
+	// AutoSuspendDelay is the longest auto_suspend_delay, or zero unless all have one.
+	AutoSuspendDelay time.Duration
+	Live             []*wire.NodeSettings
 	// Silent are the other members, in the order of wire.SiteState.Members.
 	Silent []kv.NodeID
 	// HaveCurrentState means that every node of this site has the current wire.SiteState.

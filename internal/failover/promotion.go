@@ -173,7 +173,7 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
-	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0:
+	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0 && !t.mayRemoteSuspendAutomatically():
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
 		// If the site's disks have been rolled back, it can be above Complete too, but it precedes this leader.
 		cutWallTime := max(t.Shards.CompleteWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())

@@ -19,6 +19,8 @@ const (
 	// the lag, which takes a few round trips after a start or a switchover. Refusing
 	// them all would exhaust the clients' retry budgets.
 	firstMeasurementTimeout = time.Second
+
+	lagRemedy = "`plimsoll standby suspend` lets writes go on without the standby"
 )
 
 // admissionControl decides which commits may start, and which may be acknowledged (P6, P7).
@@ -79,11 +81,7 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 	}
 	if !a.isLagAdmissible() {
 		a.stats.LagRefusalCount.Add(1)
-		if !a.lag.isMeasured {
-			return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet", a.config.NodeID)
-		}
-		return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v",
-			a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit)
+		return a.newLagError()
 	}
 	transactionBytes := measureMutations(prepares)
 	for index := range prepares {
@@ -93,13 +91,23 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 		}
 		if shard := prepares[index].Shard; !a.backlog.hasCapacity(kv.ShardID(shard)) {
 			a.stats.BacklogRefusalCount.Add(1)
-			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind", shard)
+			return newError(pb.Error_THROTTLED, "writes to shard %d are slowed, because its standby replica is behind (node %d); %s",
+				shard, a.backlog.trends[shard].node, lagRemedy)
 		}
 	}
 	for index := range prepares {
 		a.backlog.addCommit(kv.ShardID(prepares[index].Shard), len(prepares[index].Mutations))
 	}
 	return nil
+}
+
+func (a *admissionControl) newLagError() *pb.Error {
+	cause := cmp.Or(a.progress.GetLagCause(), "`plimsoll status` shows the cause")
+	if !a.lag.isMeasured {
+		return newError(pb.Error_THROTTLED, "node %d has not measured the standby's lag yet: %s; %s", a.config.NodeID, cause, lagRemedy)
+	}
+	return newError(pb.Error_THROTTLED, "the standby's lag is %v, and writes are refused from %d%% of the limit %v: %s; %s",
+		a.lag.getAge(0, a.env.Now()).Round(time.Millisecond), refusalPercent, a.lag.limit, cause, lagRemedy)
 }
 
 // predictRefusal returns the failure that the leader has announced for prepare. The

@@ -108,6 +108,29 @@ func TestSlowShardIsThrottledAlone(t *testing.T) {
 	requireEqual(t, "the slow replica is never idle", admittedCounts[0] >= tickCount, true)
 }
 
+// The standby replica of shard 0 is down for a while, and then applies twice the offered commits.
+func TestStandbyRestartThrottlesNothing(t *testing.T) {
+	for _, outage := range []time.Duration{900 * time.Millisecond, 2400 * time.Millisecond, 7 * time.Second} {
+		h := newHarness(t, withStandbySite)
+		h.confirmNewestEpoch()
+		backlog := []uint64{uint64(h.epoch.Timestamp())}
+		for elapsed := time.Duration(0); elapsed < 2*outage; elapsed += actor.TickInterval {
+			key, request := h.newCommit(0)
+			result := h.submit(request)
+			h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp())+1)
+			if result.GetCommit() == nil {
+				t.Fatalf("%v after the start of an outage of %v, the response is {%v}", elapsed, outage, result)
+			}
+			if backlog = append(backlog, uint64(h.epoch.Timestamp())); elapsed >= outage {
+				backlog = backlog[min(2, len(backlog)-1):]
+			}
+			cut := backlog[0]
+			h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut, Backlogs: []*wire.ShardBacklog{{Timestamp: cut}}})
+			h.advance(actor.TickInterval)
+		}
+	}
+}
+
 // The shard completes a third of the offered commits, in arrival order.
 func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 	const capacityPerTick, tickCount = 100, 400

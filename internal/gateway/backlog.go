@@ -13,8 +13,8 @@ import (
 // The backlog limiter measures time in steps of 1% of the lag limit.
 const (
 	historyStepCount = 100
-	// slowingStepCount is the backlog age at which a shard is slowed, and the
-	// period over which its drain rate is measured.
+	// slowingStepCount is the backlog age from which a shard can be slowed, the period
+	// over which its drain rate is measured, and the standstill that counts as an outage.
 	slowingStepCount = 10
 	// targetStepCount is the time in which a slowed shard's backlog should drain.
 	targetStepCount = 30
@@ -35,6 +35,7 @@ type backlogLimiter struct {
 	step time.Duration
 	// admitted is each shard's running total of bytes. No commit is admitted at or above ceilings.
 	admitted, ceilings []int64
+	trends             []backlogTrend
 	// history is in ascending order of time.
 	history []backlogSample
 }
@@ -45,10 +46,41 @@ type backlogSample struct {
 	admitted, confirmed []int64
 }
 
+// backlogTrend tells a replica that is too slow from one that is down or catching up. Slowing
+// the latter would gain nothing: it drains faster than it fills, or all shards stop at the limit.
+type backlogTrend struct {
+	node      uint32
+	timestamp uint64
+	// lastAdvance is when timestamp rose, or zero.
+	lastAdvance time.Duration
+	// The current observation began with an advance at startTime, which left a backlog of startAge.
+	startTime, startAge time.Duration
+	isSlowed            bool
+}
+
+// advance returns the trend after a report of backlog. A shard is slowed from when its
+// backlog has aged although it kept draining, until the age is below slowingAge.
+func (t backlogTrend) advance(backlog *wire.ShardBacklog, age, slowingAge, now time.Duration) backlogTrend {
+	if t.timestamp != 0 && backlog.Timestamp > t.timestamp {
+		followsOutage := t.lastAdvance == 0 || now-t.lastAdvance >= slowingAge
+		// A replica that has just returned needs time to reach its full rate.
+		isObserved := now-t.startTime >= max(slowingAge, t.startAge)/2
+		if followsOutage || isObserved && age <= t.startAge {
+			t.startTime, t.startAge = now, age
+		} else if isObserved {
+			t.isSlowed = true
+		}
+		t.lastAdvance = now
+	}
+	t.node, t.timestamp, t.isSlowed = backlog.Node, backlog.Timestamp, t.isSlowed && age >= slowingAge
+	return t
+}
+
 func newBacklogLimiter(shardCount int, lagLimit time.Duration) backlogLimiter {
 	return backlogLimiter{
 		step:     lagLimit / historyStepCount,
 		admitted: make([]int64, shardCount),
+		trends:   make([]backlogTrend, shardCount),
 		ceilings: slices.Repeat([]int64{math.MaxInt64}, shardCount),
 	}
 }
@@ -70,6 +102,8 @@ func (l *backlogLimiter) updateCeilings(backlogs []*wire.ShardBacklog, lag *lagM
 	current := backlogSample{time: now, admitted: slices.Clone(l.admitted), confirmed: slices.Clone(l.admitted)}
 	l.history = append(l.history[max(0, len(l.history)-historyStepCount):], current)
 	earlier := l.history[max(0, len(l.history)-1-slowingStepCount)]
+	previousTrends := slices.Clone(l.trends)
+	clear(l.trends)
 	for shard := range l.ceilings {
 		l.ceilings[shard] = math.MaxInt64
 	}
@@ -80,7 +114,7 @@ func (l *backlogLimiter) updateCeilings(backlogs []*wire.ShardBacklog, lag *lagM
 		}
 		confirmed := l.getAdmittedAt(shard, now-age)
 		current.confirmed[shard] = confirmed
-		if age < slowingStepCount*l.step {
+		if l.trends[shard] = previousTrends[shard].advance(backlog, age, slowingStepCount*l.step, now); !l.trends[shard].isSlowed {
 			continue
 		}
 		drainedPerStep := max(0, confirmed-earlier.confirmed[shard]) / slowingStepCount

@@ -31,11 +31,18 @@ func formatRestartStep(node uint32) string {
 	return fmt.Sprintf("start it with `plimsoll start --node %d` or, if the machine is lost, run `plimsoll node remove %[1]d`", node)
 }
 
+func getMajorityStep(site *pb.SiteStatus) string {
+	if site.GetRole() == pb.SiteRole_STANDBY {
+		return "start the stopped nodes with `plimsoll start`, with empty disks if need be, or run `plimsoll node remove IDS`"
+	}
+	return majorityStep
+}
+
 func checkControlLeader(site *pb.SiteStatus) (predicate, nextStep string) {
 	if site.GetControlLeader() != 0 {
 		return "", ""
 	}
-	return "has no control leader", majorityStep
+	return "has no control leader", getMajorityStep(site)
 }
 
 func checkShardLeaders(site *pb.SiteStatus) (predicate, nextStep string) {
@@ -43,7 +50,7 @@ func checkShardLeaders(site *pb.SiteStatus) (predicate, nextStep string) {
 	if len(shards) == 0 {
 		return "", ""
 	}
-	return "has no leader for " + FormatShardList(shards), majorityStep
+	return "has no leader for " + FormatShardList(shards), getMajorityStep(site)
 }
 
 func checkShardReplicas(site *pb.SiteStatus) (predicate, nextStep string) {

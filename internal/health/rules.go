@@ -25,6 +25,7 @@ var siteRules = []siteRule{
 	{Kind{"lagging_control_replicas", Problem}, checkControlReplicas},
 	{Kind{"link_silent", Problem}, checkLink},
 	{Kind{"writes_refused_for_lag", Problem}, checkLagRefusal},
+	{Kind{"refill_running", Warning}, checkRefill},
 	{Kind{"procedure_running", Warning}, checkProcedures},
 	{Kind{"primary_not_redundant", Warning}, checkPrimaryRedundancy},
 	{Kind{"lag_limit_lifted", Warning}, checkLiftedLimit},
@@ -36,6 +37,7 @@ var siteRules = []siteRule{
 	{Kind{"overload", Warning}, checkOverload},
 	{Kind{"upgrade_unfinished", Warning}, checkVersions},
 	{Kind{"lag_limits_differ", Warning}, checkLagLimits},
+	{Kind{"ignored_auto_suspension", Warning}, checkAutoSuspension},
 	{Kind{"ignored_replica_count", Warning}, checkIgnoredReplicaCount},
 }
 

@@ -73,3 +73,12 @@ func checkVersions(site *pb.SiteStatus) (predicate, nextStep string) {
 		return fmt.Sprintf("is at deployment version %d, so the new formats and features of its binary are off", site.GetDeploymentVersion()), finalizeStep
 	}
 }
+
+func checkAutoSuspension(site *pb.SiteStatus) (predicate, nextStep string) {
+	nodes := site.GetStandby().GetNodesWithoutAutoSuspension()
+	if !isPrimary(site) || len(nodes) == 0 {
+		return "", ""
+	}
+	return fmt.Sprintf("ignores auto_suspend_delay, because node %s lacks it", FormatIDs(nodes)),
+		"give all nodes the same configuration file, and restart them with `plimsoll start`"
+}

@@ -71,6 +71,11 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
+		name: "P7 the loss window ignores an announced automatic suspension", test: "TestLossWindowCoversAutoSuspension",
+		original:    `t.state.Remote.GetLagLimit().GetAutoSuspensionAnnounced()`,
+		replacement: `false`,
+	},
+	{
 		name: "H1 incarnations are not random", test: "TestLostHistory",
 		original:    `wire.Incarnation{Id: w.env.Random() | 1,`,
 		replacement: `wire.Incarnation{Id: 1,`,

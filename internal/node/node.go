@@ -41,8 +41,10 @@ type Config struct {
 	GetWorkerMemoryLimit func() int64
 	// RequestBytes is gateway.Config.MaxInFlightBytes.
 	RequestBytes int
-	// RereplicationDelay is that of control.Config.
-	RereplicationDelay time.Duration
+	// These are as in control.Config.
+	RereplicationDelay   time.Duration
+	RefillBytesPerSecond uint64
+	AutoSuspendDelay     time.Duration
 	// GetUnsentPercent is that of gateway.Config.
 	GetUnsentPercent func() int
 	// ShardStats, which may be nil, receives the statistics of the workers.
@@ -110,6 +112,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
 		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
 		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
+		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the control agent: %w", err)

@@ -1,6 +1,7 @@
 package reconcile
 
 import (
+	"cmp"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -21,9 +22,10 @@ const (
 	maxCommitRows      = 4000
 	maxCommitBytes     = 2 << 20
 	// fetchTimeout allows for a large batch on a slow link.
-	fetchTimeout = 3 * time.Second
-	pollInterval = 250 * time.Millisecond
-	retryDelay   = 50 * time.Millisecond
+	fetchTimeout    = 3 * time.Second
+	maxFetchBackoff = 2 * fetchTimeout
+	pollInterval    = 250 * time.Millisecond
+	retryDelay      = 50 * time.Millisecond
 	// assignmentTimeout stops a collector whose node no longer leads the control group.
 	assignmentTimeout = time.Second
 	// maxMergedDigestCount bounds the digests of one source. Further batches may be merged twice.
@@ -78,6 +80,9 @@ type source struct {
 	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
 	requestID      uint64
 	requestedCount uint32
+	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
+	lateRequestID uint64
+	backoff       time.Duration
 	// sequence is the last of batchCount batches that are being merged, or zero.
 	// rows are their uncommitted writes, and digests names those that have commits.
 	sequence   uint64
@@ -155,7 +160,8 @@ func (c *Collector) advanceSources() {
 	for _, s := range c.sources {
 		if s.requestID != 0 && now >= s.nextStep {
 			// Let the other sources have a turn.
-			s.requestID, s.nextStep = 0, now+retryDelay
+			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, retryDelay), maxFetchBackoff)
+			s.requestID, s.nextStep = 0, now+s.backoff
 		}
 		if s.requestID != 0 || s.sequence != 0 {
 			activeCount++
@@ -190,10 +196,11 @@ func (c *Collector) fetchBatch(s *source) {
 
 func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 	for _, s := range c.sources {
-		if s.requestID == 0 || s.requestID != result.RequestId {
+		isLate := result.RequestId == s.lateRequestID && len(result.Lost) > 0
+		if result.RequestId == 0 || result.RequestId != s.requestID && !isLate {
 			continue
 		}
-		s.requestID, s.nextStep = 0, 0
+		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
 		if len(result.Lost) > 0 {
 			c.decodeBatches(s, result.Lost)
 			return

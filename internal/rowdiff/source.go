@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// stallTimeout ends a transfer that makes no progress, on both sides.
-	stallTimeout   = 10 * time.Second
-	maxExportCount = 4
+	// stallTimeout is the silence that ends a transfer, on both sides.
+	stallTimeout = 10 * time.Second
+	// outageTimeout replaces it for a transfer without another source, and bounds the wait for one response.
+	outageTimeout     = 5 * time.Minute
+	keepAliveInterval = 1500 * time.Millisecond
+	maxExportCount    = 4
 )
 
 // JobRunner runs job in the background and then done on the loop, as actor.Env.Go does.
@@ -34,8 +37,10 @@ type Offer struct {
 	WallTimes       *wire.RefillWallTimes
 	// History is passed with the first response.
 	History *wire.History
-	// OnProgress is called for every new request.
+	// OnProgress is called for every new request and every probe.
 	OnProgress func()
+	// OutlastsOutage keeps the transfer open for outageTimeout, unless another one needs its slot.
+	OutlastsOutage bool
 }
 
 // Source serves the transfers of one replica.
@@ -48,10 +53,13 @@ type Source struct {
 
 type export struct {
 	Offer
-	id       uint64
-	rows     *storage.Export
-	sequence uint64
-	expiry   time.Duration
+	id            uint64
+	rows          *storage.Export
+	sequence      uint64
+	lastUse       time.Duration
+	transmission  uint32
+	nextKeepAlive time.Duration
+	isFinished    bool
 	// isServing is set while a job uses the snapshot.
 	isServing bool
 }
@@ -63,21 +71,28 @@ func NewSource(env actor.Env, runJob JobRunner, scratch *wire.Scratch) *Source {
 
 // Serve answers request. For a new transfer it calls makeOffer, which may decline.
 func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func() (Offer, bool)) {
-	response := &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence}
+	if s.isProbe(request) {
+		s.answerProbe(from, request)
+		return
+	}
+	response, startTime := newResponse(request), s.env.Now()
 	e := s.findOrOpenExport(request, makeOffer)
 	switch {
 	case e == nil && request.Sequence > 0:
 		s.env.Send(from, response)
 		return
-	case e == nil || e.isServing || request.Sequence > 0 && request.Sequence < e.sequence:
+	case e == nil:
 		return
 	case request.Sequence == 0:
-		e.expiry = 0
+		e.isFinished = true
+		return
+	case e.isServing || request.Sequence < e.sequence:
 		return
 	case request.Sequence > e.sequence:
-		e.sequence, e.expiry = request.Sequence, s.env.Now()+stallTimeout
+		e.sequence = request.Sequence
 		e.OnProgress()
 	}
+	e.transmission = request.Transmission
 	e.isServing, response.InitialPosition, response.WallTimes = true, e.InitialPosition, e.WallTimes
 	if request.Sequence == 1 {
 		response.History = e.History
@@ -87,10 +102,11 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 	s.runJob(func() {
 		var body []byte
 		if body, err = e.rows.Serve(request.Body); err == nil {
-			response.Body = scratch.Compress(nil, body)
+			response.Body, response.BaseBytes = scratch.Compress(nil, body), uint64(e.rows.EstimateBaseBytes())
 		}
 	}, func() {
-		e.isServing, e.expiry = false, max(e.expiry, s.env.Now()+stallTimeout/2)
+		e.isServing, e.lastUse = false, s.env.Now()
+		response.ServiceUs = uint64((e.lastUse - startTime).Microseconds())
 		if err != nil {
 			s.env.Logger().Error("cannot serve a row diff", "shard", request.Shard, "node", from, "error", err)
 		}
@@ -98,11 +114,53 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 	})
 }
 
-func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (Offer, bool)) *export {
-	if i := slices.IndexFunc(s.exports, func(e *export) bool { return e.id == request.TransferId }); i >= 0 {
-		return s.exports[i]
+func newResponse(request *wire.DiffRequest) *wire.DiffResponse {
+	return &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence}
+}
+
+func (s *Source) isProbe(request *wire.DiffRequest) bool {
+	e := s.findExport(request.TransferId)
+	isRepeated := e != nil && request.Sequence == e.sequence && request.Transmission <= e.transmission
+	return request.Transmission != 0 && (isRepeated || len(request.Body) == 0)
+}
+
+func (s *Source) answerProbe(from kv.NodeID, probe *wire.DiffRequest) {
+	e := s.findExport(probe.TransferId)
+	if e != nil {
+		e.lastUse = s.env.Now()
+		e.OnProgress()
 	}
-	if request.Sequence != 1 || len(s.exports) >= maxExportCount {
+	if e != nil && e.lastUse >= e.nextKeepAlive {
+		keepAlive := newResponse(probe)
+		keepAlive.KeepAlive, e.nextKeepAlive = true, e.lastUse+keepAliveInterval
+		s.env.Send(from, keepAlive)
+	}
+	if e == nil || !e.isServing {
+		answer := newResponse(probe)
+		answer.ProbedTransmission = probe.Transmission
+		s.env.Send(from, answer)
+	}
+}
+
+func (s *Source) findExport(id uint64) *export {
+	if index := slices.IndexFunc(s.exports, func(e *export) bool { return e.id == id }); index >= 0 {
+		return s.exports[index]
+	}
+	return nil
+}
+
+func (s *Source) isIdleFor(e *export, duration time.Duration) bool {
+	return !e.isServing && s.env.Now()-e.lastUse >= duration
+}
+
+func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (Offer, bool)) *export {
+	if e := s.findExport(request.TransferId); e != nil || request.Sequence != 1 {
+		return e
+	}
+	if len(s.exports) >= maxExportCount {
+		s.closeExports(func(e *export) bool { return s.isIdleFor(e, stallTimeout) })
+	}
+	if len(s.exports) >= maxExportCount {
 		return nil
 	}
 	offer, ok := makeOffer()
@@ -116,7 +174,9 @@ func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (O
 
 // Tick releases the snapshots of finished and stalled transfers.
 func (s *Source) Tick() {
-	s.closeExports(func(e *export) bool { return !e.isServing && e.expiry <= s.env.Now() })
+	s.closeExports(func(e *export) bool {
+		return e.isFinished && !e.isServing || s.isIdleFor(e, outageTimeout) || !e.OutlastsOutage && s.isIdleFor(e, stallTimeout)
+	})
 }
 
 // Close ends all transfers. No job may be running.

@@ -3,6 +3,7 @@ package rowdiff
 import (
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
@@ -42,8 +43,8 @@ func requireNoError(t *testing.T, err error) {
 	}
 }
 
-// openStore returns a store whose base has rowCount rows.
-func openStore(t *testing.T, rowCount int) *storage.Store {
+// openStore returns a store whose base has rowCount incompressible rows.
+func openStore(t *testing.T, rowCount, valueBytes int) *storage.Store {
 	base, err := membase.NewEngine().OpenBase(0)
 	requireNoError(t, err)
 	store, _, err := storage.Open(base, storage.Options{})
@@ -52,8 +53,11 @@ func openStore(t *testing.T, rowCount int) *storage.Store {
 		return store
 	}
 	commit := kv.Commit{Timestamp: 1}
+	random := rand.NewChaCha8([32]byte{})
 	for index := range rowCount {
-		commit.Mutations = commit.Mutations.Append(kv.Mutation{Kind: kv.Put, Key: fmt.Appendf(nil, "row/%03d", index), Payload: make([]byte, 100)})
+		value := make([]byte, valueBytes)
+		_, _ = random.Read(value) // Documented to never fail.
+		commit.Mutations = commit.Mutations.Append(kv.Mutation{Kind: kv.Put, Key: fmt.Appendf(nil, "row/%05d", index), Payload: value})
 	}
 	store.Apply(commit)
 	checkpoint := store.BeginCheckpoint(commit.Timestamp, nil)
@@ -70,12 +74,12 @@ func scanRows(t *testing.T, store *storage.Store) []kv.Row {
 }
 
 func startTransfer(t *testing.T) *testTransfer {
-	x := &testTransfer{env: actortest.NewEnv(1), sourceStore: openStore(t, 50), targetStore: openStore(t, 0)}
+	x := &testTransfer{env: actortest.NewEnv(1), sourceStore: openStore(t, 50, 100), targetStore: openStore(t, 0, 0)}
 	x.countCopies = func() int { return 1 }
 	x.source, x.importer = NewSource(x.env, x.env.Go, &wire.Scratch{Version: version.Latest}), x.targetStore.NewImport(0)
 	x.importer.ResponseBytes = 1000
 	x.fetcher = StartFetcher(x.env, x.env.Go, Transfer{
-		Source: sourceNode, Request: &wire.DiffRequest{}, Import: x.importer, Pacer: &Pacer{},
+		Source: sourceNode, Request: &wire.DiffRequest{}, Import: x.importer, Pacer: new(Pacers).GetCrossSite(), Version: version.Latest,
 		OnResponse: func(*wire.DiffResponse) { x.responseCount++ },
 		OnDone:     func(err error) { x.results = append(x.results, err) },
 	})
@@ -132,9 +136,15 @@ func (x *testTransfer) requireResult(t *testing.T, duration time.Duration, expec
 }
 
 func TestTransferSurvivesLostAndDuplicateMessages(t *testing.T) {
+	testLostAndDuplicateMessages(t, version.V1)
+	testLostAndDuplicateMessages(t, version.Latest)
+}
+
+func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment) {
 	for _, copyCounts := range [][]int{{1}, {2}, {0, 1, 1}, {1, 0, 2, 2, 1}} {
-		t.Run(fmt.Sprint(copyCounts), func(t *testing.T) {
+		t.Run(fmt.Sprint(deployment, copyCounts), func(t *testing.T) {
 			x, messageCount := startTransfer(t), 0
+			x.fetcher.transfer.Version = deployment
 			x.countCopies = func() int {
 				messageCount++
 				return copyCounts[messageCount%len(copyCounts)]

@@ -272,6 +272,7 @@ func (s *server) startActors() (err error) {
 		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
+		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
 	}, node.Host{
 		GetEnv: s.getEnv,
 		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,

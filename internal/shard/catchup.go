@@ -19,7 +19,7 @@ const (
 	// maxFetchCount bounds the row diffs that one worker fetches at a time.
 	maxFetchCount = 8
 	// maxFullCopyCount is the stricter limit for copies into an empty base within the site.
-	// They share one rate limit, and the source retains its whole log until a copy ends.
+	// They share one window, and the source retains its whole log until a copy ends.
 	maxFullCopyCount = 2
 	maxDeclinedCount = 50
 	fetchRetryDelay  = 200 * time.Millisecond
@@ -34,6 +34,8 @@ type catchUp struct {
 	initialPosition *wire.LogPosition
 	wallTimes       *wire.RefillWallTimes
 	sourceHistory   *wire.History
+	// receivedBytes and expectedBytes are as in a wire.ShardReport.
+	receivedBytes, expectedBytes uint64
 	// refill is set if the source is in the primary site.
 	refill *refill
 }
@@ -121,19 +123,24 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	w.env.Logger().Debug("fetching a row diff", "shard", r.shard, "source", source, "since", since)
 	r.catchUp, c.target, c.timelines = c, r.store.NewImport(since), w.site.Timelines
 	request := &wire.DiffRequest{Shard: uint32(r.shard)}
+	pacer := w.pacers.GetSameSite()
 	if c.refill != nil {
+		pacer = w.pacers.GetCrossSite()
 		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), r.describeHistoryEnd()
 	} else {
 		request.MinIndex = r.repair.staleIndex
 	}
 	c.fetcher = rowdiff.StartFetcher(w.env, r.runInfallibleJob, rowdiff.Transfer{
-		Source: source, Request: request, Import: c.target, Pacer: &w.diffPacer,
+		Source: source, Request: request, Import: c.target, Pacer: pacer, Version: w.scratch.Version,
+		MayWait: func() bool { return c.refill != nil && c.refill.isSource(source) },
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
 			if response.Sequence == 1 {
 				c.sourceHistory = response.History
 				c.target.LimitCommonTimestamp(w.findProvenTimestamp(history, response.History))
 			}
+			c.receivedBytes += uint64(len(response.Body))
+			c.expectedBytes = uint64(max(int64(response.BaseBytes)-c.target.EstimateBaseBytes(), 0))
 			w.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
 		OnDone: done,
@@ -166,6 +173,13 @@ func (c *catchUp) getFetcher() *rowdiff.Fetcher {
 		return c.refill.lostRows.comparison.fetcher
 	}
 	return c.fetcher
+}
+
+// stopFetcher accepts a nil catchUp.
+func (c *catchUp) stopFetcher() {
+	if c != nil && c.getFetcher() != nil {
+		c.getFetcher().Stop()
+	}
 }
 
 func (r *replica) finishCatchUp(source kv.NodeID, err error) {

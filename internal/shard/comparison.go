@@ -39,7 +39,7 @@ func (c *rowComparison) startTransfer(l *leader) {
 	r := l.replica
 	c.target = r.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
 	c.fetcher = rowdiff.StartFetcher(l.env, r.runInfallibleJob, rowdiff.Transfer{
-		Source: l.receiver.GetSource(), Import: c.target, Pacer: &r.worker.diffPacer,
+		Source: l.receiver.GetSource(), Import: c.target, Pacer: r.worker.pacers.GetCrossSite(), Version: r.worker.scratch.Version,
 		Request: &wire.DiffRequest{
 			Shard: uint32(r.shard), Timeline: l.mode.Timeline, Timestamp: uint64(c.snapshot.Timestamp()), History: r.describeHistoryEnd(),
 		},

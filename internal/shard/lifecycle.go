@@ -133,6 +133,7 @@ func (r *replica) close(lastJob func() error, done func()) {
 func (r *replica) stop(done func()) {
 	w := r.worker
 	r.startScans()
+	r.catchUp.stopFetcher()
 	w.host.CloseReplica(r.raft)
 	delete(w.byShard, r.shard)
 	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })

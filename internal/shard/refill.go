@@ -99,11 +99,40 @@ func (r *replica) startRefill() {
 	})
 }
 
+// isSource reports whether the refill is still needed, and the change stream still comes from node.
+func (refill *refill) isSource(node kv.NodeID) bool {
+	l := refill.leader
+	return l.isCurrent() && l.needsRefill() && l.mode.Timeline == refill.timeline && l.receiver.GetSource() == node
+}
+
+// paceRefills gives the worker its shards' part of the site's refill_rate.
+func (w *Worker) paceRefills() {
+	pacing, shardCount := w.progress.RefillPacing, uint64(0)
+	for _, r := range w.replicas {
+		if r.leader != nil && r.leader.getRefillProgress() == wire.Refill_REFILL_FETCHING {
+			shardCount++
+		}
+	}
+	bytesPerSecond := pacing.GetBytesPerSecond() * max(shardCount, 1) / max(uint64(pacing.GetShardCount()), shardCount, 1)
+	w.pacers.GetCrossSite().SetLimits(bytesPerSecond, pacing.GetStreamsDelayed())
+}
+
+// describeRefill adds what the control leader needs to measure and pace the site's refills.
+func (l *leader) describeRefill(report *wire.ShardReport) {
+	r := l.replica
+	if c := r.catchUp; c != nil && c.refill != nil && report.Refill == wire.Refill_REFILL_FETCHING {
+		report.RefillReceivedBytes, report.RefillExpectedBytes = c.receivedBytes, c.expectedBytes
+	}
+	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && r.getFreeBacklogBytes() > 0 && !r.worker.budgets.isDiskSpaceLow
+}
+
 func (r *replica) tickRefill(c *catchUp) {
+	r.worker.paceRefills()
 	switch l, rows := c.refill.leader, c.refill.lostRows; {
 	case rows != nil:
 		if rows.page != nil && (!l.isCurrent() || !l.hasLostRows()) {
 			// The next tick starts the fetch.
+			c.stopFetcher()
 			c.refill = nil
 			r.runInfallibleJob(rows.close, func() { r.catchUp = nil })
 		}
@@ -150,7 +179,7 @@ func (r *replica) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
 }
 
 func (r *replica) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
-	return rowdiff.Offer{Snapshot: snapshot, OnProgress: func() {}, History: r.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
+	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: r.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
 		EarliestWallTime: r.state.GetEarliestWallTime(at), WallTime: r.state.GetWallTime(at), StartWallTime: r.worker.env.WallTime().UnixNano(),
 	}}
 }

@@ -89,6 +89,7 @@ func (l *leader) buildReport() *wire.ShardReport {
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(), HistoryCheck: l.getHistoryCheck(),
 		Refill: l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
+	l.describeRefill(report)
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
 	l.lastReport, l.nextReport = report, l.env.Now()+reportRepeatInterval

@@ -90,6 +90,7 @@ func (l *leader) tickStreams() {
 			freeBytes = 0
 		}
 		l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
+		l.receiver.SetVersion(w.scratch.Version)
 		l.receiver.Tick(r.state, freeBytes, w.remoteNodes, w.isSiteIdle)
 	}
 }

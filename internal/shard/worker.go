@@ -92,7 +92,7 @@ type Worker struct {
 	budgets   budgets
 	takeover  takeoverState
 	fullness  fullnessTimer
-	diffPacer rowdiff.Pacer
+	pacers    rowdiff.Pacers
 	digests   []pendingDigest
 	slowReads slowReads
 	sizeHints sizeHints

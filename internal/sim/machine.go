@@ -55,7 +55,7 @@ type instance struct {
 
 func newMachine(s *simulation, settings config.Node, initialState *wire.SiteState) *machine {
 	m := &machine{sim: s, settings: settings, initialState: initialState, logger: s.logger.With("node", settings.ID)}
-	m.startSettings = startSettings{s.options.initialBinaryVersion, s.scenario.deployment.LagLimit.Duration}
+	m.startSettings = startSettings{binaryVersion: s.options.initialBinaryVersion, lagLimit: s.scenario.deployment.LagLimit.Duration}
 	m.disk = newDisk(m)
 	if !settings.JoinsLater {
 		m.disk.appendDurably(node.Bootstrap(settings.ID, initialState))
@@ -82,7 +82,7 @@ func (m *machine) start() {
 	var err error
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
-		LagLimit: i.settings.lagLimit, BinaryVersion: i.settings.binaryVersion,
+		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion,
 		WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine})
 	if err != nil {

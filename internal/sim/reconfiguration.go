@@ -13,17 +13,18 @@ const finalizeInterval = 300 * time.Millisecond
 
 // startSettings are what a machine's next process reads from its binary and its configuration file.
 type startSettings struct {
-	binaryVersion version.Deployment
-	lagLimit      time.Duration
+	binaryVersion              version.Deployment
+	lagLimit, autoSuspendDelay time.Duration
 }
 
-// changeLagLimit gives one site or both another lag_limit, and restarts most of their nodes.
+// changeLagLimit gives one site or both another lag_limit and auto_suspend_delay, and restarts most of their nodes.
 func (s *simulation) changeLagLimit() bool {
 	limit, site, affectsBothSites := drawElement(s, time.Second, 2*time.Second, config.DefaultLagLimit), s.drawSite(), s.drawChance(0.5)
-	s.logger.Info("changing lag_limit", "limit", limit, "site", site, "affects_both_sites", affectsBothSites)
+	autoSuspendDelay := drawElement(s, 0, time.Second)
+	s.logger.Info("changing lag_limit", "limit", limit, "auto_suspend_delay", autoSuspendDelay, "site", site, "affects_both_sites", affectsBothSites)
 	for _, m := range s.machines {
 		if affectsBothSites || m.settings.Site == site {
-			if m.startSettings.lagLimit = limit; s.drawChance(0.9) {
+			if m.startSettings.lagLimit, m.startSettings.autoSuspendDelay = limit, autoSuspendDelay; s.drawChance(0.9) {
 				s.scheduleFault(func(s *simulation) bool { return s.restartMachine(m) })
 			}
 		}

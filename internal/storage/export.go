@@ -79,6 +79,9 @@ func (export *Export) Serve(encodedRequest []byte) ([]byte, error) {
 	return response.MarshalVT()
 }
 
+// EstimateBaseBytes returns the stored size of the base that the last successful Serve has read.
+func (export *Export) EstimateBaseBytes() int64 { return export.snapshot.view.estimatedBytes }
+
 func checkDiffFormat(version uint32) error {
 	if version != diffFormatVersion {
 		return fmt.Errorf("row diff message has format version %d, but this binary supports only %d", version, diffFormatVersion)

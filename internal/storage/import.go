@@ -107,6 +107,9 @@ func (i *Import) Timestamp() kv.Timestamp { return i.timestamp }
 // Meta returns the source's metadata, ascending by Key, once the import is complete.
 func (i *Import) Meta() []Meta { return i.meta }
 
+// EstimateBaseBytes returns the stored size of the rows that the target had before the Import.
+func (i *Import) EstimateBaseBytes() int64 { return i.own.view.estimatedBytes }
+
 // GetProgress returns what has been staged so far.
 func (i *Import) GetProgress() ImportProgress { return i.progress }
 

@@ -500,8 +500,14 @@ type NodeSettings struct {
 	LagLimitMs    uint64 `protobuf:"varint,3,opt,name=lag_limit_ms,json=lagLimitMs,proto3" json:"lag_limit_ms,omitempty"`
 	// Zero turns automatic moves of replicas off.
 	RereplicationDelayMs uint64 `protobuf:"varint,10,opt,name=rereplication_delay_ms,json=rereplicationDelayMs,proto3" json:"rereplication_delay_ms,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Zero is no limit.
+	RefillBytesPerSecond uint64 `protobuf:"varint,60,opt,name=refill_bytes_per_second,json=refillBytesPerSecond,proto3" json:"refill_bytes_per_second,omitempty"`
+	// Zero means never.
+	AutoSuspendDelayMs uint64 `protobuf:"varint,61,opt,name=auto_suspend_delay_ms,json=autoSuspendDelayMs,proto3" json:"auto_suspend_delay_ms,omitempty"`
+	// Random, and never zero.
+	ProcessId     uint64 `protobuf:"fixed64,62,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSettings) Reset() {
@@ -558,6 +564,27 @@ func (x *NodeSettings) GetLagLimitMs() uint64 {
 func (x *NodeSettings) GetRereplicationDelayMs() uint64 {
 	if x != nil {
 		return x.RereplicationDelayMs
+	}
+	return 0
+}
+
+func (x *NodeSettings) GetRefillBytesPerSecond() uint64 {
+	if x != nil {
+		return x.RefillBytesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeSettings) GetAutoSuspendDelayMs() uint64 {
+	if x != nil {
+		return x.AutoSuspendDelayMs
+	}
+	return 0
+}
+
+func (x *NodeSettings) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
 	}
 	return 0
 }
@@ -945,6 +972,51 @@ func (x *BeaconDetails) GetSettings() []*NodeSettings {
 	return nil
 }
 
+// StandbyOutage goes to the primary from a standby node that has no control leader. From deployment version 2.
+type StandbyOutage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DeadNodes     []uint32               `protobuf:"varint,1,rep,packed,name=dead_nodes,json=deadNodes,proto3" json:"dead_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyOutage) Reset() {
+	*x = StandbyOutage{}
+	mi := &file_internal_wire_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyOutage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyOutage) ProtoMessage() {}
+
+func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyOutage.ProtoReflect.Descriptor instead.
+func (*StandbyOutage) Descriptor() ([]byte, []int) {
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *StandbyOutage) GetDeadNodes() []uint32 {
+	if x != nil {
+		return x.DeadNodes
+	}
+	return nil
+}
+
 // CutPin names what holds the cut back.
 type CutPin struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -957,7 +1029,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1041,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[10]
+	mi := &file_internal_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1054,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -1021,7 +1093,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1105,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[11]
+	mi := &file_internal_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1118,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1098,7 +1170,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1182,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[12]
+	mi := &file_internal_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1195,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1163,7 +1235,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1247,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[13]
+	mi := &file_internal_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1260,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1239,7 +1311,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1251,7 +1323,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[14]
+	mi := &file_internal_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1264,7 +1336,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1337,7 +1409,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1421,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[15]
+	mi := &file_internal_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1434,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1397,7 +1469,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_wire_control_proto_msgTypes[16]
+	mi := &file_internal_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1481,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_control_proto_msgTypes[16]
+	mi := &file_internal_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1494,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1480,14 +1552,18 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
 	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\x12:\n" +
 	"\tadmission\x18( \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
-	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"\xa1\x01\n" +
+	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
 	"\flag_limit_ms\x18\x03 \x01(\x04R\n" +
 	"lagLimitMs\x124\n" +
 	"\x16rereplication_delay_ms\x18\n" +
-	" \x01(\x04R\x14rereplicationDelayMs\"K\n" +
+	" \x01(\x04R\x14rereplicationDelayMs\x125\n" +
+	"\x17refill_bytes_per_second\x18< \x01(\x04R\x14refillBytesPerSecond\x121\n" +
+	"\x15auto_suspend_delay_ms\x18= \x01(\x04R\x12autoSuspendDelayMs\x12\x1d\n" +
+	"\n" +
+	"process_id\x18> \x01(\x06R\tprocessId\"K\n" +
 	"\tDiskUsage\x12\x1d\n" +
 	"\n" +
 	"data_bytes\x18\x01 \x01(\x04R\tdataBytes\x12\x1f\n" +
@@ -1520,7 +1596,10 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
 	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x127\n" +
-	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettingsJ\x04\b\x04\x10\x05\"H\n" +
+	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettingsJ\x04\b\x04\x10\x05\".\n" +
+	"\rStandbyOutage\x12\x1d\n" +
+	"\n" +
+	"dead_nodes\x18\x01 \x03(\rR\tdeadNodes\"H\n" +
 	"\x06CutPin\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x14\n" +
@@ -1581,7 +1660,7 @@ func file_internal_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                  // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),               // 1: plimsoll.wire.ControlRecord
@@ -1594,49 +1673,50 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*SiteUpdate)(nil),                  // 8: plimsoll.wire.SiteUpdate
 	(*Beacon)(nil),                      // 9: plimsoll.wire.Beacon
 	(*BeaconDetails)(nil),               // 10: plimsoll.wire.BeaconDetails
-	(*CutPin)(nil),                      // 11: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 12: plimsoll.wire.LostSource
-	(*LostSources)(nil),                 // 13: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),               // 14: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                   // 15: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),               // 16: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 17: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 18: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 19: plimsoll.wire.LogPosition
-	(*Member)(nil),                      // 20: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),  // 21: plimsoll.v1.AdmissionStatus
-	(*ShardReport)(nil),                 // 22: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 23: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 24: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),        // 25: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil), // 26: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 27: plimsoll.v1.Procedure
+	(*StandbyOutage)(nil),               // 11: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                      // 12: plimsoll.wire.CutPin
+	(*LostSource)(nil),                  // 13: plimsoll.wire.LostSource
+	(*LostSources)(nil),                 // 14: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),               // 15: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                   // 16: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),               // 17: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),              // 18: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                   // 19: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                 // 20: plimsoll.wire.LogPosition
+	(*Member)(nil),                      // 21: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),  // 22: plimsoll.v1.AdmissionStatus
+	(*ShardReport)(nil),                 // 23: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                // 24: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                 // 25: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),        // 26: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil), // 27: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),        // 28: plimsoll.v1.Procedure
 }
 var file_internal_wire_control_proto_depIdxs = []int32{
-	18, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	19, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	18, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	19, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	20, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	19, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	6,  // 4: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
 	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	20, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	21, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	22, // 8: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	23, // 9: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	18, // 10: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	24, // 11: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	23, // 12: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
+	21, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	22, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	23, // 8: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	24, // 9: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	19, // 10: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	25, // 11: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
+	24, // 12: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
 	10, // 13: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	20, // 14: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	11, // 15: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	12, // 16: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	21, // 14: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
+	12, // 15: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
+	13, // 16: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
 	5,  // 17: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	12, // 18: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	25, // 19: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	12, // 20: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	25, // 21: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	26, // 22: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	27, // 23: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	13, // 18: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	26, // 19: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	13, // 20: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	26, // 21: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	27, // 22: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	28, // 23: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
 	24, // [24:24] is the sub-list for method output_type
 	24, // [24:24] is the sub-list for method input_type
 	24, // [24:24] is the sub-list for extension type_name
@@ -1657,7 +1737,7 @@ func file_internal_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_control_proto_rawDesc), len(file_internal_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

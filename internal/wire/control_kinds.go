@@ -6,6 +6,7 @@ func init() {
 	register[Heartbeat](ToAgent, ControlLane)
 	register[NodeReports](ToAgent, ControlLane)
 	register[SiteUpdate](ToAgent, ControlLane)
+	register[StandbyOutage](ToAgent, ControlLane)
 	register[Beacon](ToAgent, ControlLane)
 	register[ProcedureCall](ToAgent, ControlLane)
 	register[ProcedureReply](ToAgent, ControlLane)
@@ -64,3 +65,6 @@ func (*ReformTerm) Kind() Kind { return 81 }
 
 // Kind implements Message.
 func (*StateConfirmed) Kind() Kind { return 82 }
+
+// Kind implements Message.
+func (*StandbyOutage) Kind() Kind { return 180 }

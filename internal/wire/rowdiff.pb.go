@@ -38,7 +38,10 @@ type DiffRequest struct {
 	// From the other site: the preferred timestamp of the rows. Zero means the checkpoint's.
 	Timestamp uint64 `protobuf:"varint,7,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// From the other site, as in a StreamAck.
-	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	// From deployment version 2, counts the requests with this sequence from 1. A message that repeats
+	// the number or has no body is a probe: it keeps the transfer open, and asks whether the response was lost.
+	Transmission  uint32 `protobuf:"varint,60,opt,name=transmission,proto3" json:"transmission,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -129,6 +132,13 @@ func (x *DiffRequest) GetHistory() *History {
 	return nil
 }
 
+func (x *DiffRequest) GetTransmission() uint32 {
+	if x != nil {
+		return x.Transmission
+	}
+	return 0
+}
+
 type DiffResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -144,7 +154,15 @@ type DiffResponse struct {
 	// To the other site.
 	WallTimes *RefillWallTimes `protobuf:"bytes,7,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
 	// The source's, in the first response. The first release does not send it.
-	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	// Answers a probe. The message follows every response that the source has sent, so those that have not arrived are lost.
+	ProbedTransmission uint32 `protobuf:"varint,60,opt,name=probed_transmission,json=probedTransmission,proto3" json:"probed_transmission,omitempty"`
+	// Answers a probe on the control lane, which a long response does not delay: the transfer is open.
+	KeepAlive bool `protobuf:"varint,61,opt,name=keep_alive,json=keepAlive,proto3" json:"keep_alive,omitempty"`
+	// How long the source took to build the body.
+	ServiceUs uint64 `protobuf:"varint,62,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
+	// About how many bytes the source's base stores.
+	BaseBytes     uint64 `protobuf:"varint,63,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -235,6 +253,34 @@ func (x *DiffResponse) GetHistory() *History {
 	return nil
 }
 
+func (x *DiffResponse) GetProbedTransmission() uint32 {
+	if x != nil {
+		return x.ProbedTransmission
+	}
+	return 0
+}
+
+func (x *DiffResponse) GetKeepAlive() bool {
+	if x != nil {
+		return x.KeepAlive
+	}
+	return false
+}
+
+func (x *DiffResponse) GetServiceUs() uint64 {
+	if x != nil {
+		return x.ServiceUs
+	}
+	return 0
+}
+
+func (x *DiffResponse) GetBaseBytes() uint64 {
+	if x != nil {
+		return x.BaseBytes
+	}
+	return 0
+}
+
 // RefillWallTimes date the rows of a refill, in Unix nanoseconds on the primary's clock.
 type RefillWallTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -302,7 +348,7 @@ var File_internal_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\"\xfd\x01\n" +
+	"\x1binternal/wire/rowdiff.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\"\xa1\x02\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -312,7 +358,8 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\btimeline\x18\x05 \x01(\x06R\btimeline\x12\x1b\n" +
 	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x120\n" +
-	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xc3\x02\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\"\n" +
+	"\ftransmission\x18< \x01(\rR\ftransmission\"\xd1\x03\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -323,7 +370,14 @@ const file_internal_wire_rowdiff_proto_rawDesc = "" +
 	"\x05stale\x18\x06 \x01(\bR\x05stale\x12=\n" +
 	"\n" +
 	"wall_times\x18\a \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimes\x120\n" +
-	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x84\x01\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12/\n" +
+	"\x13probed_transmission\x18< \x01(\rR\x12probedTransmission\x12\x1d\n" +
+	"\n" +
+	"keep_alive\x18= \x01(\bR\tkeepAlive\x12\x1d\n" +
+	"\n" +
+	"service_us\x18> \x01(\x04R\tserviceUs\x12\x1d\n" +
+	"\n" +
+	"base_bytes\x18? \x01(\x04R\tbaseBytes\"\x84\x01\n" +
 	"\x0fRefillWallTimes\x12,\n" +
 	"\x12earliest_wall_time\x18\x01 \x01(\x03R\x10earliestWallTime\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12&\n" +

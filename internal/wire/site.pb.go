@@ -310,7 +310,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -655,7 +655,9 @@ type SiteState struct {
 	// Set exactly while membership_procedure is running.
 	MembershipTarget *MembershipTarget `protobuf:"bytes,19,opt,name=membership_target,json=membershipTarget,proto3" json:"membership_target,omitempty"`
 	// The nodes that the running rejoin has been told are lost. Empty from the fork on.
-	LostNodes     []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	LostNodes []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
+	// With LIMIT_SUSPENDED, if the operator has named nodes.
+	Maintenance   *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +867,67 @@ func (x *SiteState) GetLostNodes() []uint32 {
 	return nil
 }
 
+func (x *SiteState) GetMaintenance() *Maintenance {
+	if x != nil {
+		return x.Maintenance
+	}
+	return nil
+}
+
+// Maintenance is a suspension of the lag limit for work on some of the standby's machines.
+type Maintenance struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Processes []*Maintenance_Process `protobuf:"bytes,1,rep,name=processes,proto3" json:"processes,omitempty"`
+	// Set once each node has another process or is no member. The suspension ends at this cut.
+	EndTimestamp  uint64 `protobuf:"varint,2,opt,name=end_timestamp,json=endTimestamp,proto3" json:"end_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintenance) Reset() {
+	*x = Maintenance{}
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintenance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintenance) ProtoMessage() {}
+
+func (x *Maintenance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
+func (*Maintenance) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Maintenance) GetProcesses() []*Maintenance_Process {
+	if x != nil {
+		return x.Processes
+	}
+	return nil
+}
+
+func (x *Maintenance) GetEndTimestamp() uint64 {
+	if x != nil {
+		return x.EndTimestamp
+	}
+	return 0
+}
+
 // LagLimit follows the lowest lag_limit in the configuration files of both sites.
 type LagLimit struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -872,14 +935,18 @@ type LagLimit struct {
 	// What the other site must assume for a loss window. At least enforced_ms.
 	AnnouncedMs uint64 `protobuf:"varint,2,opt,name=announced_ms,json=announcedMs,proto3" json:"announced_ms,omitempty"`
 	// The state version that set announced_ms.
-	Announcement  uint64 `protobuf:"varint,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Announcement uint64 `protobuf:"varint,3,opt,name=announcement,proto3" json:"announcement,omitempty"`
+	// The other site must assume that this one lifts the limit by itself. Setting or clearing it is an announcement too.
+	AutoSuspensionAnnounced bool `protobuf:"varint,4,opt,name=auto_suspension_announced,json=autoSuspensionAnnounced,proto3" json:"auto_suspension_announced,omitempty"`
+	// The site may do so. Implies auto_suspension_announced.
+	AutoSuspensionEnabled bool `protobuf:"varint,5,opt,name=auto_suspension_enabled,json=autoSuspensionEnabled,proto3" json:"auto_suspension_enabled,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +958,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[5]
+	mi := &file_internal_wire_site_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +971,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -926,6 +993,20 @@ func (x *LagLimit) GetAnnouncement() uint64 {
 		return x.Announcement
 	}
 	return 0
+}
+
+func (x *LagLimit) GetAutoSuspensionAnnounced() bool {
+	if x != nil {
+		return x.AutoSuspensionAnnounced
+	}
+	return false
+}
+
+func (x *LagLimit) GetAutoSuspensionEnabled() bool {
+	if x != nil {
+		return x.AutoSuspensionEnabled
+	}
+	return false
 }
 
 // Fence says why a primary has stopped writes.
@@ -950,7 +1031,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1043,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[6]
+	mi := &file_internal_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1056,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1053,7 +1134,7 @@ type SiteSummary struct {
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1146,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[7]
+	mi := &file_internal_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1159,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1194,7 +1275,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1287,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[8]
+	mi := &file_internal_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1300,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -1274,13 +1355,17 @@ type SiteProgress struct {
 	AwaitsHistoryCheck bool `protobuf:"varint,100,opt,name=awaits_history_check,json=awaitsHistoryCheck,proto3" json:"awaits_history_check,omitempty"`
 	// In a primary's beacon: the shards in which the standby has commits that the primary lacks.
 	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a standby, while shards fetch row diffs.
+	RefillPacing *RefillPacing `protobuf:"bytes,60,opt,name=refill_pacing,json=refillPacing,proto3" json:"refill_pacing,omitempty"`
+	// On a primary whose lag is high: why, and at which node.
+	LagCause      string `protobuf:"bytes,61,opt,name=lag_cause,json=lagCause,proto3" json:"lag_cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1377,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[9]
+	mi := &file_internal_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1390,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -1378,18 +1463,97 @@ func (x *SiteProgress) GetDivergedShards() []uint32 {
 	return nil
 }
 
+func (x *SiteProgress) GetRefillPacing() *RefillPacing {
+	if x != nil {
+		return x.RefillPacing
+	}
+	return nil
+}
+
+func (x *SiteProgress) GetLagCause() string {
+	if x != nil {
+		return x.LagCause
+	}
+	return ""
+}
+
+// RefillPacing divides the link among a standby's row diffs.
+type RefillPacing struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The limit for shard_count shards together, or zero.
+	BytesPerSecond uint64 `protobuf:"varint,1,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
+	ShardCount     uint32 `protobuf:"varint,2,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
+	// The live change streams need more of the link.
+	StreamsDelayed bool `protobuf:"varint,3,opt,name=streams_delayed,json=streamsDelayed,proto3" json:"streams_delayed,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RefillPacing) Reset() {
+	*x = RefillPacing{}
+	mi := &file_internal_wire_site_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefillPacing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefillPacing) ProtoMessage() {}
+
+func (x *RefillPacing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
+func (*RefillPacing) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RefillPacing) GetBytesPerSecond() uint64 {
+	if x != nil {
+		return x.BytesPerSecond
+	}
+	return 0
+}
+
+func (x *RefillPacing) GetShardCount() uint32 {
+	if x != nil {
+		return x.ShardCount
+	}
+	return 0
+}
+
+func (x *RefillPacing) GetStreamsDelayed() bool {
+	if x != nil {
+		return x.StreamsDelayed
+	}
+	return false
+}
+
 type ShardBacklog struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	// How far the standby shard has received or, if applying is what it is behind with, applied.
-	Timestamp     uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Timestamp uint64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The shard's leader. The first release does not send it.
+	Node          uint32 `protobuf:"varint,3,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1565,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[10]
+	mi := &file_internal_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1578,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -1427,6 +1591,13 @@ func (x *ShardBacklog) GetShard() uint32 {
 func (x *ShardBacklog) GetTimestamp() uint64 {
 	if x != nil {
 		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *ShardBacklog) GetNode() uint32 {
+	if x != nil {
+		return x.Node
 	}
 	return 0
 }
@@ -1450,7 +1621,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1462,7 +1633,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[11]
+	mi := &file_internal_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1475,7 +1646,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -1522,7 +1693,7 @@ type Activity struct {
 
 func (x *Activity) Reset() {
 	*x = Activity{}
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1705,7 @@ func (x *Activity) String() string {
 func (*Activity) ProtoMessage() {}
 
 func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[12]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1718,7 @@ func (x *Activity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Activity.ProtoReflect.Descriptor instead.
 func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 // Idleness says whether all nodes of the site are healthy and without requests.
@@ -1561,7 +1732,7 @@ type Idleness struct {
 
 func (x *Idleness) Reset() {
 	*x = Idleness{}
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1744,7 @@ func (x *Idleness) String() string {
 func (*Idleness) ProtoMessage() {}
 
 func (x *Idleness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[13]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1757,7 @@ func (x *Idleness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Idleness.ProtoReflect.Descriptor instead.
 func (*Idleness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Idleness) GetIdle() bool {
@@ -1610,7 +1781,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1622,7 +1793,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1635,7 +1806,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -1669,7 +1840,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1681,7 +1852,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1694,7 +1865,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -1708,7 +1879,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1720,7 +1891,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1733,7 +1904,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1753,7 +1924,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1765,7 +1936,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1778,7 +1949,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1806,7 +1977,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1818,7 +1989,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1831,7 +2002,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -1911,14 +2082,19 @@ type ShardReport struct {
 	// The lowest timestamp that the shard can serve or be promoted at.
 	FloorTimestamp uint64 `protobuf:"varint,32,opt,name=floor_timestamp,json=floorTimestamp,proto3" json:"floor_timestamp,omitempty"`
 	// On a primary.
-	HistoryCheck  HistoryCheck `protobuf:"varint,100,opt,name=history_check,json=historyCheck,proto3,enum=plimsoll.wire.HistoryCheck" json:"history_check,omitempty"`
+	HistoryCheck HistoryCheck `protobuf:"varint,100,opt,name=history_check,json=historyCheck,proto3,enum=plimsoll.wire.HistoryCheck" json:"history_check,omitempty"`
+	// With REFILL_FETCHING. The expected size is the difference of the bases' sizes.
+	RefillReceivedBytes uint64 `protobuf:"varint,60,opt,name=refill_received_bytes,json=refillReceivedBytes,proto3" json:"refill_received_bytes,omitempty"`
+	RefillExpectedBytes uint64 `protobuf:"varint,61,opt,name=refill_expected_bytes,json=refillExpectedBytes,proto3" json:"refill_expected_bytes,omitempty"`
+	// On a standby: the shard follows its change stream, and has room for more.
+	IsStreaming   bool `protobuf:"varint,62,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2106,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2119,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2093,6 +2269,27 @@ func (x *ShardReport) GetHistoryCheck() HistoryCheck {
 	return HistoryCheck_HISTORY_ASSUMED
 }
 
+func (x *ShardReport) GetRefillReceivedBytes() uint64 {
+	if x != nil {
+		return x.RefillReceivedBytes
+	}
+	return 0
+}
+
+func (x *ShardReport) GetRefillExpectedBytes() uint64 {
+	if x != nil {
+		return x.RefillExpectedBytes
+	}
+	return 0
+}
+
+func (x *ShardReport) GetIsStreaming() bool {
+	if x != nil {
+		return x.IsStreaming
+	}
+	return false
+}
+
 // ShardReports goes from a worker to the local agent, with the shards that it
 // leads and whose report changed or is due again.
 type ShardReports struct {
@@ -2104,7 +2301,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[20]
+	mi := &file_internal_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2313,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[20]
+	mi := &file_internal_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2326,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2137,6 +2334,59 @@ func (x *ShardReports) GetReports() []*ShardReport {
 		return x.Reports
 	}
 	return nil
+}
+
+type Maintenance_Process struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  uint32                 `protobuf:"varint,1,opt,name=node,proto3" json:"node,omitempty"`
+	// NodeSettings.process_id when the suspension began, or zero if the node was silent.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Maintenance_Process) Reset() {
+	*x = Maintenance_Process{}
+	mi := &file_internal_wire_site_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Maintenance_Process) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Maintenance_Process) ProtoMessage() {}
+
+func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_site_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
+func (*Maintenance_Process) Descriptor() ([]byte, []int) {
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{5, 0}
+}
+
+func (x *Maintenance_Process) GetNode() uint32 {
+	if x != nil {
+		return x.Node
+	}
+	return 0
+}
+
+func (x *Maintenance_Process) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 var File_internal_wire_site_proto protoreflect.FileDescriptor
@@ -2170,7 +2420,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
 	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"!\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xa7\t\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xe5\t\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2200,12 +2450,21 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x14membership_procedure\x18\x12 \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12L\n" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\"r\n" +
+	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\x12<\n" +
+	"\vmaintenance\x18< \x01(\v2\x1a.plimsoll.wire.MaintenanceR\vmaintenance\"\xa3\x01\n" +
+	"\vMaintenance\x12@\n" +
+	"\tprocesses\x18\x01 \x03(\v2\".plimsoll.wire.Maintenance.ProcessR\tprocesses\x12#\n" +
+	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x1a-\n" +
+	"\aProcess\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe6\x01\n" +
 	"\bLagLimit\x12\x1f\n" +
 	"\venforced_ms\x18\x01 \x01(\x04R\n" +
 	"enforcedMs\x12!\n" +
 	"\fannounced_ms\x18\x02 \x01(\x04R\vannouncedMs\x12\"\n" +
-	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\"\x85\x03\n" +
+	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
+	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
+	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\"\x85\x03\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -2245,7 +2504,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
-	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\x8d\x03\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xec\x03\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2257,10 +2516,18 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\x12)\n" +
 	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\x14awaits_history_check\x18d \x01(\bR\x12awaitsHistoryCheck\x12'\n" +
-	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\"B\n" +
+	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\x12@\n" +
+	"\rrefill_pacing\x18< \x01(\v2\x1b.plimsoll.wire.RefillPacingR\frefillPacing\x12\x1b\n" +
+	"\tlag_cause\x18= \x01(\tR\blagCause\"\x82\x01\n" +
+	"\fRefillPacing\x12(\n" +
+	"\x10bytes_per_second\x18\x01 \x01(\x04R\x0ebytesPerSecond\x12\x1f\n" +
+	"\vshard_count\x18\x02 \x01(\rR\n" +
+	"shardCount\x12'\n" +
+	"\x0fstreams_delayed\x18\x03 \x01(\bR\x0estreamsDelayed\"V\n" +
 	"\fShardBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\"\xb3\x01\n" +
+	"\ttimestamp\x18\x02 \x01(\x04R\ttimestamp\x12\x12\n" +
+	"\x04node\x18\x03 \x01(\rR\x04node\"\xb3\x01\n" +
 	"\bLiveness\x12\x12\n" +
 	"\x04dead\x18\x01 \x03(\rR\x04dead\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
@@ -2287,7 +2554,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xbb\x06\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xc6\a\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2311,7 +2578,10 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"base_stale\x18\x1f \x01(\bR\tbaseStale\x12'\n" +
 	"\x0ffloor_timestamp\x18  \x01(\x04R\x0efloorTimestamp\x12@\n" +
-	"\rhistory_check\x18d \x01(\x0e2\x1b.plimsoll.wire.HistoryCheckR\fhistoryCheck\"D\n" +
+	"\rhistory_check\x18d \x01(\x0e2\x1b.plimsoll.wire.HistoryCheckR\fhistoryCheck\x122\n" +
+	"\x15refill_received_bytes\x18< \x01(\x04R\x13refillReceivedBytes\x122\n" +
+	"\x15refill_expected_bytes\x18= \x01(\x04R\x13refillExpectedBytes\x12!\n" +
+	"\fis_streaming\x18> \x01(\bR\visStreaming\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
@@ -2346,7 +2616,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2358,24 +2628,27 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*Member)(nil),               // 7: plimsoll.wire.Member
 	(*Placement)(nil),            // 8: plimsoll.wire.Placement
 	(*SiteState)(nil),            // 9: plimsoll.wire.SiteState
-	(*LagLimit)(nil),             // 10: plimsoll.wire.LagLimit
-	(*Fence)(nil),                // 11: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 12: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 13: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 14: plimsoll.wire.SiteProgress
-	(*ShardBacklog)(nil),         // 15: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 16: plimsoll.wire.Liveness
-	(*Activity)(nil),             // 17: plimsoll.wire.Activity
-	(*Idleness)(nil),             // 18: plimsoll.wire.Idleness
-	(*Load)(nil),                 // 19: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 20: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 21: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 22: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 23: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 24: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 25: plimsoll.wire.ShardReports
-	(*plimsollv1.Procedure)(nil), // 26: plimsoll.v1.Procedure
-	(HistoryCheck)(0),            // 27: plimsoll.wire.HistoryCheck
+	(*Maintenance)(nil),          // 10: plimsoll.wire.Maintenance
+	(*LagLimit)(nil),             // 11: plimsoll.wire.LagLimit
+	(*Fence)(nil),                // 12: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 13: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 14: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 15: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),         // 16: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),         // 17: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 18: plimsoll.wire.Liveness
+	(*Activity)(nil),             // 19: plimsoll.wire.Activity
+	(*Idleness)(nil),             // 20: plimsoll.wire.Idleness
+	(*Load)(nil),                 // 21: plimsoll.wire.Load
+	(*StateConfirmed)(nil),       // 22: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 23: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 24: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 25: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 26: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 27: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),  // 28: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.Procedure)(nil), // 29: plimsoll.v1.Procedure
+	(HistoryCheck)(0),            // 30: plimsoll.wire.HistoryCheck
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2386,30 +2659,33 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	10, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	11, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	12, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	26, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	26, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	13, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	4,  // 14: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 15: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 16: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 17: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 18: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	11, // 19: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	10, // 20: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	8,  // 21: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 22: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	15, // 23: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	2,  // 24: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	27, // 25: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	24, // 26: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	11, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	12, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	13, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	29, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	29, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	14, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	10, // 14: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	28, // 15: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	4,  // 16: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 17: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 18: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 19: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 20: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	12, // 21: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	11, // 22: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	8,  // 23: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 24: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	17, // 25: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	16, // 26: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	2,  // 27: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	30, // 28: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	26, // 29: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_site_proto_init() }
@@ -2424,7 +2700,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   21,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -37,7 +37,9 @@ type ChangeBatch struct {
 	// In place of a batch: the primary no longer retains the commits above after.
 	Truncated bool `protobuf:"varint,7,opt,name=truncated,proto3" json:"truncated,omitempty"`
 	// Covers after too. The first release does not send it.
-	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	// Derived from StreamAck.stream_id, and never zero. The first release does not send it.
+	StreamTag     uint32 `protobuf:"varint,15,opt,name=stream_tag,json=streamTag,proto3" json:"stream_tag,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -133,6 +135,13 @@ func (x *ChangeBatch) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetStreamTag() uint32 {
+	if x != nil {
+		return x.StreamTag
+	}
+	return 0
 }
 
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
@@ -495,7 +504,7 @@ var File_internal_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\"\x9f\x02\n" +
+	"\x1binternal/wire/standby.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\"\xbe\x02\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -505,7 +514,9 @@ const file_internal_wire_standby_proto_rawDesc = "" +
 	"\x12earliest_wall_time\x18\b \x01(\x03R\x10earliestWallTime\x12\x18\n" +
 	"\acommits\x18\x06 \x01(\fR\acommits\x12\x1c\n" +
 	"\ttruncated\x18\a \x01(\bR\ttruncated\x120\n" +
-	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x96\x02\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\x1d\n" +
+	"\n" +
+	"stream_tag\x18\x0f \x01(\rR\tstreamTag\"\x96\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +

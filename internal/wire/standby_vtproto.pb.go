@@ -33,6 +33,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.EarliestWallTime = m.EarliestWallTime
 	r.Truncated = m.Truncated
 	r.History = m.History.CloneVT()
+	r.StreamTag = m.StreamTag
 	if rhs := m.Commits; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -188,6 +189,11 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x6
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.StreamTag != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamTag))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.EarliestWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
@@ -568,6 +574,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
+	if m.StreamTag != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamTag))
+	}
 	if m.History != nil {
 		l = m.History.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -877,6 +886,25 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamTag", wireType)
+			}
+			m.StreamTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamTag |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1838,6 +1866,25 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StreamTag", wireType)
+			}
+			m.StreamTag = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StreamTag |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

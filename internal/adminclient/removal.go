@@ -1,0 +1,113 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+)
+
+const (
+	recoveryTimeout      = 30 * time.Second
+	recoveryPollInterval = 500 * time.Millisecond
+	// failureDetectionTime is enough for a site to notice that a node has gone silent.
+	failureDetectionTime = time.Second
+)
+
+// FindSurvivors returns the other nodes of the site of lostNodes that reply.
+func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32) ([]Reply, error) {
+	survivors := selectSurvivors(FetchAllStatuses(ctx, config), lostNodes)
+	if len(survivors) == 0 {
+		return nil, fmt.Errorf("no other node of the site of node %d replied", lostNodes[0])
+	}
+	return survivors, nil
+}
+
+func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
+	return slices.DeleteFunc(slices.Clone(replies), func(reply Reply) bool {
+		isMember := func(id uint32) bool {
+			return slices.ContainsFunc(reply.Status.GetNodes(), func(node *plimsollv1.NodeStatus) bool { return node.Id == id })
+		}
+		return !isMember(lostNodes[0]) || !isMember(reply.Status.NodeId) || slices.Contains(lostNodes, reply.Status.NodeId)
+	})
+}
+
+// SendReformOrder sends request to the node at endpoint.
+func SendReformOrder(ctx context.Context, config client.Config, endpoint string, request *plimsollv1.ReformGroupsRequest) (*plimsollv1.ReformGroupsResponse, error) {
+	connection, err := Dial(config, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	response, err := connection.ReformGroups(ctx, request)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %s", endpoint, status.Convert(err).Message())
+	}
+	return response, nil
+}
+
+// ReformGroups repeats the order to re-form without lostNodes, which expires, until isRecovered holds for a survivor.
+func ReformGroups(ctx context.Context, config client.Config, lostNodes []uint32, isRecovered func(Reply) bool) error {
+	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
+		survivors, err := FindSurvivors(ctx, config, lostNodes)
+		if err != nil {
+			return err
+		}
+		for _, survivor := range survivors {
+			if _, err := SendReformOrder(ctx, config, survivor.Endpoint, &plimsollv1.ReformGroupsRequest{LostNodes: lostNodes}); err != nil {
+				return err
+			}
+		}
+		// The order comes first, because a leader that has just lost its majority still looks recovered.
+		if slices.ContainsFunc(survivors, isRecovered) {
+			return nil
+		}
+	}
+	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", recoveryTimeout, lostNodes)
+}
+
+// PrepareRemoval precedes a REMOVE_NODES request. If that names dead nodes without which the standby cannot follow,
+// it lifts the lag limit until they are gone, and re-forms the standby's control group. report gets each step.
+func PrepareRemoval(ctx context.Context, config client.Config, request *plimsollv1.ProcedureRequest, report func(step string)) error {
+	replies := FetchAllStatuses(ctx, config)
+	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
+	var silentNodes []uint32
+	for _, node := range request.Nodes {
+		if !slices.ContainsFunc(replies, func(reply Reply) bool { return reply.Status.GetNodeId() == node.Id }) {
+			silentNodes, suspension.Nodes = append(silentNodes, node.Id), append(suspension.Nodes, node)
+		}
+	}
+	if len(silentNodes) == 0 {
+		return nil
+	}
+	if slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(true)) {
+		time.Sleep(failureDetectionTime)
+		replies = FetchAllStatuses(ctx, config)
+	}
+	if !slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(false)) {
+		return nil
+	}
+	index := slices.IndexFunc(replies, func(reply Reply) bool { return reply.Status.GetRole() == plimsollv1.SiteRole_PRIMARY })
+	if index < 0 {
+		return fmt.Errorf("nodes %v may hold the only copy of some shards, and no primary that could refill them has replied", silentNodes)
+	}
+	procedure, err := RunProcedure(ctx, config, replies[index].Status.Site, suspension, nil)
+	if err != nil {
+		return err
+	}
+	if report(procedure.Message); request.DryRun {
+		return nil
+	}
+	return ReformGroups(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+}
+
+func isStandbyWithAvailability(isAvailable bool) func(Reply) bool {
+	return func(reply Reply) bool {
+		return reply.Status.Role == plimsollv1.SiteRole_STANDBY && reply.Status.Available == isAvailable
+	}
+}

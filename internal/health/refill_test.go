@@ -1,0 +1,21 @@
+package health
+
+import (
+	"testing"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+func TestRefillShowsProgressAndEnd(t *testing.T) {
+	expectFinding(t, Kind{"refill_running", Warning}, "on node 5: 22 MB received, 4.0 MB/s, about 300 MB and 1m15s remain", func(s *pb.SiteStatus) {
+		s.Role, s.Standby = pb.SiteRole_STANDBY, &pb.StandbyStatus{Refill: &pb.RefillStatus{
+			ShardCount: 2, Nodes: []uint32{5}, ReceivedBytes: 22e6, BytesPerSecond: 4e6, RemainingBytes: 300e6, RemainingMs: 75_000,
+		}}
+	})
+}
+
+func TestAutoSuspensionOnSomeNodesIsAWarning(t *testing.T) {
+	expectFinding(t, Kind{"ignored_auto_suspension", Warning}, "node 4,5 lacks it", func(s *pb.SiteStatus) {
+		s.Standby = &pb.StandbyStatus{NodesWithoutAutoSuspension: []uint32{4, 5}}
+	})
+}
