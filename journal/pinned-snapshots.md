@@ -45,8 +45,8 @@ Pins keyed by timestamp alone were also wrong: two timelines can have the same o
 | Ship the pinned tables with a moving replica | Not built. It could double the bytes of a move. |
 | **The old replica keeps its base until the pin ends** | Chosen. A gateway whose leader lacks the snapshot asks the other replicas, and then the other nodes. |
 
-So a snapshot is lost only with the last disk that held one of its shards. A node that is down counts as lacking it,
-unless it is the shard's only replica: a move followed by a restart of the old holder can still expire a read.
+So a snapshot is lost only with the last disk that held one of its shards. If no live node has the rows but one
+has the pin, and a node is down, the read is unavailable and not expired, so the client waits for the restart.
 
 ## Result
 

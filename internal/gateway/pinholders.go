@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -18,10 +19,10 @@ func (g *Gateway) redirectToPinHolder(request *shardRequest, from kv.NodeID, res
 	cannotServe := result.Failure == wire.Failure_FAILURE_NOT_LEADER || result.Failure == wire.Failure_FAILURE_WRONG_MODE
 	if result.Failure == wire.Failure_FAILURE_EXPIRED || isRedirected && cannotServe {
 		if !isRedirected {
-			request.pinHolders = g.listPinHolders(request.shard, from)
+			request.pinHolders, request.isPinAlive = g.listPinHolders(request.shard, from), false
 		}
-		if len(request.pinHolders) == 0 {
-			g.finishCall(request.call, convertFailure(wire.Failure_FAILURE_EXPIRED, nil))
+		if request.isPinAlive = request.isPinAlive || result.HasPin; len(request.pinHolders) == 0 {
+			g.finishCall(request.call, g.describeMissingSnapshot(request))
 			return true
 		}
 		request.replica, request.pinHolders, request.includesFollowers = request.pinHolders[0], request.pinHolders[1:], false
@@ -45,4 +46,12 @@ func (g *Gateway) listPinHolders(shard kv.ShardID, excluded kv.NodeID) []kv.Node
 		}
 	}
 	return append(replicas, others...)
+}
+
+// describeMissingSnapshot returns the error for a request that no live node could serve.
+func (g *Gateway) describeMissingSnapshot(request *shardRequest) *pb.Error {
+	if request.isPinAlive && slices.ContainsFunc(g.site.ListLocalNodes(), g.isDead) {
+		return newError(pb.Error_UNAVAILABLE, "no live node has the snapshot of shard %d, but a node that is down may", request.shard)
+	}
+	return newError(pb.Error_SNAPSHOT_EXPIRED, "the pinned snapshot has expired or was released, or no node has its rows of shard %d any more", request.shard)
 }

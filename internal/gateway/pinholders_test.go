@@ -9,14 +9,33 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
+// submitPinnedRead pins a snapshot, and reads one key from it.
+func submitPinnedRead(h *harness) *reply {
+	pinned := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
+	for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
+		h.deliver(pin.To, &wire.ReadResult{Shard: pin.Message.Shard, RequestId: pin.Message.RequestId})
+	}
+	return h.submit(&pb.Request{Get: &pb.GetRequest{ReadPoint: pinned.PinSnapshot.ReadPoint, Keys: [][]byte{[]byte("key")}}})
+}
+
+func TestLivePinIsUnavailableWhileItsHolderMayBeDown(t *testing.T) {
+	for hasPin, expected := range map[bool]pb.Error_Code{true: pb.Error_UNAVAILABLE, false: pb.Error_SNAPSHOT_EXPIRED} {
+		h := newHarness(t)
+		result := submitPinnedRead(h)
+		read, liveness := takeMessages[*wire.Read](h, 1)[0], &wire.Liveness{}
+		for _, node := range h.gateway.listPinHolders(0, read.To) {
+			liveness.Dead = append(liveness.Dead, uint32(node))
+		}
+		h.deliver(1, liveness)
+		h.deliver(read.To, &wire.ReadResult{RequestId: read.Message.RequestId, Failure: wire.Failure_FAILURE_EXPIRED, HasPin: hasPin})
+		h.requireError(result, expected, "shard")
+	}
+}
+
 func TestPinnedReadAsksEveryNodeOnceBeforeItExpires(t *testing.T) {
 	for _, lastFailure := range []wire.Failure{wire.Failure_FAILURE_NONE, wire.Failure_FAILURE_NOT_LEADER} {
 		h := newHarness(t)
-		pinned := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
-		for _, pin := range takeMessages[*wire.Pin](h, 3*testShardCount) {
-			h.deliver(pin.To, &wire.ReadResult{Shard: pin.Message.Shard, RequestId: pin.Message.RequestId})
-		}
-		result := h.submit(&pb.Request{Get: &pb.GetRequest{ReadPoint: pinned.PinSnapshot.ReadPoint, Keys: [][]byte{[]byte("key")}}})
+		result := submitPinnedRead(h)
 		var asked []kv.NodeID
 		for nodes := h.gateway.site.ListLocalNodes(); len(asked) < len(nodes); {
 			h.requirePending(result)

@@ -15,6 +15,8 @@ type shardRequest struct {
 	id    uint64
 	// pinHolders are the nodes that redirectToPinHolder has not tried yet.
 	pinHolders []kv.NodeID
+	// isPinAlive means that one of the others has the pin without the rows.
+	isPinAlive bool
 }
 
 // resultHandler is an operation that sends shardRequests.

@@ -110,21 +110,23 @@ func (r *replica) awaitPinnedState(from kv.NodeID, request wire.Message, timesta
 }
 
 // receivePin updates the worker's table at once, so that a replica that lags keeps the state when it gets there.
+// A release has no answer.
 func (r *replica) receivePin(from kv.NodeID, request *wire.Pin) {
 	w := r.worker
 	failure := r.updatePinTable(request)
 	w.savePins()
-	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Failure: failure}
-	if failure != wire.Failure_FAILURE_NONE || request.TtlMs == 0 {
-		w.env.Send(from, result)
-		return
+	switch {
+	case failure != wire.Failure_FAILURE_NONE:
+		w.reject(from, request, failure)
+	case request.TtlMs > 0:
+		r.awaitPinnedState(from, request, request.Timestamp, request.Timeline, func() {
+			if r.findPinnedSnapshot(request.Timestamp, request.Timeline) == nil {
+				w.reject(from, request, wire.Failure_FAILURE_EXPIRED)
+				return
+			}
+			w.env.Send(from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId})
+		})
 	}
-	r.awaitPinnedState(from, request, request.Timestamp, request.Timeline, func() {
-		if r.findPinnedSnapshot(request.Timestamp, request.Timeline) == nil {
-			result.Failure = wire.Failure_FAILURE_EXPIRED
-		}
-		w.env.Send(from, result)
-	})
 }
 
 func (r *replica) updatePinTable(request *wire.Pin) wire.Failure {

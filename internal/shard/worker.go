@@ -211,11 +211,11 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
 		})
 	case *wire.Read:
-		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: w.pins.hasTimestamp(request.Timestamp)})
 	case *wire.Lock:
 		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.Pin:
-		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: w.pins.hasTimestamp(request.Timestamp)})
 	case *wire.Digest:
 		w.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.DiffRequest:

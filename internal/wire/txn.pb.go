@@ -467,7 +467,9 @@ type ReadResult struct {
 	Leader       uint64   `protobuf:"varint,32,opt,name=leader,proto3" json:"leader,omitempty"`
 	Term         uint64   `protobuf:"varint,33,opt,name=term,proto3" json:"term,omitempty"`
 	// The size of the next value or row, if Read.strict_byte_limit has excluded it.
-	NextBytes     uint32 `protobuf:"varint,11,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	NextBytes uint32 `protobuf:"varint,11,opt,name=next_bytes,json=nextBytes,proto3" json:"next_bytes,omitempty"`
+	// With a failure of a request for a pinned snapshot: the pin exists, so another node may have the shard's rows.
+	HasPin        bool `protobuf:"varint,40,opt,name=has_pin,json=hasPin,proto3" json:"has_pin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -605,6 +607,13 @@ func (x *ReadResult) GetNextBytes() uint32 {
 		return x.NextBytes
 	}
 	return 0
+}
+
+func (x *ReadResult) GetHasPin() bool {
+	if x != nil {
+		return x.HasPin
+	}
+	return false
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
@@ -1873,7 +1882,7 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\vFetchResult\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
-	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\xf6\x03\n" +
+	"\btimeline\x18\x03 \x01(\x06R\btimeline\"\x8f\x04\n" +
 	"\n" +
 	"ReadResult\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
@@ -1894,7 +1903,8 @@ const file_internal_wire_txn_proto_rawDesc = "" +
 	"\x06leader\x18  \x01(\x04R\x06leader\x12\x12\n" +
 	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
-	"next_bytes\x18\v \x01(\rR\tnextBytes\"\x9b\x02\n" +
+	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
+	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\x9b\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
