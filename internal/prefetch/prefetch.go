@@ -1,0 +1,27 @@
+// Package prefetch starts to load memory into the CPU cache without waiting for it, so
+// that the cache misses of a batch overlap. It changes no result. See journal/cpu-per-commit.md.
+package prefetch
+
+import "unsafe"
+
+// maxBytes bounds one request. The hardware follows a longer sequential access by itself.
+const maxBytes = 1024
+
+// Depth is a position in a chain of dependent loads. A batch is prefetched in one pass per
+// depth, from zero. Each pass reads what the earlier ones have requested, and requests the next link.
+// A function that takes a Depth does nothing if its chain has no such position.
+type Depth int
+
+// Value prefetches *pointer. pointer may be nil.
+func Value[T any](pointer *T) {
+	if pointer != nil {
+		prefetchRange(unsafe.Pointer(pointer), min(unsafe.Sizeof(*pointer), maxBytes)) //nolint:gosec // The address is not dereferenced.
+	}
+}
+
+// Slice prefetches the start of elements.
+func Slice[T any](elements []T) {
+	if len(elements) > 0 {
+		prefetchRange(unsafe.Pointer(&elements[0]), min(uintptr(len(elements))*unsafe.Sizeof(elements[0]), maxBytes)) //nolint:gosec // The address is not dereferenced.
+	}
+}
