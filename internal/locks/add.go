@@ -82,7 +82,7 @@ func (p pendingAdds) isAlwaysInBounds(value int64, operand kv.Operand) bool {
 func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdict AddVerdict, holder H) {
 	var adds pendingAdds
 	var holds holdList[H]
-	if lock := t.keys[string(key)]; lock != nil {
+	if lock := t.keys.find(key); lock != nil {
 		adds, holds = lock.adds, lock.holds
 	}
 	hasBoundedHolder := adds.boundedCount > 0

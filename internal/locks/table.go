@@ -7,7 +7,6 @@ package locks
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/jinhai-freight/plimsoll/internal/intrusive"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -47,7 +46,11 @@ func getMode(mutation kv.Mutation) mode {
 
 // keyLock is the state of one locked key.
 type keyLock[H Holder] struct {
-	key        string
+	// hash, next and key belong to the keyMap.
+	hash uint64
+	next *keyLock[H]
+	key  []byte
+
 	holds      holdList[H]
 	modeCounts [3]int
 	adds       pendingAdds
@@ -55,18 +58,20 @@ type keyLock[H Holder] struct {
 
 // Table maps keys and ranges to the transactions that hold them.
 type Table[H Holder] struct {
-	keys map[string]*keyLock[H]
+	keys keyMap[H]
 	// writes has the written keys, ranked by vote, of all holders but those in unindexed.
 	// A search moves them, so it costs nothing on a shard without scans.
 	writes     intervalTree[H]
 	unindexed  intrusive.List[*Grant[H]]
 	ranges     intervalTree[H]
-	freeLocks  freeList[keyLock[H]]
 	freeGrants freeList[Grant[H]]
 }
 
 // NewTable returns an empty table.
-func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: map[string]*keyLock[H]{}} }
+func NewTable[H Holder]() *Table[H] { return &Table[H]{keys: newKeyMap[H]()} }
+
+// maxRecycledHoldCount bounds the size of a Grant that is reused.
+const maxRecycledHoldCount = 8
 
 // Grant is the locks of one holder, from Acquire until Release.
 type Grant[H Holder] struct {
@@ -81,10 +86,10 @@ type Grant[H Holder] struct {
 func (t *Table[H]) Acquire(holder H) *Grant[H] {
 	claim, grant := holder.GetClaim(), t.freeGrants.take()
 	for _, key := range claim.ReadKeys {
-		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.ensureLock(key), mode: shared}})
+		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.keys.findOrInsert(key), mode: shared}})
 	}
 	for mutation := range claim.Mutations.All() {
-		h := hold[H]{holder: holder, lock: t.ensureLock(mutation.Key), mode: getMode(mutation)}
+		h := hold[H]{holder: holder, lock: t.keys.findOrInsert(mutation.Key), mode: getMode(mutation)}
 		if h.mode == additive {
 			h.operand = mutation.Operand()
 		}
@@ -104,17 +109,6 @@ func (t *Table[H]) Acquire(holder H) *Grant[H] {
 	return grant
 }
 
-func (t *Table[H]) ensureLock(key []byte) *keyLock[H] {
-	lock := t.keys[string(key)]
-	if lock == nil {
-		lock = t.freeLocks.take()
-		// Claims are immutable, so the map can share the key's bytes.
-		lock.key = unsafe.String(unsafe.SliceData(key), len(key))
-		t.keys[lock.key] = lock
-	}
-	return lock
-}
-
 // updateSummary counts h if sign is +1, and uncounts it if sign is -1.
 func (l *keyLock[H]) updateSummary(h *hold[H], sign int) {
 	l.modeCounts[h.mode] += sign
@@ -125,15 +119,12 @@ func (l *keyLock[H]) updateSummary(h *hold[H], sign int) {
 
 // Release frees the locks of grant, which must not be used afterwards.
 func (t *Table[H]) Release(grant *Grant[H]) {
-	const maxRecycledHoldCount = 8
 	for index := range grant.keyHolds {
 		node := &grant.keyHolds[index]
 		lock := node.Value.lock
 		lock.updateSummary(&node.Value, -1)
 		if lock.holds.Remove(node); lock.holds.Len() == 0 {
-			delete(t.keys, lock.key)
-			lock.key = ""
-			t.freeLocks.put(lock)
+			t.keys.remove(lock)
 		}
 	}
 	for _, element := range grant.ranges {
@@ -177,7 +168,7 @@ func (t *Table[H]) FindConflict(claim *Claim) (holder H, key []byte, found bool)
 }
 
 func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found bool) {
-	lock := t.keys[string(key)]
+	lock := t.keys.find(key)
 	if lock == nil || requested != exclusive && lock.modeCounts[requested] == lock.holds.Len() {
 		return holder, false
 	}
@@ -192,7 +183,7 @@ func (t *Table[H]) findKeyConflict(key []byte, requested mode) (holder H, found 
 
 // FindWriter returns a holder that writes key and may commit at or below at.
 func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool) {
-	if lock := t.keys[string(key)]; lock != nil {
+	if lock := t.keys.find(key); lock != nil {
 		for node := range lock.holds.Backward {
 			if h := &node.Value; h.mode != shared && h.holder.GetVote() <= at {
 				return h.holder, true
