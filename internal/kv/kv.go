@@ -1,6 +1,6 @@
 // Package kv defines the values that every layer shares: timestamps,
 // identifiers, the mapping from keys to shards, limits, and the packed encoding
-// of mutations. It depends on no other package of this module.
+// of mutations. Of this module, it depends only on package prefetch.
 package kv
 
 import (

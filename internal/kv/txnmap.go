@@ -3,6 +3,8 @@ package kv
 import (
 	"math/bits"
 	"math/rand/v2"
+
+	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 )
 
 // txnMapSeeds are random so that clients cannot choose colliding IDs. No result depends on them.
@@ -52,6 +54,13 @@ func (m *TxnMap[Value]) findSlot(id TxnID) int {
 		index = (index + 1) & (len(m.slots) - 1)
 	}
 	return index
+}
+
+// Prefetch prefetches the slot at which the search for id starts.
+func (m *TxnMap[Value]) Prefetch(id TxnID) {
+	if len(m.slots) > 0 {
+		prefetch.Value(&m.slots[m.findHome(id)])
+	}
 }
 
 // Get returns the value of id, or the zero value and false.

@@ -54,6 +54,9 @@ func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 			}
 			b.isHeadDecoded = true
 		}
+		for _, commit := range b.head[:min(len(b.head), 8*prefetchedRecordCount)] {
+			s.PrefetchStatus(commit.ID)
+		}
 		for ; len(b.head) > 0 && b.head[0].Timestamp <= cut; b.head = b.head[1:] {
 			if b.head[0].Timestamp > kv.Timestamp(batch.After) {
 				s.storeCommit(b.head[0])

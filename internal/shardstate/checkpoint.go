@@ -108,11 +108,9 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.wallTimes = []wallTimeSample{{s.complete, state.EarliestWallTime, state.WallTime}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	for _, body := range state.Prepares {
-		prepare, err := decodePrepare(body)
-		if err != nil {
+		if _, err := s.prepares.add(body); err != nil {
 			return nil, err
 		}
-		s.addPrepare(prepare)
 	}
 	return state.Position, nil
 }

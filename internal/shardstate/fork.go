@@ -79,8 +79,8 @@ func (s *State) applyMode(mode *wire.Mode) error {
 // fork moves the commits above forkTimestamp into lost batches, and resets the
 // timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
 func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
-	if s.prepares.Len() > 0 {
-		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.prepares.Len())
+	if s.InDoubtCount() > 0 {
+		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.InDoubtCount())
 	}
 	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
 		return err
@@ -143,8 +143,7 @@ func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
 		commits = append(commits, prepare.Commit)
 	}
 	s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})
-	s.prepares = kv.TxnMap[*Prepare]{}
-	s.prepareQueue = nil
+	s.prepares = prepareTable{}
 }
 
 // saveCommits packs commits, which ascend by timestamp, into lost batches.

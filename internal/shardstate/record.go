@@ -198,38 +198,3 @@ func (r *recordReader) readPrepareBody() []byte {
 	}
 	return nil
 }
-
-// Prepare is a replicated yes vote.
-type Prepare struct {
-	// Commit has the vote as its timestamp.
-	kv.Commit
-	// body is the record's encoding, which Commit and readLocks alias.
-	body      []byte
-	readLocks []byte
-	isDecided bool
-}
-
-func decodePrepare(body []byte) (*Prepare, error) {
-	reader := recordReader{rest: body}
-	prepare := &Prepare{Commit: reader.readCommit(), body: body}
-	prepare.readLocks = reader.rest
-	return prepare, reader.err
-}
-
-func (p *Prepare) getStatus() Status {
-	return Status{wire.TxnState_TXN_STATE_PREPARED, p.Timestamp, p.Fingerprint}
-}
-
-// DecodeClaim returns the locks of the prepare, for a new leader.
-func (p *Prepare) DecodeClaim() locks.Claim {
-	claim := locks.Claim{Mutations: p.Mutations}
-	keyCount, length := binary.Uvarint(p.readLocks)
-	reader := recordReader{rest: p.readLocks[max(length, 0):]}
-	for ; keyCount > 0 && len(reader.rest) > 0; keyCount-- {
-		claim.ReadKeys = append(claim.ReadKeys, reader.readField())
-	}
-	for len(reader.rest) > 0 {
-		claim.ReadRanges = append(claim.ReadRanges, kv.Range{Start: reader.readField(), End: reader.readField()})
-	}
-	return claim
-}

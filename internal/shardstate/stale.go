@@ -39,8 +39,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {
 	s.markStale(kv.MaxTimestamp)
-	s.prepares = kv.TxnMap[*Prepare]{}
-	s.prepareQueue = nil
+	s.prepares = prepareTable{}
 	// The outcomes up to timestamp are unknown here, so they count as forgotten.
 	s.closed, s.complete, s.horizon = timestamp, timestamp, max(s.horizon, timestamp)
 }

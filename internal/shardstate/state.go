@@ -13,12 +13,12 @@
 package shardstate
 
 import (
-	"bytes"
 	"fmt"
 	"iter"
 
 	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -37,8 +37,18 @@ func (status Status) BelongsToOtherRequest(fingerprint kv.Fingerprint) bool {
 	return status.Timestamp != 0 && status.Fingerprint != fingerprint
 }
 
-// Observer is told the resulting Status after each record about a transaction.
-type Observer func(id kv.TxnID, status Status)
+// Observer follows the records about transactions.
+type Observer interface {
+	// Observe is told the resulting Status after each.
+	Observe(id kv.TxnID, status Status)
+	// PrefetchTransaction may precede Observe. isOutcome is false for a prepare.
+	PrefetchTransaction(id kv.TxnID, isOutcome bool, depth prefetch.Depth)
+}
+
+type nullObserver struct{}
+
+func (nullObserver) Observe(kv.TxnID, Status)                           {}
+func (nullObserver) PrefetchTransaction(kv.TxnID, bool, prefetch.Depth) {}
 
 // State is one replica's copy of a shard's state.
 type State struct {
@@ -56,10 +66,8 @@ type State struct {
 	// refillWallTime is the primary's wall time at the start of the last refill, or zero.
 	refillWallTime int64
 
-	prepares kv.TxnMap[*Prepare]
-	// prepareQueue is in vote order. Its first element is undecided.
-	prepareQueue []*Prepare
-	outcomes     outcomeTable
+	prepares prepareTable
+	outcomes outcomeTable
 
 	backlog backlog
 	// incarnations identify the history up to getHistoryEnd.
@@ -96,23 +104,15 @@ func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
 func (s *State) Horizon() kv.Timestamp { return s.horizon }
 
 // InDoubtCount returns the number of undecided prepares.
-func (s *State) InDoubtCount() int { return s.prepares.Len() }
+func (s *State) InDoubtCount() int { return s.prepares.byID.Len() }
 
 // ListPrepares iterates over the undecided prepares in vote order.
-func (s *State) ListPrepares() iter.Seq[*Prepare] {
-	return func(yield func(*Prepare) bool) {
-		for _, prepare := range s.prepareQueue {
-			if !prepare.isDecided && !yield(prepare) {
-				return
-			}
-		}
-	}
-}
+func (s *State) ListPrepares() iter.Seq[*Prepare] { return s.prepares.listUndecided() }
 
 // GetStatus returns the state of a transaction. It is TXN_STATE_UNKNOWN only if
 // the transaction can still get a vote.
 func (s *State) GetStatus(id kv.TxnID) Status {
-	if prepare, _ := s.prepares.Get(id); prepare != nil {
+	if prepare, _ := s.prepares.byID.Get(id); prepare != nil {
 		return prepare.getStatus()
 	}
 	if result, ok := s.outcomes.get(id); ok {
@@ -124,18 +124,22 @@ func (s *State) GetStatus(id kv.TxnID) Status {
 	return Status{}
 }
 
-// Apply executes the records of a committed log entry. observe may be nil; it
+// Apply executes the records of a committed log entry. observer may be nil; it
 // must not use the state's wire.Scratch. After an error the state is unusable.
-func (s *State) Apply(entry []byte, observe Observer) error {
+func (s *State) Apply(entry []byte, observer Observer) error {
 	records, err := unpackEntry(entry, s.scratch)
 	if err != nil {
 		return err
 	}
-	if observe == nil {
-		observe = func(kv.TxnID, Status) {}
+	if observer == nil {
+		observer = nullObserver{}
 	}
-	for reader := (recordReader{rest: records}); len(reader.rest) > 0; {
-		if err := s.applyRecord(&reader, observe); err != nil {
+	prefetchedCount := 0
+	for reader := (recordReader{rest: records}); len(reader.rest) > 0; prefetchedCount-- {
+		if prefetchedCount <= 0 {
+			prefetchedCount = s.prefetchRecords(reader, observer)
+		}
+		if err := s.applyRecord(&reader, observer); err != nil {
 			return err
 		}
 		if reader.err != nil {
@@ -146,20 +150,25 @@ func (s *State) Apply(entry []byte, observe Observer) error {
 	return nil
 }
 
-func (s *State) applyRecord(reader *recordReader, observe Observer) error {
+func (s *State) applyRecord(reader *recordReader, observer Observer) error {
 	switch kind := reader.readBytes(1)[0]; kind {
 	case recordCommit:
 		commit := reader.readCommit()
-		observe(commit.ID, s.applyCommit(commit))
+		observer.Observe(commit.ID, s.applyCommit(commit))
 	case recordPrepare:
-		prepare, err := decodePrepare(bytes.Clone(reader.readPrepareBody()))
+		body := reader.readPrepareBody()
+		commit, _, ok := kv.CutCommit(body)
+		if !ok {
+			return errTruncatedRecord
+		}
+		status, err := s.applyPrepare(commit.ID, body)
 		if err != nil {
 			return err
 		}
-		observe(prepare.ID, s.applyPrepare(prepare))
+		observer.Observe(commit.ID, status)
 	case recordDecision:
 		id := reader.readTxnID()
-		observe(id, s.applyDecision(id, reader.readTimestamp()))
+		observer.Observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
 		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
 	case recordHorizon:
@@ -216,33 +225,27 @@ func (s *State) applyCommit(commit kv.Commit) Status {
 	return s.storeCommit(commit)
 }
 
-func (s *State) applyPrepare(prepare *Prepare) Status {
-	if status, ok := s.admitVote(prepare.ID); !ok {
-		return status
+func (s *State) applyPrepare(id kv.TxnID, body []byte) (Status, error) {
+	if status, ok := s.admitVote(id); !ok {
+		return status, nil
 	}
-	s.addPrepare(prepare)
-	return prepare.getStatus()
-}
-
-func (s *State) addPrepare(prepare *Prepare) {
-	s.prepares.Put(prepare.ID, prepare)
-	s.prepareQueue = append(s.prepareQueue, prepare)
+	prepare, err := s.prepares.add(body)
+	if err != nil {
+		return Status{}, err
+	}
+	return prepare.getStatus(), nil
 }
 
 func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status {
-	prepare, _ := s.prepares.Get(id)
+	prepare := s.prepares.decide(id)
 	if prepare == nil {
 		status := s.GetStatus(id)
 		isRefusal := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
 		if !isRefusal {
 			return status
 		}
-	} else {
-		prepare.isDecided = true
-		s.prepares.Delete(id)
-		if commitTimestamp == 0 {
-			s.incarnations = s.incarnations.RemoveInherited(prepare.Commit)
-		}
+	} else if commitTimestamp == 0 {
+		s.incarnations = s.incarnations.RemoveInherited(prepare.Commit)
 	}
 	if commitTimestamp == 0 {
 		s.outcomes.add(id, outcome{})
@@ -271,16 +274,13 @@ func (s *State) applyClose(closed wallTimeSample) {
 // updateResolved raises a primary's resolved timestamp to the closed timestamp,
 // held below the lowest vote without a decision.
 func (s *State) updateResolved() {
-	for len(s.prepareQueue) > 0 && s.prepareQueue[0].isDecided {
-		s.prepareQueue[0] = nil
-		s.prepareQueue = s.prepareQueue[1:]
-	}
+	oldest := s.prepares.removeDecided()
 	if !s.mode.Role.IsPrimary() || s.staleness != nil {
 		return
 	}
 	resolved := s.closed
-	if len(s.prepareQueue) > 0 {
-		resolved = min(resolved, s.prepareQueue[0].Timestamp-1)
+	if oldest != nil {
+		resolved = min(resolved, oldest.Timestamp-1)
 	}
 	s.complete = max(s.complete, resolved)
 	s.applied = max(s.applied, s.complete)

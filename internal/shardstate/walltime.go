@@ -23,8 +23,8 @@ const maxIdleSampleCount = 1024
 // commit is near that sample, so the replicas still agree on the times of all commits.
 func (s *State) addCloseSample(closed wallTimeSample) {
 	lastActivity := s.lastCommit
-	if count := len(s.prepareQueue); count > 0 {
-		lastActivity = max(lastActivity, s.prepareQueue[count-1].Timestamp)
+	if count := len(s.prepares.queue); count > 0 {
+		lastActivity = max(lastActivity, s.prepares.queue[count-1].Timestamp)
 	}
 	if count := len(s.wallTimes); count > maxIdleSampleCount && s.wallTimes[count-maxIdleSampleCount].timestamp > lastActivity {
 		s.wallTimes = s.wallTimes[:count-1]

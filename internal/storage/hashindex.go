@@ -3,8 +3,9 @@ package storage
 import (
 	"hash/maphash"
 	"math/bits"
-	"runtime"
 	"unsafe"
+
+	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 )
 
 // hashSeed is random so that clients cannot choose colliding keys. No result
@@ -85,16 +86,36 @@ func (index *hashIndex) probe(hash uint64, key []byte) (*hashSlot, bool) {
 	}
 }
 
-// prefetch reads the slots of hashes, so that their cache misses overlap instead
-// of each stalling one later lookup.
+// prefetch precedes the lookups of hashes.
 func (index *hashIndex) prefetch(hashes []uint64) {
-	var sum uint64
 	for _, hash := range hashes {
-		if table := &index.tables[hash%hashTableCount]; len(table.slots) > 0 {
-			sum += table.slots[hash>>table.shift].hash
+		index.prefetchSlot(hash)
+	}
+}
+
+func (index *hashIndex) prefetchSlot(hash uint64) {
+	prefetch.Slice(index.getFirstSlots(hash))
+}
+
+// getFirstSlots returns the slots in which most probes for hash end.
+func (index *hashIndex) getFirstSlots(hash uint64) []hashSlot {
+	const slotCount = 5
+	table := &index.tables[hash%hashTableCount]
+	if len(table.slots) == 0 {
+		return nil
+	}
+	slots := table.slots[hash>>table.shift:]
+	return slots[:min(len(slots), slotCount)]
+}
+
+// guessReference is a get that compares no key, and may miss.
+func (index *hashIndex) guessReference(hash uint64) uint64 {
+	for _, slot := range index.getFirstSlots(hash) {
+		if slot.hash == hash {
+			return slot.reference
 		}
 	}
-	runtime.KeepAlive(sum)
+	return emptyReference
 }
 
 // get returns the reference of key.
