@@ -15,6 +15,7 @@ const MaxPrefetchedKeyCount = 8
 func (s *Store) PrefetchKey(key []byte, depth prefetch.Depth) {
 	if s.versions != nil && depth >= 0 && depth < KeyDepthCount {
 		s.versions.prefetchKey(key, depth)
+		s.cache.prefetchKey(key, depth)
 	}
 }
 
@@ -29,6 +30,22 @@ func (s *Store) PrefetchMutations(mutations kv.Mutations, depth prefetch.Depth) 
 			return
 		}
 		s.versions.prefetchKey(mutation.Key, depth)
+	}
+}
+
+func (cache *rowCache) prefetchKey(key []byte, depth prefetch.Depth) {
+	if depth > 1 || !cache.mutex.TryLock() {
+		return
+	}
+	defer cache.mutex.Unlock()
+	hash := hashKey(key)
+	for _, log := range cache.logs {
+		if depth == 0 {
+			log.index.prefetchSlot(hash)
+		} else if reference := log.index.guessReference(hash); reference >= log.index.floor {
+			row := log.getBytes(location(reference))
+			prefetch.Slice(row[:min(len(row), cacheRowOverheadBytes+len(key))])
+		}
 	}
 }
 

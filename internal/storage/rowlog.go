@@ -55,8 +55,12 @@ func newRowLog() *rowLog {
 	return log
 }
 
+func (log *rowLog) getBytes(l location) []byte {
+	return log.segments[l.segmentNumber()-log.firstSegmentNumber].data[l.offset():]
+}
+
 func (log *rowLog) getRow(l location) (key []byte, entry rowEntry) {
-	key, entry, _ = kv.CutField(log.segments[l.segmentNumber()-log.firstSegmentNumber].data[l.offset():])
+	key, entry, _ = kv.CutField(log.getBytes(l))
 	return key, entry
 }
 
