@@ -36,12 +36,6 @@ type Actor interface {
 	Flush()
 }
 
-// Prefetcher is an Actor that can overlap the cache misses of several messages.
-type Prefetcher interface {
-	// PrefetchMessages may precede the calls of Receive for messages. It changes no state.
-	PrefetchMessages(messages []wire.Message)
-}
-
 // Env is an actor's access to the outside world. Only Post and PostMessages may be called from
 // outside the actor's loop.
 type Env interface {

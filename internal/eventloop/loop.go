@@ -3,7 +3,6 @@ package eventloop
 import (
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,9 +16,6 @@ import (
 
 // maxBatchEvents bounds how long a backlog delays the output of its first events.
 const maxBatchEvents = 2048
-
-// prefetchedEventCount bounds the events whose cache misses overlap.
-const prefetchedEventCount = 32
 
 // slowBatchDuration is the duration above which a batch is logged for debugging.
 const slowBatchDuration = 15 * time.Millisecond
@@ -46,7 +42,6 @@ type Loop struct {
 	local      *router
 	remote     Outbox
 	afterFlush []func()
-	upcoming   []wire.Message
 	stages     stageRecorder
 }
 
@@ -81,8 +76,12 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.now, l.stages.unsentEventCount = l.runtime.Now(), len(events)
 	timer := l.runtime.loadMeter.GetTimer(l.id)
 	timer.StartBatch(l.now)
-	for group := range slices.Chunk(events, prefetchedEventCount) {
-		l.deliverEvents(target, group)
+	for index := range events {
+		if event := &events[index]; event.posted != nil {
+			event.posted()
+		} else {
+			target.Receive(event.from, event.message)
+		}
 	}
 	if tickDue {
 		target.Tick()
@@ -93,26 +92,6 @@ func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
 	l.Stats.EventCount.Add(uint64(len(events)))
 	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
 		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
-	}
-}
-
-func (l *Loop) deliverEvents(target actor.Actor, events []event) {
-	if prefetcher, ok := target.(actor.Prefetcher); ok {
-		for _, event := range events {
-			if event.message != nil {
-				l.upcoming = append(l.upcoming, event.message)
-			}
-		}
-		prefetcher.PrefetchMessages(l.upcoming)
-		clear(l.upcoming)
-		l.upcoming = l.upcoming[:0]
-	}
-	for _, event := range events {
-		if event.posted != nil {
-			event.posted()
-		} else {
-			target.Receive(event.from, event.message)
-		}
 	}
 }
 

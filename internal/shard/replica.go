@@ -54,13 +54,13 @@ type replica struct {
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
-	var observer shardstate.Observer
+	var observe shardstate.Observer
 	if r.leader != nil {
-		observer = r.leader
+		observe = r.leader.observe
 		r.markDirty()
 	}
 	previous, staleness, rollbackCount := r.state.Mode(), r.state.GetStaleness(), r.state.GetRollbackCount()
-	if err := r.state.Apply(data, observer); err != nil {
+	if err := r.state.Apply(data, observe); err != nil {
 		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
 	}
 	if r.state.GetStaleness() != staleness {

@@ -91,9 +91,9 @@ func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
 	l.maxTimestamp = max(l.maxTimestamp, t.vote)
 }
 
-// Observe implements shardstate.Observer. Every answer about a transaction comes
+// observe implements shardstate.Observer. Every answer about a transaction comes
 // from here or from the applied state, never from what the leader intended (C3).
-func (l *leader) Observe(id kv.TxnID, status shardstate.Status) {
+func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
 		return

@@ -31,7 +31,7 @@ func (s *State) PrefetchStatus(id kv.TxnID) {
 }
 
 // prefetchRecords returns the number of reader's next records that it has prefetched for. It stops at one about no transaction.
-func (s *State) prefetchRecords(reader recordReader, observer Observer) int {
+func (s *State) prefetchRecords(reader recordReader) int {
 	records := make([]upcomingRecord, 0, prefetchedRecordCount)
 	for len(records) < cap(records) {
 		record, ok := reader.readUpcoming()
@@ -42,9 +42,7 @@ func (s *State) prefetchRecords(reader recordReader, observer Observer) int {
 	}
 	for depth := range prepareDepthCount + storage.KeyDepthCount {
 		for index := range records {
-			record := &records[index]
-			s.prefetchRecord(record, depth)
-			observer.PrefetchTransaction(record.id, record.kind != recordPrepare, depth)
+			s.prefetchRecord(&records[index], depth)
 		}
 	}
 	return len(records)

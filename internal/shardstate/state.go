@@ -18,7 +18,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -37,18 +36,8 @@ func (status Status) BelongsToOtherRequest(fingerprint kv.Fingerprint) bool {
 	return status.Timestamp != 0 && status.Fingerprint != fingerprint
 }
 
-// Observer follows the records about transactions.
-type Observer interface {
-	// Observe is told the resulting Status after each.
-	Observe(id kv.TxnID, status Status)
-	// PrefetchTransaction may precede Observe. isOutcome is false for a prepare.
-	PrefetchTransaction(id kv.TxnID, isOutcome bool, depth prefetch.Depth)
-}
-
-type nullObserver struct{}
-
-func (nullObserver) Observe(kv.TxnID, Status)                           {}
-func (nullObserver) PrefetchTransaction(kv.TxnID, bool, prefetch.Depth) {}
+// Observer is told the resulting Status after each record about a transaction.
+type Observer func(id kv.TxnID, status Status)
 
 // State is one replica's copy of a shard's state.
 type State struct {
@@ -124,22 +113,22 @@ func (s *State) GetStatus(id kv.TxnID) Status {
 	return Status{}
 }
 
-// Apply executes the records of a committed log entry. observer may be nil; it
+// Apply executes the records of a committed log entry. observe may be nil; it
 // must not use the state's wire.Scratch. After an error the state is unusable.
-func (s *State) Apply(entry []byte, observer Observer) error {
+func (s *State) Apply(entry []byte, observe Observer) error {
 	records, err := unpackEntry(entry, s.scratch)
 	if err != nil {
 		return err
 	}
-	if observer == nil {
-		observer = nullObserver{}
+	if observe == nil {
+		observe = func(kv.TxnID, Status) {}
 	}
 	prefetchedCount := 0
 	for reader := (recordReader{rest: records}); len(reader.rest) > 0; prefetchedCount-- {
 		if prefetchedCount <= 0 {
-			prefetchedCount = s.prefetchRecords(reader, observer)
+			prefetchedCount = s.prefetchRecords(reader)
 		}
-		if err := s.applyRecord(&reader, observer); err != nil {
+		if err := s.applyRecord(&reader, observe); err != nil {
 			return err
 		}
 		if reader.err != nil {
@@ -150,11 +139,11 @@ func (s *State) Apply(entry []byte, observer Observer) error {
 	return nil
 }
 
-func (s *State) applyRecord(reader *recordReader, observer Observer) error {
+func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 	switch kind := reader.readBytes(1)[0]; kind {
 	case recordCommit:
 		commit := reader.readCommit()
-		observer.Observe(commit.ID, s.applyCommit(commit))
+		observe(commit.ID, s.applyCommit(commit))
 	case recordPrepare:
 		body := reader.readPrepareBody()
 		commit, _, ok := kv.CutCommit(body)
@@ -165,10 +154,10 @@ func (s *State) applyRecord(reader *recordReader, observer Observer) error {
 		if err != nil {
 			return err
 		}
-		observer.Observe(commit.ID, status)
+		observe(commit.ID, status)
 	case recordDecision:
 		id := reader.readTxnID()
-		observer.Observe(id, s.applyDecision(id, reader.readTimestamp()))
+		observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
 		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
 	case recordHorizon:

@@ -219,9 +219,6 @@ func (l *loop) runBatch(eventCount int) {
 		if state, isState := event.message.(*wire.SiteState); isState && l == l.instance.loops[actor.Gateway] {
 			l.instance.gatewayState, l.instance.siteNodeCount = state, len(state.ListLocalNodes())
 		}
-		if prefetcher, ok := l.actor.(actor.Prefetcher); ok {
-			prefetcher.PrefetchMessages([]wire.Message{event.message})
-		}
 		l.actor.Receive(event.from, event.message)
 	}
 	if l.isTickDue {

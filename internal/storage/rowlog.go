@@ -55,12 +55,8 @@ func newRowLog() *rowLog {
 	return log
 }
 
-func (log *rowLog) getBytes(l location) []byte {
-	return log.segments[l.segmentNumber()-log.firstSegmentNumber].data[l.offset():]
-}
-
 func (log *rowLog) getRow(l location) (key []byte, entry rowEntry) {
-	key, entry, _ = kv.CutField(log.getBytes(l))
+	key, entry, _ = kv.CutField(log.segments[l.segmentNumber()-log.firstSegmentNumber].data[l.offset():])
 	return key, entry
 }
 
