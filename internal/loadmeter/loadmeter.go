@@ -21,6 +21,8 @@ const (
 	averagedSampleCount = 4
 	// The workers take turns at shedding, slowly enough for the load to show the effect.
 	samplesPerTurn = 2
+	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
+	bottleneckMargin = 0.1
 )
 
 // Node is the state of the measured node at one time.
@@ -67,10 +69,12 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 	}
 	workerShares := m.shares[actor.FirstWorker:]
 	for index, share := range workerShares {
+		// The shards of another worker do not relieve the busiest one.
+		isBottleneck := max(share, slices.Max(m.shares[:actor.FirstWorker])) >= highest-bottleneckMargin
 		send(actor.FirstWorker+actor.ID(index), &wire.Load{
 			Percent:         uint32(100 * min(highest, 1)),
 			IsBusiestWorker: share == highest,
-			MayShed:         index*samplesPerTurn == m.sampleCount%(samplesPerTurn*len(workerShares)) && node.HasManyRequests,
+			MayShed:         index*samplesPerTurn == m.sampleCount%(samplesPerTurn*len(workerShares)) && node.HasManyRequests && isBottleneck,
 		})
 	}
 }

@@ -24,13 +24,15 @@ func (r *Replica) IsOfferedLeadership() bool {
 // SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.
 func (r *Replica) SetDeclinesLeadership(isDeclined bool) { r.offer.isDeclined = isDeclined }
 
-// SetLoad sets the node's load in percent, which heartbeat responses carry to the leaders.
-func (h *Host) SetLoad(percent uint32) { h.site.loadPercent = percent }
+// SetLoad sets the node's sustained load, and its recent peak, which heartbeat responses carry to the leaders.
+func (h *Host) SetLoad(percent, peakPercent uint32) {
+	h.site.loadPercent, h.site.peakLoadPercent = percent, peakPercent
+}
 
 // ShedCount returns how many leaderships this host's replicas have given up through ShedLeadership.
 func (h *Host) ShedCount() uint64 { return h.shedCount }
 
-// ShedLeadership offers the leadership to the least loaded follower, for as long as that one's load
+// ShedLeadership offers the leadership to a follower, for as long as that one's peak load
 // is well below this node's. It returns false if there is no such follower, or already an offer.
 func (r *Replica) ShedLeadership() bool { return r.IsLeading() && r.members.startShedding() }
 

@@ -17,8 +17,8 @@ const promotionDelay = 300 * time.Millisecond
 // siteView is what a host knows about the nodes of the deployment.
 type siteView struct {
 	recovery.Site
-	// loadPercent is this node's load.
-	loadPercent uint32
+	// loadPercent is this node's sustained load. Other nodes compare theirs with peakLoadPercent.
+	loadPercent, peakLoadPercent uint32
 }
 
 // canLead reports whether node is alive and not draining.

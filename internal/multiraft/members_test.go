@@ -87,7 +87,7 @@ func TestSheddingNeedsAMuchLessLoadedFollower(t *testing.T) {
 	m.followers.recordResponse(&wire.Raft{From: replica3, LoadPercent: 65})
 	m.site.loadPercent = 90
 	requireEqual(t, "startShedding at 90%", m.startShedding(), true)
-	requireEqual(t, "successor at 90%", m.selectSuccessor(rebalanceDelay), replica3)
+	requireEqual(t, "successor at 90%", m.selectSuccessor(rebalanceDelay), replica2)
 	m.site.loadPercent = 84
 	m.maybeCancelShedding()
 	requireEqual(t, "successor at 84%", m.selectSuccessor(rebalanceDelay), 0)

@@ -244,7 +244,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		// The library uses neither Reject nor Index of this message.
 		encoded.Reject, encoded.Index = r.members.lacksState || r.recovery.IsSuspect(), r.applied.Index
-		encoded.DeclinesLeadership, encoded.LoadPercent = r.offer.isDeclined, r.host.site.loadPercent
+		encoded.DeclinesLeadership, encoded.LoadPercent = r.offer.isDeclined, r.host.site.peakLoadPercent
 	default:
 	}
 	r.host.env.Send(kv.NodeOfReplica(encoded.To), encoded)

@@ -89,17 +89,25 @@ func (m *memberSet) isEligibleSuccessor(replicaID uint64) bool {
 	}
 }
 
-// startShedding makes the least loaded follower the sheddingTarget. It returns false if there is none, or already a target.
+// startShedding selects the sheddingTarget. It returns false if there is none, or already a target.
 func (m *memberSet) startShedding() bool {
 	if m.sheddingTarget != 0 {
 		return false
 	}
 	for _, follower := range m.followers.synchronized {
-		if m.mayShedTo(follower.id) && (m.sheddingTarget == 0 || m.getLoad(follower.id) < m.getLoad(m.sheddingTarget)) {
+		if m.mayShedTo(follower.id) && (m.sheddingTarget == 0 || m.isBetterTarget(follower.id, m.sheddingTarget)) {
 			m.sheddingTarget = follower.id
 		}
 	}
 	return m.sheddingTarget != 0
+}
+
+// isBetterTarget follows the placement, whose first follower has warm caches, unless the loads differ much.
+func (m *memberSet) isBetterTarget(left, right uint64) bool {
+	if leftLoad, rightLoad := m.getLoad(left), m.getLoad(right); max(leftLoad, rightLoad)-min(leftLoad, rightLoad) >= minLoadDifference {
+		return leftLoad < rightLoad
+	}
+	return m.isPreferred(left, right)
 }
 
 func (m *memberSet) mayShedTo(replicaID uint64) bool {

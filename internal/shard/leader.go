@@ -65,7 +65,7 @@ type leader struct {
 
 	confirmations confirmationQueue
 	direct        directReads
-	// requestCount covers the time since the worker could last shed a leadership.
+	// requestCount decays with each wire.Load. It ranks the shards for shedding.
 	requestCount int
 
 	// A primary has a sender, a standby a receiver.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -12,9 +13,8 @@ const (
 	// sheddingPercent is the load from which a node hands leaderships to less loaded
 	// followers. Clients follow the leaders, so the gateway's work moves too. See journal/hot-shard.md.
 	sheddingPercent = 80
-	// The hottest shard may saturate any other node as well. It moves only if it
-	// alone takes its worker to saturationPercent, in case a follower's machine is faster.
-	saturationPercent = 95
+	// requestCountDecayDivisor makes a leader's requestCount cover about that many loads.
+	requestCountDecayDivisor = 8
 	// A worker counts as saturated from the time that its deltas have been almost full for
 	// minFullDuration until they have not been for fullHoldDuration.
 	minFullDuration  = 500 * time.Millisecond
@@ -23,31 +23,35 @@ const (
 
 // receiveLoad sheds at most one leadership.
 func (w *Worker) receiveLoad(load *wire.Load) {
+	w.loadHistory.Record(load.Percent)
+	percent, peakPercent, mayShed, isBusiest := w.loadHistory.GetSustained(), w.loadHistory.GetPeak(), load.MayShed, load.IsBusiestWorker
 	switch {
 	case w.fullness.update(w.budgets.isDeltaAlmostFull(), w.env.Now()):
 		// Its leaders would refuse writes that a follower with a faster disk or more memory could accept.
-		load = &wire.Load{Percent: 100, MayShed: w.budgets.isDeltaAlmostFull()}
-		w.host.SetLoad(load.Percent)
+		percent, peakPercent, mayShed, isBusiest = 100, 100, w.budgets.isDeltaAlmostFull(), false
 	case w.budgets.isNearlyFull():
 		// A worker that is about to be full too must not get the leaderships.
-		w.host.SetLoad(max(load.Percent, saturationPercent))
-	default:
-		w.host.SetLoad(load.Percent)
+		peakPercent = max(peakPercent, loadmeter.SaturationPercent)
 	}
-	if !load.MayShed {
-		return
+	w.host.SetLoad(percent, peakPercent)
+	if mayShed && percent >= sheddingPercent {
+		w.shedLeadership(percent, isBusiest)
 	}
+	for _, r := range w.replicas {
+		if r.leader != nil {
+			r.leader.requestCount -= r.leader.requestCount / requestCountDecayDivisor
+		}
+	}
+}
+
+func (w *Worker) shedLeadership(percent uint32, isBusiest bool) {
 	leading := slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return r.leader == nil })
 	slices.SortStableFunc(leading, func(left, right *replica) int {
 		return cmp.Compare(right.leader.requestCount, left.leader.requestCount)
 	})
-	for _, r := range leading {
-		r.leader.requestCount = 0
-	}
-	if load.Percent < sheddingPercent {
-		return
-	}
-	if load.IsBusiestWorker && (len(leading) > 1 || len(leading) == 1 && load.Percent < saturationPercent) {
+	// The hottest shard may saturate any other node as well. It moves only
+	// if it alone saturates its worker, in case a follower's machine is faster.
+	if isBusiest && (len(leading) > 1 || len(leading) == 1 && percent < loadmeter.SaturationPercent) {
 		leading = leading[1:]
 	}
 	for _, r := range leading {

@@ -7,6 +7,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
+// holdDown is the time for which a node reports its peak load.
+const holdDown = 5 * time.Second
+
 // reportLoads sends the primary's nodes their loads, in node order, for duration.
 func (c *testCluster) reportLoads(duration time.Duration, percents ...uint32) {
 	const interval = 100 * time.Millisecond
@@ -39,7 +42,7 @@ func TestSaturatedNodeKeepsOnlyItsHottestShardUntilItsLoadFalls(t *testing.T) {
 	c.reportLoads(3*time.Second, 95, 80, 80)
 	c.requireLeaderCounts([3]int64{3, 0, 0})
 
-	c.reportLoads(time.Second, 94, 50, 30)
+	c.reportLoads(holdDown+time.Second, 94, 50, 30)
 	c.requireLeaderCounts([3]int64{1, 0, 2})
 	if leader := c.waitForLeader(c.primary); leader.id != 1 {
 		t.Fatalf("node %d leads the hottest shard, expected node 1", leader.id)
@@ -47,8 +50,21 @@ func TestSaturatedNodeKeepsOnlyItsHottestShardUntilItsLoadFalls(t *testing.T) {
 	c.reportLoads(5*time.Second, 70, 65, 50)
 	c.requireLeaderCounts([3]int64{1, 0, 2})
 
-	c.reportLoads(time.Second, 55, 65, 50)
+	c.reportLoads(holdDown-time.Second, 55, 65, 50)
+	c.requireLeaderCounts([3]int64{1, 0, 2})
+	c.reportLoads(2*time.Second, 55, 65, 50)
 	c.requireLeaderCounts([3]int64{3, 0, 0})
+}
+
+func TestFluctuatingEqualLoadsMoveNoLeadership(t *testing.T) {
+	c := newClusterWithShards(t, 1, 3)
+	percents := []uint32{98, 58, 80, 98, 58}
+	for step := range 21 {
+		c.reportLoads(700*time.Millisecond, percents[step%3:]...)
+	}
+	if count := c.primary.nodes[0].stats.ShedCount.Load(); count != 0 {
+		t.Fatalf("node 1 has shed %d leaderships, expected none", count)
+	}
 }
 
 func TestShardThatSaturatesItsWorkerAloneMoves(t *testing.T) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -84,18 +85,19 @@ type Worker struct {
 	// isRecordingDeletions is derived from site.
 	isRecordingDeletions bool
 
-	epochs    epochRequests
-	fetches   fetchLog
-	terms     termPublisher
-	reporting reportingState
-	published publishedStats
-	budgets   budgets
-	takeover  takeoverState
-	fullness  fullnessTimer
-	pacers    rowdiff.Pacers
-	digests   []pendingDigest
-	slowReads slowReads
-	sizeHints sizeHints
+	epochs      epochRequests
+	fetches     fetchLog
+	terms       termPublisher
+	reporting   reportingState
+	published   publishedStats
+	budgets     budgets
+	takeover    takeoverState
+	fullness    fullnessTimer
+	loadHistory loadmeter.History
+	pacers      rowdiff.Pacers
+	digests     []pendingDigest
+	slowReads   slowReads
+	sizeHints   sizeHints
 
 	scanQueues scanQueues
 	// nextCheckpoint is the earliest start of any replica's next checkpoint.
