@@ -250,9 +250,13 @@ func getRow(rows []*pb.Row, index int) *pb.Row {
 	return nil
 }
 
-// checkFailedCondition requires a moment since t's first call at which its condition did not hold.
+// checkFailedCondition requires a moment since t's call, or since its direct read, at which its condition did not hold.
 func (s *simulation) checkFailedCondition(m *model, t *transaction) {
-	key, begin := t.abortReason.Error.Key, cmp.Or(s.history.boundReads[t.request.ReadPoint], t.first).getProgress(t.timeline).completed
+	first := t.first
+	if read := s.history.boundReads[t.request.ReadPoint]; read != nil && read.request.Get.Direct {
+		first = read
+	}
+	key, begin := t.abortReason.Error.Key, first.getProgress(t.timeline).completed
 	candidates := []rowVersion{m.getVersion(key, begin)}
 	for _, v := range m.versions[string(key)] {
 		if v.timestamp > begin && v.timestamp < t.abortLimit {
