@@ -111,7 +111,8 @@ func replaceInherited(element *wire.Incarnation, subset []uint64) *wire.Incarnat
 		return element
 	}
 	return &wire.Incarnation{
-		Id: element.Id, Start: element.Start, IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
+		Id: element.Id, Start: element.Start, Site: element.Site,
+		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
 	}
 }
 

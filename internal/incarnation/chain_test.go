@@ -65,7 +65,7 @@ func TestHistoryWithoutIncarnationsIsNeverAPrefix(t *testing.T) {
 			t.Errorf("the relation at %d is %d, expected %d", end, actual, expected)
 		}
 	}
-	if rollback := PlanRollback(&wire.History{End: 25}, primary); rollback.CommonTimestamp != 0 || rollback.UnknownUpTo != 20 {
+	if rollback := PlanRollback("west", &wire.History{End: 25}, primary); rollback.CommonTimestamp != 0 || rollback.UnknownUpTo != 20 {
 		t.Errorf("the rollback is {%v}, expected no common timestamp and unknown commits up to 20", rollback)
 	}
 }
@@ -96,11 +96,23 @@ func TestChainIsBoundedAndItsDroppedPartUnknown(t *testing.T) {
 }
 
 func TestRollbackSharesTheCommitsThatTheRestoredSiteInherited(t *testing.T) {
-	original := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 2, Start: 20, InheritedCommits: []uint64{8}}}}
-	restored := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 3, Start: 10, InheritedCommits: []uint64{7}}}}
-	for _, rollback := range []*wire.Rollback{PlanRollback(original, restored), PlanRollback(restored, original)} {
+	original := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 2, Start: 20, Site: "east", InheritedCommits: []uint64{8}}}}
+	restored := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 3, Start: 10, Site: "east", InheritedCommits: []uint64{7}}}}
+	for _, rollback := range []*wire.Rollback{PlanRollback("west", original, restored), PlanRollback("east", restored, original)} {
 		if rollback.CommonTimestamp != 10 || !slices.Equal(rollback.SharedCommits, []uint64{7}) {
 			t.Errorf("the rollback is {%v}, expected timestamp 10 and the shared commit 7", rollback)
+		}
+	}
+}
+
+func TestRollbackFindsTheRestoredSiteAfterAnElectionInBothHistories(t *testing.T) {
+	shipped := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 2, Start: 10, Site: "east"}}}
+	for start, expectedUnknownUpTo := range map[uint64]uint64{10: 0, 12: 12} {
+		restored := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 3, Start: start, Site: "east", InheritedCommits: []uint64{7}}}}
+		for _, rollback := range []*wire.Rollback{PlanRollback("west", shipped, restored), PlanRollback("east", restored, shipped)} {
+			if rollback.CommonTimestamp != 10 || rollback.UnknownUpTo != expectedUnknownUpTo || !slices.Equal(rollback.SharedCommits, []uint64{7}) {
+				t.Errorf("the rollback is {%v}, expected timestamp 10, unknown commits up to %d and the shared commit 7", rollback, expectedUnknownUpTo)
+			}
 		}
 	}
 }

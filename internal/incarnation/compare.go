@@ -73,17 +73,36 @@ func FindCommonTimestamp(target, source *wire.History) kv.Timestamp {
 }
 
 // PlanRollback returns the record that makes the standby's history a prefix of the primary's, without its timeline.
-func PlanRollback(standby, primary *wire.History) *wire.Rollback {
+//
+// A transaction can be in both branches only if it was on the restored disks. The restored
+// branch has then inherited it, or the common incarnation has resolved it there.
+func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Rollback {
 	standbyBranch, primaryBranch := findBranches(standby, primary)
-	rollback := &wire.Rollback{CommonTimestamp: uint64(primaryBranch.start), SharedCommits: primaryBranch.first.GetInheritedCommits()}
-	if standbyBranch.start < primaryBranch.start {
-		// The standby's site is the one that was restored. What its log had then, the primary's had too.
-		rollback = &wire.Rollback{CommonTimestamp: uint64(standbyBranch.start), SharedCommits: standbyBranch.first.GetInheritedCommits()}
+	restored := chooseRestoredBranch(standbySite, standbyBranch, primaryBranch)
+	common := min(standbyBranch.start, primaryBranch.start)
+	rollback := &wire.Rollback{CommonTimestamp: uint64(common), SharedCommits: restored.first.GetInheritedCommits()}
+	if restored.start > common {
+		// The disks had log entries that the other branch has dropped. It may have kept their commits or not.
+		rollback.UnknownUpTo = uint64(restored.start)
 	}
 	if rollback.CommonTimestamp == 0 {
 		rollback.UnknownUpTo = findUnknownEnd(standby, primary)
 	}
 	return rollback
+}
+
+// chooseRestoredBranch returns the branch of the site that has lost the other one.
+func chooseRestoredBranch(standbySite string, standby, primary branch) branch {
+	switch {
+	case primary.first != nil && primary.first.Site == standbySite:
+		return standby
+	case standby.first != nil && standby.first.Site != standbySite:
+		return primary
+	case standby.start < primary.start:
+		return standby
+	default:
+		return primary
+	}
 }
 
 // findUnknownEnd returns the timestamp above which histories without a common one provably differ.

@@ -17,7 +17,7 @@ func (w *Worker) requiresHistoryProof() bool {
 }
 
 func (w *Worker) newIncarnation() *wire.Incarnation {
-	return &wire.Incarnation{Id: w.env.Random() | 1, IsAlwaysRecorded: w.site.Allows(version.V2)}
+	return &wire.Incarnation{Id: w.env.Random() | 1, Site: w.site.Site, IsAlwaysRecorded: w.site.Allows(version.V2)}
 }
 
 // isCommonHistory reports whether target may continue from source without a comparison of rows.
@@ -91,7 +91,7 @@ func (l *leader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	if own.End > mismatch.History.GetEnd() || w.isCommonHistory(own, mismatch.History) {
 		return
 	}
-	rollback := incarnation.PlanRollback(own, mismatch.History)
+	rollback := incarnation.PlanRollback(w.site.Site, own, mismatch.History)
 	rollback.Timeline = wire.FindTimelineAt(w.site.Timelines, kv.Timestamp(own.End))
 	l.env.Logger().Warn("rolling back commits that are not in the primary's history", "shard", r.shard,
 		"common_timestamp", kv.Timestamp(rollback.CommonTimestamp), "received_timestamp", kv.Timestamp(own.End))

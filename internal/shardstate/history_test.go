@@ -29,7 +29,7 @@ func openRestoredPrimary(t *testing.T) *shardstate.State {
 		b.AddCommit(newCommitAt(11))
 		b.AddPrepare(newCommitAt(12), &locks.Claim{})
 		b.AddPrepare(newCommitAt(13), &locks.Claim{})
-		b.AddIncarnation(&wire.Incarnation{Id: 2}, nil)
+		b.AddIncarnation(&wire.Incarnation{Id: 2, Site: "east"}, nil)
 		b.AddDecision(newCommitAt(12).ID, 12)
 		b.AddDecision(newCommitAt(13).ID, 0)
 		b.AddCommit(newCommitAt(14))
@@ -55,7 +55,7 @@ func TestRollbackExportsOnlyCommitsThatThePrimaryMayLack(t *testing.T) {
 		state := openRestoredPrimary(t)
 		primaryHistory := &wire.History{Incarnations: []*wire.Incarnation{primary}, End: 30}
 		apply(t, state, func(b *shardstate.EntryBuilder) {
-			b.AddRollback(incarnation.PlanRollback(state.GetHistory(), primaryHistory))
+			b.AddRollback(incarnation.PlanRollback("east", state.GetHistory(), primaryHistory))
 		})
 		actual := ""
 		for _, lost := range state.LostBatches() {

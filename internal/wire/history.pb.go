@@ -97,10 +97,12 @@ type Incarnation struct {
 	// It began with `node recover`, whose operator has accepted the loss of the commits above start.
 	FollowsRecovery bool `protobuf:"varint,4,opt,name=follows_recovery,json=followsRecovery,proto3" json:"follows_recovery,omitempty"`
 	// Ascending hashes of the transactions above start that were already in the log and have not aborted.
-	// Only the newest incarnations have them.
+	// Only the newest incarnations have them, and change batches omit them.
 	InheritedCommits []uint64 `protobuf:"fixed64,5,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The leader's site. A site that lacks one of its own incarnations has been restored.
+	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -166,6 +168,13 @@ func (x *Incarnation) GetInheritedCommits() []uint64 {
 		return x.InheritedCommits
 	}
 	return nil
+}
+
+func (x *Incarnation) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
 }
 
 // History identifies a replica's commits up to end.
@@ -361,13 +370,14 @@ var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/history.proto\x12\rplimsoll.wire\"\xb9\x01\n" +
+	"\x1binternal/wire/history.proto\x12\rplimsoll.wire\"\xcd\x01\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
 	"\x12is_always_recorded\x18\x03 \x01(\bR\x10isAlwaysRecorded\x12)\n" +
 	"\x10follows_recovery\x18\x04 \x01(\bR\x0ffollowsRecovery\x12+\n" +
-	"\x11inherited_commits\x18\x05 \x03(\x06R\x10inheritedCommits\"[\n" +
+	"\x11inherited_commits\x18\x05 \x03(\x06R\x10inheritedCommits\x12\x12\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
