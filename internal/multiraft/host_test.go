@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -160,5 +161,35 @@ func TestMajorityThatWasRolledBackUnnoticedRepeatsNoTerm(t *testing.T) {
 	g.advance(settleTime)
 	if lastTerm := g.nodes[2].replica.last.Term; lastTerm <= forgottenTerm {
 		t.Fatalf("the last entry has term %d, expected one above %d", lastTerm, forgottenTerm)
+	}
+}
+
+// As a leader, node 1 would have both others rebuilt, which ends the group and loses their commits.
+func TestReplicaFromBeforeARollbackYieldsDespiteItsHigherTerm(t *testing.T) {
+	for _, restarted := range [][]kv.NodeID{{1}, {1, 2, 3}} {
+		g := startGroup(t)
+		oldDisks := map[kv.NodeID]*memlog.Log{2: g.nodes[2].log.Clone(), 3: g.nodes[3].log.Clone()}
+		for _, id := range []kv.NodeID{1, 2, 3} {
+			g.nodes[id].replica.applyEffects(recovery.Effects{Term: 1 << 20})
+		}
+		g.advance(settleTime)
+		g.propose(1, "forgotten")
+
+		g.startNode(2, oldDisks[2])
+		g.startNode(3, oldDisks[3])
+		g.isolate(1)
+		g.advance(settleTime)
+		g.propose(g.nodes[2].replica.Leader(), "acknowledged")
+
+		g.heal()
+		for _, id := range restarted {
+			g.startNode(id, g.nodes[id].log)
+		}
+		g.advance(5 * settleTime)
+		for id, n := range g.nodes {
+			if n.replica.IsRemoved() != (id == 1) {
+				t.Errorf("after a restart of %v, IsRemoved is %t on node %d", restarted, n.replica.IsRemoved(), id)
+			}
+		}
 	}
 }

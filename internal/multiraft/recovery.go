@@ -40,7 +40,8 @@ func (r *Replica) getView() recovery.View {
 	return recovery.View{
 		Site: &r.host.site.Site, Now: r.host.env.Now(), Group: r.group, ID: r.id, Term: r.Term(),
 		Last: r.last, Log: r.log, LastDurableIndex: r.log.last, HasPendingWrites: len(r.writes) > 0,
-		Applied: r.applied, Placement: r.members.placement, IsRaftLeader: r.isRaftLeader(), IsLeading: r.IsLeading(),
+		Applied: r.applied, HasAdvanced: r.applied.Index > r.initialLastIndex,
+		Placement: r.members.placement, IsRaftLeader: r.isRaftLeader(), IsLeading: r.IsLeading(),
 	}
 }
 
@@ -57,6 +58,9 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 	}
 	if effects.ClearsSuspicion {
 		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
+	}
+	if effects.YieldsToMajority {
+		r.host.env.Logger().Warn("most voters have committed entries that this replica lacks, so it is rebuilt", "group", r.group)
 	}
 	for _, envelope := range effects.Messages {
 		r.host.env.Send(envelope.To, envelope.Message)

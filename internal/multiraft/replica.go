@@ -54,6 +54,8 @@ type Replica struct {
 	last recovery.EntryID
 	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
 	recheckIndex uint64
+	// initialLastIndex is the end of the log when the replica was opened.
+	initialLastIndex uint64
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite
@@ -112,7 +114,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,
 		applied:     applied.CloneVT(),
 		last:        recovery.EntryID{Term: findTerm(state.Terms, state.LastIndex), Index: state.LastIndex},
-		loggedState: state.HardState, recheckIndex: applied.Index,
+		loggedState: state.HardState, recheckIndex: applied.Index, initialLastIndex: state.LastIndex,
 	}
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,

@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -35,16 +36,20 @@ type historyLossKind struct {
 	inject func(s *simulation, p *process, machines []*machine, backups []*disk)
 }
 
-const recoveryKindName = "recovery from a minority"
+const (
+	recoveryKindName = "recovery from a minority"
+	// stoppedCopySuffix marks the kinds in which both histories have an election right after the copy.
+	stoppedCopySuffix = " from a stopped copy"
+)
 
 var historyLossKinds = []historyLossKind{
-	{"restored site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
-		startFromBackups(machines, diskRestored, backups)
-	}},
+	{"restored site", (*simulation).restoreSite},
+	{"restored site" + stoppedCopySuffix, (*simulation).restoreSite},
 	{"rolled-back site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
 		startFromBackups(machines, diskRolledBack, backups)
 	}},
 	{"rolled-back majority", (*simulation).rollBackMajority},
+	{"rolled-back majority" + stoppedCopySuffix, (*simulation).rollBackMajority},
 	{"reinitialized site", (*simulation).reinitializeSite},
 	{recoveryKindName, (*simulation).recoverFromMinority},
 }
@@ -54,6 +59,34 @@ func startFromBackups(machines []*machine, kind string, backups []*disk) {
 		diskLoss{m, kind, backups[index]}.replaceDisk()
 		m.start()
 	}
+}
+
+func (*simulation) restoreSite(_ *process, machines []*machine, backups []*disk) {
+	startFromBackups(machines, diskRestored, backups)
+}
+
+// copyDisks returns one backup per machine. With stopsMachines, they crash before the copy and start after it.
+func (s *simulation) copyDisks(p *process, machines []*machine, stopsMachines bool) (backups []*disk) {
+	for _, m := range machines {
+		if stopsMachines {
+			m.crash(true)
+		}
+		backups = append(backups, m.disk.clone())
+	}
+	if !stopsMachines {
+		return backups
+	}
+	// The last entries of the node that starts late then survive only in the copy.
+	late := drawElement(s, machines...)
+	for _, m := range machines {
+		if m != late {
+			m.start()
+		}
+	}
+	p.sleep(drawElement(s, 0, 2*time.Second))
+	late.start()
+	p.sleep(3 * time.Second)
+	return backups
 }
 
 // rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is down.
@@ -102,10 +135,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	p.sleep(2 * time.Second)
 	resumeStream := s.maybeStopLastStream(p)
 	machines := s.listMachines(east)
-	var backups []*disk
-	for _, m := range machines {
-		backups = append(backups, m.disk.clone())
-	}
+	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
 	loss := s.stopPrimary(p)

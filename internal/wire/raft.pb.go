@@ -534,7 +534,9 @@ type LogReport struct {
 	AcknowledgedIndex uint64 `protobuf:"varint,8,opt,name=acknowledged_index,json=acknowledgedIndex,proto3" json:"acknowledged_index,omitempty"`
 	IsLeader          bool   `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The replica's disk is suspect, and it has not caught up since.
-	IsSuspect     bool `protobuf:"varint,10,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	IsSuspect bool `protobuf:"varint,10,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
+	// The replica has applied an entry that it lacked when it was opened.
+	HasAdvanced   bool `protobuf:"varint,20,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -635,6 +637,13 @@ func (x *LogReport) GetIsLeader() bool {
 func (x *LogReport) GetIsSuspect() bool {
 	if x != nil {
 		return x.IsSuspect
+	}
+	return false
+}
+
+func (x *LogReport) GetHasAdvanced() bool {
+	if x != nil {
+		return x.HasAdvanced
 	}
 	return false
 }
@@ -1099,7 +1108,7 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xbc\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdf\x02\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1113,7 +1122,8 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x12\x1d\n" +
 	"\n" +
 	"is_suspect\x18\n" +
-	" \x01(\bR\tisSuspect\"\x7f\n" +
+	" \x01(\bR\tisSuspect\x12!\n" +
+	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +

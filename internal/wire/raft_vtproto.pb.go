@@ -187,6 +187,7 @@ func (m *LogReport) CloneVT() *LogReport {
 	r.AcknowledgedIndex = m.AcknowledgedIndex
 	r.IsLeader = m.IsLeader
 	r.IsSuspect = m.IsSuspect
+	r.HasAdvanced = m.HasAdvanced
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -759,6 +760,18 @@ func (m *LogReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasAdvanced {
+		i--
+		if m.HasAdvanced {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsSuspect {
 		i--
@@ -1372,6 +1385,9 @@ func (m *LogReport) SizeVT() (n int) {
 	}
 	if m.IsSuspect {
 		n += 2
+	}
+	if m.HasAdvanced {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2733,6 +2749,26 @@ func (m *LogReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdvanced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdvanced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4719,6 +4755,26 @@ func (m *LogReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSuspect = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAdvanced", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAdvanced = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -279,6 +279,9 @@ func (s *script) applyEffects(effects Effects) {
 	if effects.ClearsSuspicion {
 		s.addOutput("clear the disk's mark")
 	}
+	if effects.YieldsToMajority {
+		s.addOutput("yield to the majority")
+	}
 	for _, envelope := range effects.Messages {
 		switch message := envelope.Message.(type) {
 		case *wire.LogQuery:

@@ -44,9 +44,9 @@ func orderRebuild(v *View, order *wire.Removal, effects *Effects) {
 }
 
 // verifyEntry orders a rebuild of replicaID and returns false if this leader lacks
-// entry. A snapshot replaces what precedes its log.
+// entry.
 func verifyEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) bool {
-	if entry.Index <= v.LastDurableIndex && !v.hasOtherEntry(entry) {
+	if v.hasEntry(entry) {
 		return true
 	}
 	orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
@@ -77,7 +77,7 @@ func FilterOutgoing(v *View, message *wire.Raft) bool {
 }
 
 // verifyAcknowledgment reports whether the Raft library may see a response to an append.
-func verifyAcknowledgment(v *View, response *wire.Raft, effects *Effects) bool {
+func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Effects) bool {
 	if response.Reject || response.LogTerm == 0 || response.Term != v.Term || !v.IsRaftLeader {
 		return true
 	}
@@ -89,7 +89,17 @@ func verifyAcknowledgment(v *View, response *wire.Raft, effects *Effects) bool {
 	if v.hasOtherEntry(EntryID{v.Term, v.LastDurableIndex}) {
 		return false
 	}
-	return verifyEntry(v, response.From, EntryID{response.LogTerm, response.Index}, effects)
+	entry := EntryID{response.LogTerm, response.Index}
+	if !v.hasEntry(entry) && slices.Contains(v.Applied.Voters, response.From) {
+		m.conflict.addVoter(v, response.From)
+		if v.isMajority(m.conflict.voters) {
+			m.yieldToMajority(effects)
+		}
+		if m.hasDiverged || m.conflict.mayBecomeMajority(v) {
+			return false
+		}
+	}
+	return verifyEntry(v, response.From, entry, effects)
 }
 
 // outranksRival detects a node that has returned with the disk it had before quorum

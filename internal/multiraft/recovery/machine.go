@@ -28,6 +28,7 @@ type Machine struct {
 	// term's leader counts the entries up to the index as acknowledged.
 	acknowledged EntryID
 	survey       survey
+	conflict     logConflict
 	hasDiverged  bool
 }
 
@@ -40,7 +41,9 @@ type Effects struct {
 	Term uint64
 	// ClearsSuspicion removes the disk's mark.
 	ClearsSuspicion bool
-	Messages        []Envelope
+	// YieldsToMajority means that HasDiverged has become true, because most voters have another log.
+	YieldsToMajority bool
+	Messages         []Envelope
 }
 
 // Envelope is a message with its recipient.
@@ -90,7 +93,7 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 			m.suspectDisk(v, m.acknowledged, &effects)
 		}
 	case raftpb.MsgAppResp:
-		isAdmitted = m.MayAnswer() && verifyAcknowledgment(v, message, &effects)
+		isAdmitted = m.MayAnswer() && m.verifyAcknowledgment(v, message, &effects)
 		return isAdmitted, effects
 	default:
 	}
@@ -101,7 +104,7 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 func (m *Machine) BuildLogReport(v *View) *wire.LogReport {
 	return &wire.LogReport{
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
-		Applied: v.Applied.CloneVT(), IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect(),
+		Applied: v.Applied.CloneVT(), IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect(), HasAdvanced: v.HasAdvanced,
 	}
 }
 

@@ -54,6 +54,8 @@ type startupCheck struct {
 	hasReports bool
 	// hasSeenLeader means that one of those reports came from a leader.
 	hasSeenLeader bool
+	// earlierTermVoters have advanced in a term before that of the last applied entry.
+	earlierTermVoters []uint64
 }
 
 type logReport struct {
@@ -145,6 +147,9 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
+	if report.HasAdvanced && report.Term < v.Applied.Term && !slices.Contains(check.earlierTermVoters, report.From) {
+		check.earlierTermVoters = append(check.earlierTermVoters, report.From)
+	}
 	// An old log can be longer than the leader's, which sends no append to a follower that has acknowledged all of it.
 	lacksAcknowledgedEnd := report.IsLeader && report.AcknowledgedIndex == report.LastIndex && v.Last.IsBefore(last)
 	if (report.AcknowledgedIndex > v.Last.Index || lacksAcknowledgedEnd) && report.Term >= v.Term {
@@ -163,6 +168,11 @@ func (m *Machine) maybeAcceptReports(v *View, effects *Effects) {
 	}
 	if getEntryID(check.membership).IsBefore(getEntryID(v.Applied)) {
 		check.membership = v.Applied.CloneVT()
+	}
+	// A majority has committed the applied entry, so this one was rolled back and has continued without it.
+	if v.isMajority(check.earlierTermVoters) {
+		m.yieldToMajority(effects)
+		return
 	}
 	if check.hasReports = check.hasEnoughReports(v); !check.hasReports {
 		return

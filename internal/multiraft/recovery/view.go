@@ -63,6 +63,8 @@ type View struct {
 	LastDurableIndex uint64
 	HasPendingWrites bool
 	Applied          *wire.LogPosition
+	// HasAdvanced means that the replica has applied an entry that it lacked when it was opened.
+	HasAdvanced bool
 	// Placement lists the nodes that should have a replica.
 	Placement []uint32
 	// IsLeading means that a Raft leader has also applied an entry of its own term.
@@ -88,6 +90,22 @@ func (v *View) ListPeerNodes(voters []uint64, includesAll bool) []kv.NodeID {
 
 func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
 	return slices.Equal(membership.GetVoters(), []uint64{v.ID})
+}
+
+// isMajority reports whether replicas include most of the applied voters.
+func (v *View) isMajority(replicas []uint64) bool {
+	count := 0
+	for _, voter := range v.Applied.Voters {
+		if slices.Contains(replicas, voter) {
+			count++
+		}
+	}
+	return count > len(v.Applied.Voters)/2
+}
+
+// hasEntry reports whether the durable log has entry. A snapshot replaces what precedes the log.
+func (v *View) hasEntry(entry EntryID) bool {
+	return entry.Index <= v.LastDurableIndex && !v.hasOtherEntry(entry)
 }
 
 // hasOtherEntry reports whether the durable log has another term at the index of entry.
