@@ -36,7 +36,7 @@ var mutants = []mutant{
 			}`,
 	},
 	{
-		name: "T6 a direct read needs no confirmation", test: "TestSeeds",
+		name: "T6 a direct read needs no confirmation", test: "TestDirectReadNeedsNewerReportWithoutHigherTerm",
 		original:    `count > len(response.Voters)/2`,
 		replacement: `count > 0`,
 	},
