@@ -13,7 +13,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 )
 
-var duplicateRoundCount = flag.Int("duplicate-rounds", 100, "the commits of TestCommitSentToTwoGatewaysKeepsRealTimeOrder")
+var duplicateRoundCount = flag.Int("duplicate-rounds", 100, "the number of commits that a test sends to two gateways")
 
 // connectToDistinctLeaders returns a caller for the leader of each shard, once no node leads two.
 func connectToDistinctLeaders(t *testing.T, cluster *localcluster.Cluster) (callers []apiCaller) {
@@ -33,7 +33,23 @@ func connectToDistinctLeaders(t *testing.T, cluster *localcluster.Cluster) (call
 
 func TestCommitSentToTwoGatewaysKeepsRealTimeOrder(t *testing.T) {
 	t.Parallel()
-	callers := connectToDistinctLeaders(t, localclustertest.Start(t, localcluster.Options{ShardCount: 3}))
+	checkDuplicatedCommits(t, localclustertest.Start(t, localcluster.Options{ShardCount: 3}))
+}
+
+// The previous release prepares every shard early but its own, so it leads the second one.
+func TestReleaseGatewayAndNewOneKeepRealTimeOrder(t *testing.T) {
+	_, current := startRelease(t, "--shards", "3")
+	cluster, err := localcluster.Open(current.directory, "")
+	requireNoError(t, err)
+	topology, err := connectToDistinctLeaders(t, cluster)[0].GetTopology(t.Context(), &pb.GetTopologyRequest{})
+	requireNoError(t, err)
+	current.run("local", "restart", fmt.Sprint(topology.NodeId))
+	checkDuplicatedCommits(t, cluster)
+}
+
+// checkDuplicatedCommits sends each commit to the leaders of the shards 0 and 1, after one on shard 2.
+func checkDuplicatedCommits(t *testing.T, cluster *localcluster.Cluster) {
+	callers := connectToDistinctLeaders(t, cluster)
 	violationCount := 0
 	for range *duplicateRoundCount {
 		waitUntil(t, func() (bool, string) {
