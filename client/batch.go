@@ -53,6 +53,13 @@ func (b *batch) add(request *pb.Request) bool {
 	return b.markWork() || b.isUrgent != wasUrgent
 }
 
+// addEncoded adds a request that has waited for the sendWindow. It returns true if the batch became non-empty.
+func (b *batch) addEncoded(request []byte) bool {
+	b.appendTag(batchRequestsField, protowire.BytesType)
+	b.encoded = protowire.AppendBytes(b.encoded, request)
+	return b.markWork()
+}
+
 func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
 	if b.encoded == nil {
 		b.encoded = (*batchBuffers.Get(0))[:0]

@@ -67,6 +67,7 @@ func (c *committer) startCommit(e *exchange, selected route, idPoint ReadPoint) 
 	c.result.Timeline, c.result.TransactionID = idPoint.Timeline, newTransactionID(idPoint.Timestamp)
 	c.point.Timeline, c.request.Commit = uint64(idPoint.Timeline), &c.commit
 	c.commit.TransactionId, c.commit.ReadPoint, c.commit.Priority = c.result.TransactionID[:], &c.point, c.priority
+	e.isRetry = c.failureCount > 0
 	if !c.trySendToLeaders(e, selected.site) {
 		e.start(selected.conn, &c.request)
 	}

@@ -39,7 +39,8 @@ type connection struct {
 	mutex   sync.Mutex
 	batch   batch
 	pending callTable
-	// Requests with IDs in (lastSentID, lastID] are still in batch.
+	window  sendWindow
+	// Requests with IDs in (lastSentID, lastID] have not been sent.
 	lastID, lastSentID uint64
 	tickCount          uint64
 	closed             bool
@@ -75,7 +76,7 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 		return newContextError(waiter.exchange.ctx)
 	}
 	conn.mutex.Lock()
-	if failure := conn.checkCapacity(); failure != nil {
+	if failure := conn.checkCapacity(request); failure != nil {
 		conn.mutex.Unlock()
 		return failure
 	}
@@ -83,7 +84,13 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	request.Id = conn.lastID
 	if waiter != nil {
 		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, conn.pending.count >= underLoadCallCount
+		mustWait := (conn.window.queuedCount > 0 || !conn.window.hasRoom(conn.pending.count)) && isNewWork(request)
 		conn.pending.add(waiter)
+		if mustWait {
+			conn.window.addRequest(request, waiter, time.Now())
+			conn.mutex.Unlock()
+			return nil
+		}
 	}
 	wake := conn.batch.add(request)
 	conn.mutex.Unlock()
@@ -93,13 +100,13 @@ func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	return nil
 }
 
-func (conn *connection) checkCapacity() *Error {
-	switch {
+func (conn *connection) checkCapacity(request *pb.Request) *Error {
+	switch unsentBytes := len(conn.batch.encoded) + conn.window.queuedBytes; {
 	case conn.closed:
 		return newError(ErrUnavailable, "the connection to node %s is closed", conn.address)
-	case conn.pending.count >= maxPendingCalls || len(conn.batch.encoded) >= maxQueuedBytes:
+	case conn.pending.count >= maxPendingCalls || unsentBytes >= maxQueuedBytes || conn.window.isQueueFull() && isNewWork(request):
 		return newError(ErrThrottled, "the queue to node %s is full: %d pending requests, %d unsent bytes",
-			conn.address, conn.pending.count, len(conn.batch.encoded))
+			conn.address, conn.pending.count, unsentBytes)
 	}
 	return nil
 }
@@ -196,6 +203,10 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 			waiter.complete()
 		}
 		clear(completed)
+		// The commits that follow those reads have entered the window first.
+		conn.mutex.Lock()
+		conn.releaseQueuedRequests()
+		conn.mutex.Unlock()
 	}
 }
 
@@ -203,6 +214,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 func (conn *connection) claimCalls(responses []*pb.Response, completed []*call) []*call {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
+	conn.window.recordResponses(responses, conn.pending.count)
 	for _, response := range responses {
 		if waiter := conn.pending.remove(response.Id); waiter != nil {
 			waiter.response = response
@@ -230,8 +242,12 @@ func (conn *connection) failCall(id uint64, failure *Error) {
 	if waiter == nil {
 		return
 	}
-	// A queued request of an open connection will still be sent.
-	failure.replyLost = id <= conn.lastSentID || !conn.closed
+	if waiter.queued != nil {
+		conn.window.removeRequest(waiter)
+	} else {
+		// The batch of an open connection will still be sent.
+		failure.replyLost = id <= conn.lastSentID || !conn.closed
+	}
 	waiter.failure = failure
 	waiter.complete()
 }

@@ -56,6 +56,8 @@ type Error struct {
 	permanent bool
 	// isAborted means that the transaction commits through no other node either.
 	isAborted bool
+	// isFinal means that the operation has already waited as long as a retry could.
+	isFinal bool
 	// keepsLocks means that the next attempt starts at once, with the advisory locks of this one.
 	keepsLocks bool
 	// lockPriority keeps the position of a retry in a full lock queue.

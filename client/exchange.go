@@ -23,6 +23,8 @@ type call struct {
 	// startTick is the value of connection.tickCount when the call was queued.
 	startTick uint64
 	underLoad bool
+	// queued is nil unless the request waits for the sendWindow.
+	queued *queuedRequest
 }
 
 // complete does not block. After a failure it may be called with the connection's mutex held.
@@ -62,6 +64,8 @@ type exchange struct {
 	onComplete func()
 	done       chan struct{}
 	direct     directRead
+	// isRetry puts the request ahead of first attempts in a sendWindow.
+	isRetry bool
 }
 
 var exchangePool = sync.Pool{New: func() any { return new(exchange) }}
@@ -81,7 +85,7 @@ func (e *exchange) release() {
 // reset drops all references, and keeps the memory.
 func (e *exchange) reset() {
 	clear(e.calls)
-	e.ctx, e.onComplete, e.direct = nil, nil, directRead{}
+	e.ctx, e.onComplete, e.direct, e.isRetry = nil, nil, directRead{}, false
 }
 
 // prepare precedes callCount calls of send.

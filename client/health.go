@@ -146,6 +146,8 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
 	conn.tickCount++
+	conn.window.tick()
+	conn.releaseQueuedRequests()
 	if conn.tickCount%uint64(min(1+conn.pending.count/scannedCallsPerTick, maxScanPeriodTicks)) != 0 {
 		return conn.tickCount, conn.pending.count
 	}

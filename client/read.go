@@ -40,6 +40,8 @@ type reader struct {
 	mayBind bool
 	// avoidsDirectRead is set after one has not been confirmed.
 	avoidsDirectRead bool
+	// isRetry is set after the transaction's first attempt.
+	isRetry bool
 	// mayReadPendingWrites requires mayBind.
 	mayReadPendingWrites bool
 	// binding belongs to point, unless it is nil.
@@ -107,7 +109,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 	if request.Get.GetLockOwner() != 0 {
 		lockStart = time.Now()
 	}
-	for {
+	for e.isRetry = r.isRetry || r.avoidsDirectRead; ; e.isRetry = true {
 		selected, failure := r.client.pool.selectRoute(ctx, target)
 		if failure == nil {
 			r.startRequest(e, selected, shard, request, point)

@@ -89,6 +89,8 @@ func (r *retrier) acquireToken(ctx context.Context) bool {
 
 func (r *retrier) computeDelay(failure *Error) (delay time.Duration, retryable bool) {
 	switch {
+	case failure.isFinal:
+		return 0, false
 	case failure.keepsLocks:
 		return 0, true
 	case failure.is(ErrConflict):

@@ -73,7 +73,7 @@ func (u *update) startAttempt() {
 	source := reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead}
 	if u.failureCount > 0 {
 		u.attempt.reset()
-		u.failure, u.err = nil, nil
+		u.failure, u.err, source.isRetry = nil, nil, true
 	}
 	u.attempt.ctx, u.attempt.locks, u.attempt.reader = u.exchange.ctx, &u.locks, source
 	u.result = Result{AttemptCount: u.failureCount + 1}

@@ -1872,9 +1872,11 @@ type Error struct {
 	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
 	LockPriority uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	// For Commit: a shard has refused the transaction, so it commits through no other call either.
-	Aborted       bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Aborted bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
+	// For THROTTLED: the node has too many requests, whatever their keys. Keep fewer in flight to it.
+	NodeOverloaded bool `protobuf:"varint,50,opt,name=node_overloaded,json=nodeOverloaded,proto3" json:"node_overloaded,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -1945,6 +1947,13 @@ func (x *Error) GetLockPriority() uint64 {
 func (x *Error) GetAborted() bool {
 	if x != nil {
 		return x.Aborted
+	}
+	return false
+}
+
+func (x *Error) GetNodeOverloaded() bool {
+	if x != nil {
+		return x.NodeOverloaded
 	}
 	return false
 }
@@ -2518,14 +2527,15 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
-	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xb1\x03\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xda\x03\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x1c\n" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
 	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
-	"\aaborted\x18\x1e \x01(\bR\aaborted\"\xf1\x01\n" +
+	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
+	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\"\xf1\x01\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +

@@ -137,7 +137,12 @@ func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
 
 // The refusals are shared, because they must be cheaper than the work they refuse.
 var (
-	errTooManyCalls = newError(pb.Error_THROTTLED, "the node is overloaded: too many requests are in flight")
+	errTooManyCalls = newOverloadError("too many requests are in flight")
 	errTooManyBytes = newError(pb.Error_THROTTLED, "the node is overloaded: too many request bytes are in flight")
-	errQueueDelay   = newError(pb.Error_THROTTLED, "the node is overloaded: the request was queued for more than %v", maxQueueDelay)
+	errQueueDelay   = newOverloadError("the request was queued for more than " + maxQueueDelay.String())
 )
+
+// newOverloadError returns a refusal that makes clients send fewer concurrent requests.
+func newOverloadError(cause string) *pb.Error {
+	return &pb.Error{Code: pb.Error_THROTTLED, Message: "the node is overloaded: " + cause, NodeOverloaded: true}
+}
