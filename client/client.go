@@ -116,10 +116,11 @@ func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
 }
 
 // GetMany reads the latest values of keys at one read point, in the order of keys.
-func (c *Client) GetMany(ctx context.Context, keys [][]byte) ([]Value, error) {
-	reserveStack(false)
+func (c *Client) GetMany(ctx context.Context, keys [][]byte) (values []Value, err error) {
 	// A second request at a bound read point could fail with ErrConflict.
-	return (&reader{client: c, mayBind: len(keys) <= maxKeysPerResponse}).get(ctx, keys, lockRequest{})
+	source := reader{client: c, mayBind: len(keys) <= maxKeysPerResponse}
+	runInLargeFrame(func() { values, err = source.get(ctx, keys, lockRequest{}) })
+	return values, err
 }
 
 // Scan iterates over keyRange in ascending key order at one read point. An error

@@ -116,20 +116,16 @@ func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, erro
 	if transaction.isEmpty() {
 		return Result{}, nil
 	}
-	reserveStack(false)
 	u := c.acquireUpdate(ctx)
 	defer u.release()
-	for {
-		u.commit, u.result = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}, Result{AttemptCount: u.failureCount + 1}
-		u.byteCount = transaction.byteCount
-		failure := u.runCommit(&u.exchange)
-		if failure == nil {
-			return u.result, nil
+	runInLargeFrame(func() {
+		for isFinal := false; !isFinal; isFinal = u.finishAttempt() {
+			u.startAttempt()
+			u.commit, u.byteCount = pb.CommitRequest{Conditions: transaction.conditions, Mutations: transaction.mutations}, transaction.byteCount
+			u.failure = u.runCommit(&u.exchange)
 		}
-		if failure = u.waitForRetry(ctx, failure); failure != nil {
-			return u.result, failure
-		}
-	}
+	})
+	return u.result, u.err
 }
 
 // appendReused extends list by one element, which is left over from before a

@@ -21,10 +21,9 @@ func (c *Client) Update(ctx context.Context, fn func(*Txn) error) error {
 
 // UpdateWithResult is Update, and also describes the last attempt.
 func (c *Client) UpdateWithResult(ctx context.Context, fn func(*Txn) error) (Result, error) {
-	reserveStack(false)
 	u := c.acquireUpdate(ctx)
 	defer u.release()
-	u.runAttempts(fn)
+	runInLargeFrame(func() { u.runAttempts(fn) })
 	return u.result, u.err
 }
 
