@@ -28,6 +28,8 @@ const (
 // reader issues reads at one read point, which its first response fixes.
 type reader struct {
 	client *Client
+	// exchange is that of an Update, or nil.
+	exchange *exchange
 	// point has a zero timestamp until the first response.
 	point           ReadPoint
 	standby, pinned bool
@@ -103,8 +105,11 @@ func (r *reader) begin(ctx context.Context) *Error {
 func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point *pb.ReadPoint) (*pb.Response, *Error) {
 	retries := retrier{client: r.client}
 	target := destination{standby: r.standby, shard: shard}
-	e := acquireExchange(ctx)
-	defer e.release()
+	e := r.exchange
+	if e == nil {
+		e = acquireExchange(ctx)
+		defer e.release()
+	}
 	var lockStart time.Time
 	if request.Get.GetLockOwner() != 0 {
 		lockStart = time.Now()

@@ -19,7 +19,11 @@ import (
 // The first error, of a read or a write, fails every later read and the attempt
 // itself, even if the function ignores it. A Txn is not safe for concurrent use,
 // and is valid only until the function returns.
-type Txn struct{ *attempt }
+type Txn struct {
+	*attempt
+	// oneKey saves Get an allocation.
+	oneKey [1][]byte
+}
 
 // attempt is the state of a Txn. An Update reuses its memory, so the Txn is detached from it when the function returns.
 type attempt struct {
@@ -53,7 +57,7 @@ type scannedRange struct {
 // run calls fn. It returns the failure if a new attempt may succeed, and
 // otherwise the error that ends the transaction, if any.
 func (a *attempt) run(fn func(*Txn) error) (*Error, error) {
-	t := &Txn{a}
+	t := &Txn{attempt: a}
 	defer func() { t.attempt = finishedAttempt }()
 	err := fn(t)
 	failure := t.getFailure()
@@ -116,7 +120,10 @@ func (t *Txn) ReadPoint() ReadPoint {
 }
 
 // Get reads key.
-func (t *Txn) Get(key []byte) (Value, error) { return firstValue(t.get([][]byte{key}, false)) }
+func (t *Txn) Get(key []byte) (Value, error) {
+	t.oneKey[0] = key
+	return firstValue(t.get(t.oneKey[:], false))
+}
 
 // GetMany reads keys in one round trip. The values are in the order of keys.
 func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false) }

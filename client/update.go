@@ -69,7 +69,10 @@ func (u *update) runAttempts(fn func(*Txn) error) {
 }
 
 func (u *update) startAttempt() {
-	source := reader{client: u.client, mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead}
+	source := reader{
+		client: u.client, exchange: &u.exchange,
+		mayBind: true, mayReadPendingWrites: u.mayReadPendingWrites, avoidsDirectRead: u.attempt.reader.avoidsDirectRead,
+	}
 	if u.failureCount > 0 {
 		u.attempt.reset()
 		u.failure, u.err, source.isRetry = nil, nil, true
