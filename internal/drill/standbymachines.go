@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/checker"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 )
 
@@ -49,19 +50,18 @@ func runRestartStandbyNode(t *trial) {
 func runSlowRefill(t *trial) {
 	const (
 		minSpareBytesPerSecond = 100_000
+		checkpointAge          = 5 * time.Second
 		maxIdlePercent         = 10
 		maxLinkBytesPerByte    = 1.1
 	)
 	node := t.selectNode(t.standbySite)
-	// Before a checkpoint, the primary would send its change stream again instead of rows.
-	t.waitUntil("a checkpoint of every replica", func(context.Context) error {
-		primaries := t.listPrimaryNodes()
-		if count, expected := t.fetchMetric(primaries, "checkpoints_total"), t.fetchMetric(primaries, "replicas"); count < expected {
-			return fmt.Errorf("%g checkpoints, expected %g", count, expected)
-		}
-		return nil
-	})
-	bytesBefore := t.countShippedBytes()
+	// The primary sends rows only up to its checkpoint, and the first may precede most of the loaded data.
+	checkpointCount, primaries := 1.0, t.listPrimaryNodes()
+	if t.options.Scale >= DefaultScale {
+		checkpointCount = 2
+	}
+	t.waitForMetric(checkpointCount*t.fetchMetric(primaries, "replicas"), primaries, "checkpoints_total")
+	bytesBefore, checkpointTime := t.countShippedBytes(), t.getTime()-checkpointAge
 	t.sleep(time.Second)
 	liveRate := float64(t.countShippedBytes() - bytesBefore)
 	nodeBytes := float64(t.session.CommittedBytes()) / valueCompressionRatio / float64(len(t.listStandbyNodes()))
@@ -73,15 +73,14 @@ func runSlowRefill(t *trial) {
 		t.runProcedure(t.primarySite, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY, Nodes: []*pb.NodeDescription{{Id: uint32(node)}}})
 		wipeDisk(t, node)
 		t.startNodes(node)
-		t.waitForStatus(node, "the progress of the refill", func(status *pb.SiteStatus) bool { return status.Standby.GetRefill() != nil })
+		t.waitForMetric(1, []kv.NodeID{node}, "catch_up_bytes_total")
 		start, shippedBefore := t.getTime(), t.countShippedBytes()
 		t.waitForStatus(node, "the end of the refill", func(status *pb.SiteStatus) bool { return status.Standby.GetRefill() == nil })
-		seconds, shippedBytes := (t.getTime() - start).Seconds(), float64(t.countShippedBytes()-shippedBefore)
-		rowBytes := t.fetchMetric(t.listStandbyNodes(), "catch_up_bytes_total")
-		t.logf("%.0f bytes of rows took %.1f s, in which the link carried %.0f bytes", rowBytes, seconds, shippedBytes)
-		t.report.addTarget("idle_link_percent", 100*(1-shippedBytes/(linkRate*seconds)), maxIdlePercent)
-		t.report.addTarget("link_bytes_per_needed_byte", shippedBytes/(rowBytes+liveRate*seconds), maxLinkBytesPerByte)
+		usedShare := float64(t.countShippedBytes()-shippedBefore) / (linkRate * (t.getTime() - start).Seconds())
+		t.report.addTarget("idle_link_percent", 100*(1-usedShare), maxIdlePercent)
 		t.waitUntilLimitEnforced()
+		neededBytes := t.fetchMetric(t.listStandbyNodes(), "catch_up_bytes_total") + liveRate*(t.getTime()-checkpointTime).Seconds()
+		t.report.addTarget("link_bytes_per_needed_byte", float64(t.countShippedBytes()-bytesBefore)/neededBytes, maxLinkBytesPerByte)
 		t.report.Details["refill_ms"] = toMilliseconds(t.getTime() - start)
 	})
 	t.setLinkRate(0)

@@ -132,7 +132,8 @@ func (p *Pacer) adjustWindow(f *flow, byteCount int, latency time.Duration) {
 		p.baseLatency = latency
 	}
 	delay, target := latency-p.baseLatency, p.profile.targetDelay
-	p.isInSlowStart = p.isInSlowStart && delay < target/2 && !p.isYielding
+	// An empty queue means that bandwidth has become free.
+	p.isInSlowStart = (p.isInSlowStart || delay < target/8) && delay < target/2 && !p.isYielding
 	gain := max(windowGain*float64(target-delay)/float64(p.baseLatency+target), -maxDecrease)
 	if p.isYielding {
 		gain = -maxDecrease
