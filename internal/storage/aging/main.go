@@ -64,7 +64,7 @@ func (r *replica) open() (err error) {
 		OnFailure: func(err error) { log.Fatal(err) },
 		WaitToWrite: func(byteCount int) {
 			r.rowFileBytes.Add(int64(byteCount))
-			time.Sleep(limiter.ReserveN(time.Now(), byteCount).Delay())
+			time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
 		},
 	})
 	if err == nil {

@@ -104,6 +104,7 @@ func listChangedKeys(view storage.View) (keys [][]byte, err error) {
 }
 
 func (r *replica) measureReads() error {
+	r.waitForCompactions()
 	view, err := r.base.NewView()
 	if err != nil {
 		return err

@@ -116,7 +116,8 @@ func (q *queue) takeRequest(tag uint64) *Request {
 	return request
 }
 
-// preciseTimer sleeps in Go's network poller. In an idle process, time.Sleep takes at least a millisecond.
+// preciseTimer wakes at the earlier of a timerfd and a Go timer. In an idle process a Go timer takes
+// at least a millisecond, and a busy one can take 10 ms to poll the timerfd.
 type preciseTimer struct {
 	file *os.File
 	// descriptor is that of file, whose Fd method would make it blocking.
@@ -135,9 +136,12 @@ func newPreciseTimer() (*preciseTimer, error) {
 func (timer *preciseTimer) sleep(duration time.Duration) {
 	err := unix.TimerfdSettime(timer.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}, nil)
 	if err == nil {
+		err = timer.file.SetReadDeadline(time.Now().Add(duration))
+	}
+	if err == nil {
 		_, err = timer.file.Read(timer.expiryCount[:])
 	}
-	if err != nil {
+	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 		time.Sleep(duration)
 	}
 }

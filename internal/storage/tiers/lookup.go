@@ -53,31 +53,47 @@ type lookup struct {
 	key []byte
 	// candidates are the tables that may have key and have not been read, newest first.
 	candidates []*table.Table
-	// iterator is on the table that is being read, or that the value of change lies in.
-	iterator *table.Iterator
-	change   storage.Change
+	// iterators are on the tables that the current round reads.
+	iterators []*table.Iterator
+	change    storage.Change
 }
 
-// selectNextTable adds the next read to batch, unless the search has ended.
-func (l *lookup) selectNextTable(batch *table.Batch, access table.Access) {
-	if l.iterator != nil {
-		l.iterator.Close()
-		l.iterator = nil
+// finishRound folds the entries that the round has read.
+func (l *lookup) finishRound() error {
+	for ; len(l.iterators) > 0 && !IsFinal(l.change); l.iterators = l.iterators[1:] {
+		if iterator := l.iterators[0]; iterator.Find(l.key) {
+			l.change = foldChanges(l.change, iterator.GetChange())
+		} else if err := iterator.Err(); err != nil {
+			return err
+		}
 	}
-	if len(l.candidates) > 0 {
-		l.iterator, l.candidates = l.candidates[0].NewIterator(nil, access), l.candidates[1:]
-		batch.Add(l.iterator, l.key)
-	}
+	return nil
 }
 
-// lookupGroup searches several keys in rounds. Each round reads one block for each key that needs one, all at the same time.
+// lookupGroup searches several keys in rounds. Each round reads the blocks that they need next, all at the same time.
 type lookupGroup struct {
 	lookups    []lookup
 	candidates []*table.Table
-	batch      table.Batch
+	// iterators stay open until the group ends, since values lie in them.
+	iterators []*table.Iterator
+	batch     table.Batch
 }
 
 var lookupGroupPool = sync.Pool{New: func() any { return new(lookupGroup) }}
+
+// selectTables adds the next reads of l to the round. An Add is likely to have others below it, so one round reads them all.
+func (group *lookupGroup) selectTables(l *lookup, access table.Access) {
+	count, start := min(len(l.candidates), 1), len(group.iterators)
+	if l.change.Kind == kv.Add {
+		count = len(l.candidates)
+	}
+	for _, candidate := range l.candidates[:count] {
+		iterator := candidate.NewIterator(nil, access)
+		group.batch.Add(iterator, l.key)
+		group.iterators = append(group.iterators, iterator)
+	}
+	l.iterators, l.candidates = group.iterators[start:], l.candidates[count:]
+}
 
 // start prepares the first round for a prefix of keys.
 func (group *lookupGroup) start(version *Version, keys [][]byte, access table.Access) error {
@@ -93,7 +109,7 @@ func (group *lookupGroup) start(version *Version, keys [][]byte, access table.Ac
 			}
 		}
 		started := lookup{key: key, candidates: group.candidates[start:]}
-		started.selectNextTable(&group.batch, access)
+		group.selectTables(&started, access)
 		if group.lookups = append(group.lookups, started); group.batch.GetBytes() >= maxGroupBytes {
 			break
 		}
@@ -109,16 +125,11 @@ func (group *lookupGroup) runRounds(access table.Access) error {
 		isPending = false
 		for index := range group.lookups {
 			l := &group.lookups[index]
-			if l.iterator == nil || IsFinal(l.change) {
-				continue
-			}
-			if l.iterator.Find(l.key) {
-				l.change = foldChanges(l.change, l.iterator.GetChange())
-			} else if err := l.iterator.Err(); err != nil {
+			if err := l.finishRound(); err != nil {
 				return err
 			}
-			if !IsFinal(l.change) {
-				l.selectNextTable(&group.batch, access)
+			if !IsFinal(l.change) && len(l.candidates) > 0 {
+				group.selectTables(l, access)
 				isPending = true
 			}
 		}
@@ -145,14 +156,12 @@ func (group *lookupGroup) finish(firstKeyIndex int, access table.Access, visit f
 }
 
 func (group *lookupGroup) reset() {
-	for _, l := range group.lookups {
-		if l.iterator != nil {
-			l.iterator.Close()
-		}
+	for _, iterator := range group.iterators {
+		iterator.Close()
 	}
 	clear(group.lookups)
 	clear(group.candidates)
-	group.lookups, group.candidates = group.lookups[:0], group.candidates[:0]
+	group.lookups, group.candidates, group.iterators = group.lookups[:0], group.candidates[:0], group.iterators[:0]
 }
 
 // Get visits the net change of each of keys, in their order, until visit fails. The
