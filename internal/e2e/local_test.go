@@ -99,7 +99,9 @@ func TestStatusExplainsACutLinkAndALostQuorum(t *testing.T) {
 	c.waitForOutput("No problems", "status")
 
 	c.run("local", "kill", "1", "2")
-	c.waitForOutput("site east is unavailable", "status")
+	c.waitForOutput("site east has no control leader", "status")
+	c.expectOutput("Site east: primary, unavailable", "status")
+	c.expectFailure("not healthy", "status", "--check")
 	c.expectOutput("Site west: standby", "status")
 }
 
