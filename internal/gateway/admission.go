@@ -139,6 +139,7 @@ func (a *admissionControl) tick() {
 	}
 	a.stats.LagNanoseconds.Store(int64(lag))
 	a.stats.WritesRefused.Store(isPrimary && !a.isLagAdmissible())
+	a.stats.IsAtLagLimit.Store(isPrimary && !a.isLagAdmissible() && !a.isAwaitingFirstMeasurement())
 
 	if a.backlog.isUpdateDue(now) {
 		var backlogs []*wire.ShardBacklog

@@ -30,6 +30,8 @@ type Stats struct {
 	LagNanoseconds atomic.Int64
 	// WritesRefused is true while the lag limit refuses every write.
 	WritesRefused atomic.Bool
+	// IsAtLagLimit is WritesRefused, except while commits wait for the first measurement of the lag.
+	IsAtLagLimit atomic.Bool
 	// SlowedShardCount is the number of shards whose backlog limits their write rate.
 	SlowedShardCount atomic.Int64
 

@@ -23,7 +23,7 @@ func (r *admissionReporter) getStatus() *pb.AdmissionStatus {
 	now := r.getTime()
 	return &pb.AdmissionStatus{
 		LowDiskSpace:     r.log.GetStats().LowSpace,
-		AtLagLimit:       r.stats.WritesRefused.Load(),
+		AtLagLimit:       r.stats.IsAtLagLimit.Load(),
 		Overloaded:       r.overload.hasRisenRecently(r.stats.OverloadRefusalCount.Load()+r.stats.ShardRefusalCount.Load(), now),
 		SlowedForStandby: r.backlog.hasRisenRecently(r.stats.BacklogRefusalCount.Load(), now),
 		ThrottledCount:   r.stats.ErrorCounts[pb.Error_THROTTLED].Load(),
