@@ -43,6 +43,9 @@ type Host struct {
 	acknowledgments []actor.Envelope
 	// postponed lists the replicas that have postponedApplies.
 	postponed []*Replica
+	// postponedBytes is the size of their entries.
+	postponedBytes int
+	isApplyDue     bool
 
 	cacheBytes    int
 	loads         loadQueue
@@ -123,6 +126,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
+	h.isApplyDue = len(h.postponed) > 0
 	h.tickLoads()
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
@@ -180,19 +184,23 @@ func (h *Host) ElectionCount() uint64 { return h.electionCount }
 // Flush sends pending messages, applies committed entries and starts one log
 // write for all replicas.
 func (h *Host) Flush() {
-	for h.FlushUrgent(); h.HasPostponedWork(); h.FlushUrgent() {
+	for h.FlushUrgent(); len(h.postponed) > 0; h.FlushUrgent() {
 		for _, r := range h.postponed {
 			r.applyPostponed()
 		}
-		h.postponed = h.postponed[:0]
+		h.postponed, h.postponedBytes, h.isApplyDue = h.postponed[:0], 0, false
 	}
 }
 
-// HasPostponedWork reports whether FlushUrgent has left work for Flush.
-func (h *Host) HasPostponedWork() bool { return len(h.postponed) > 0 }
+// IsFlushDue reports whether the entries that FlushUrgent has left can wait no longer. They
+// collect until the next tick, because a replica's state then enters the CPU cache once for all of them.
+func (h *Host) IsFlushDue() bool {
+	const maxPostponedBytes = 256 << 10
+	return h.isApplyDue || h.postponedBytes >= maxPostponedBytes
+}
 
 // FlushUrgent is Flush without the applying of entries on followers, for which no request
-// waits. Flush must follow before the host gets another event.
+// waits. Flush must follow if IsFlushDue.
 func (h *Host) FlushUrgent() {
 	// Applying entries can make replicas dirty again, so the list may grow.
 	for i := 0; i < len(h.dirty); i++ {

@@ -54,8 +54,15 @@ func (r *Replica) applyOrPostpone(request *raftpb.Message) {
 	r.postponedApplies = append(r.postponedApplies, request)
 	if r.isRaftLeader() {
 		r.applyPostponed()
-	} else if len(r.postponedApplies) == 1 {
+		return
+	}
+	if len(r.postponedApplies) == 1 {
 		r.host.postponed = append(r.host.postponed, r)
+	}
+	for _, entry := range request.Entries {
+		r.host.postponedBytes += len(entry.Data)
+		// Elections depend on the applied membership.
+		r.host.isApplyDue = r.host.isApplyDue || entry.GetType() == raftpb.EntryConfChange
 	}
 }
 

@@ -308,7 +308,7 @@ func (w *Worker) Flush() {
 		}
 	}
 	w.flushReplicas(w.host.FlushUrgent)
-	if w.host.HasPostponedWork() {
+	if w.host.IsFlushDue() {
 		w.env.FlushMessages()
 		w.flushReplicas(w.host.Flush)
 	}
