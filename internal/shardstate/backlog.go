@@ -1,6 +1,10 @@
 package shardstate
 
 import (
+	"slices"
+	"sort"
+	"sync"
+
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -11,10 +15,12 @@ type backlog struct {
 	// batches ascend. Each one's After is the UpTo of its predecessor.
 	batches   []*wire.ChangeBatch
 	byteCount int
-	// head has the commits of batches[0] that remain, if isHeadDecoded.
-	head          []kv.Commit
-	isHeadDecoded bool
+	// head has the commits of batches[0] that remain, unless headDecoder, which holds their memory, is nil.
+	head        []kv.Commit
+	headDecoder *wire.CommitDecoder
 }
+
+var decoderPool = sync.Pool{New: func() any { return new(wire.CommitDecoder) }}
 
 // batchOverheadBytes makes empty batches count toward the backlog's size.
 const batchOverheadBytes = 128
@@ -47,30 +53,42 @@ func (s *State) ApplyUpTo(cut kv.Timestamp, byteLimit int) error {
 	b := &s.backlog
 	for len(b.batches) > 0 && s.applied < cut && byteLimit > 0 {
 		batch := b.batches[0]
-		if !b.isHeadDecoded {
-			var err error
-			if b.head, err = batch.DecodeCommits(); err != nil {
+		if b.headDecoder == nil {
+			b.headDecoder = decoderPool.Get().(*wire.CommitDecoder)
+			commits, err := b.headDecoder.Decode(batch)
+			if err != nil {
 				return err
 			}
-			b.isHeadDecoded = true
+			_, b.head = splitCommits(commits, kv.Timestamp(batch.After))
 		}
-		for _, commit := range b.head[:min(len(b.head), 8*prefetchedRecordCount)] {
-			s.PrefetchStatus(commit.ID)
-		}
-		for ; len(b.head) > 0 && b.head[0].Timestamp <= cut; b.head = b.head[1:] {
-			if b.head[0].Timestamp > kv.Timestamp(batch.After) {
-				s.storeCommit(b.head[0])
-			}
-		}
+		var due []kv.Commit
+		due, b.head = splitCommits(b.head, cut)
+		s.storeCommits(due)
 		if cut < kv.Timestamp(batch.UpTo) {
 			s.applied = cut
 			break
 		}
 		s.applied = max(s.applied, kv.Timestamp(batch.UpTo))
+		decoderPool.Put(b.headDecoder)
 		b.batches[0] = nil
 		*b = backlog{batches: b.batches[1:], byteCount: b.byteCount - len(batch.Commits) - batchOverheadBytes}
 		byteLimit -= len(batch.Commits)
 		s.sealMarks()
 	}
 	return nil
+}
+
+// splitCommits divides commits, which ascend, after the last one at or below timestamp.
+func splitCommits(commits []kv.Commit, timestamp kv.Timestamp) (upTo, above []kv.Commit) {
+	count := sort.Search(len(commits), func(index int) bool { return commits[index].Timestamp > timestamp })
+	return commits[:count], commits[count:]
+}
+
+func (s *State) storeCommits(commits []kv.Commit) {
+	for group := range slices.Chunk(commits, prefetchedRecordCount) {
+		s.prefetchCommits(group)
+		for _, commit := range group {
+			s.storeCommit(commit)
+		}
+	}
 }

@@ -22,11 +22,23 @@ type upcomingRecord struct {
 	decided *Prepare
 }
 
-// PrefetchStatus precedes GetStatus.
-func (s *State) PrefetchStatus(id kv.TxnID) {
+// prefetchStatus precedes GetStatus.
+func (s *State) prefetchStatus(id kv.TxnID) {
 	s.prepares.byID.Prefetch(id)
 	if len(s.outcomes.buckets) > 0 {
 		s.outcomes.findBucket(id).outcomes.Prefetch(id)
+	}
+}
+
+// prefetchCommits precedes storeCommit.
+func (s *State) prefetchCommits(commits []kv.Commit) {
+	for _, commit := range commits {
+		s.prefetchStatus(commit.ID)
+	}
+	for depth := range storage.KeyDepthCount {
+		for _, commit := range commits {
+			s.store.PrefetchMutations(commit.Mutations, depth)
+		}
 	}
 }
 
@@ -69,7 +81,7 @@ func (r *recordReader) readUpcoming() (record upcomingRecord, ok bool) {
 
 func (s *State) prefetchRecord(record *upcomingRecord, depth prefetch.Depth) {
 	if depth == 0 {
-		s.PrefetchStatus(record.id)
+		s.prefetchStatus(record.id)
 	}
 	switch {
 	case record.kind == recordCommit:

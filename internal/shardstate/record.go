@@ -90,7 +90,7 @@ func (b *EntryBuilder) AddMode(mode *wire.Mode) {
 
 // AddChangeBatch adds a batch that a standby has received.
 func (b *EntryBuilder) AddChangeBatch(batch *wire.ChangeBatch) {
-	b.records = kv.AppendField(append(b.records, recordChangeBatch), wire.Marshal(batch))
+	b.records = wire.AppendMessageField(append(b.records, recordChangeBatch), batch)
 }
 
 // AddDiscardLost adds a record that deletes the lost batches up to sequence.

@@ -10,14 +10,25 @@ import (
 
 // DecodeCommits returns the commits of batch. They alias no shared buffer.
 func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
+	return new(CommitDecoder).Decode(batch)
+}
+
+// CommitDecoder decodes change batches into memory that it reuses.
+type CommitDecoder struct {
+	scratch Scratch
+	commits []kv.Commit
+}
+
+// Decode returns the commits of batch. They are valid until the next call.
+func (d *CommitDecoder) Decode(batch *ChangeBatch) ([]kv.Commit, error) {
 	if len(batch.Commits) == 0 {
 		return nil, nil
 	}
-	data, err := new(Scratch).Decompress(batch.Commits)
+	data, err := d.scratch.Decompress(batch.Commits)
 	if err != nil {
 		return nil, fmt.Errorf("change batch up to %v: %w", kv.Timestamp(batch.UpTo), err)
 	}
-	var commits []kv.Commit
+	commits := d.commits[:0]
 	for len(data) > 0 {
 		commit, rest, ok := kv.CutCommit(data)
 		if !ok {
@@ -25,6 +36,7 @@ func (batch *ChangeBatch) DecodeCommits() ([]kv.Commit, error) {
 		}
 		commits, data = append(commits, commit), rest
 	}
+	d.commits = commits
 	return commits, nil
 }
 

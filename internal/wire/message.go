@@ -73,8 +73,13 @@ func GetLane(message Message) Lane {
 
 // AppendMessage appends the encoding of message to frame.
 func AppendMessage(frame []byte, message Message) []byte {
+	return AppendMessageField(append(frame, byte(message.Kind())), message)
+}
+
+// AppendMessageField is kv.AppendField of Marshal(message), without the intermediate copy.
+func AppendMessageField(frame []byte, message Message) []byte {
 	size := message.SizeVT()
-	frame = binary.AppendUvarint(append(frame, byte(message.Kind())), uint64(size))
+	frame = binary.AppendUvarint(frame, uint64(size))
 	start := len(frame)
 	frame = slices.Grow(frame, size)[:start+size]
 	if _, err := message.MarshalToSizedBufferVT(frame[start:]); err != nil {
