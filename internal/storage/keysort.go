@@ -20,6 +20,8 @@ const (
 	itemIndexMask = 1<<itemIndexBits - 1
 	// minDigitSortCount is the size below which comparing whole keys is faster.
 	minDigitSortCount = 8
+	// minRadixSortCount is the size below which comparing items is faster.
+	minRadixSortCount = 128
 )
 
 // keySorter is a most-significant-digit sort. Keys share long prefixes such as
@@ -28,6 +30,8 @@ type keySorter struct {
 	data      []byte
 	mutations []unsortedMutation
 	items     []uint64
+	// spare is the second array of sortByDigit.
+	spare []uint64
 }
 
 type unsortedMutation struct {
@@ -101,7 +105,7 @@ func (sorter *keySorter) sortItems(items []uint64, depth int) {
 	for index, item := range items {
 		items[index] = readWord(sorter.getKey(item), depth)&^itemIndexMask | item&itemIndexMask
 	}
-	slices.Sort(items)
+	sorter.sortByDigit(items)
 	for len(items) > 0 {
 		count := 1
 		for count < len(items) && items[count]>>itemIndexBits == items[0]>>itemIndexBits {
@@ -112,6 +116,40 @@ func (sorter *keySorter) sortItems(items []uint64, depth int) {
 		}
 		items = items[count:]
 	}
+}
+
+// sortByDigit sorts items, which are in arrival order. It makes one stable pass per byte in which their digits differ.
+func (sorter *keySorter) sortByDigit(items []uint64) {
+	if len(items) < minRadixSortCount {
+		slices.Sort(items)
+		return
+	}
+	var differingBits uint64
+	for _, item := range items {
+		differingBits |= item ^ items[0]
+	}
+	sorter.spare = slices.Grow(sorter.spare[:0], len(items))
+	source, target := items, sorter.spare[:len(items)]
+	for shift := uint(itemIndexBits); shift < 64; shift += 8 {
+		if byte(differingBits>>shift) == 0 {
+			continue
+		}
+		var offsets [256]uint32
+		for _, item := range source {
+			offsets[byte(item>>shift)]++
+		}
+		var total uint32
+		for value, count := range &offsets {
+			offsets[value], total = total, total+count
+		}
+		for _, item := range source {
+			offset := &offsets[byte(item>>shift)]
+			target[*offset] = item
+			*offset++
+		}
+		source, target = target, source
+	}
+	copy(items, source)
 }
 
 // measureCommonPrefix returns how many bytes from depth all keys of items share.
