@@ -2,10 +2,10 @@ package storage
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 )
 
 // frozenDelta is the commits of a delta in (after, upTo]. It is safe for
@@ -128,24 +128,11 @@ func (cursor *changeCursor) nextBatch(changes []Change) []Change {
 		if !ok {
 			break
 		}
+		// Key order is random access to memory that is no longer cached.
+		prefetch.Slice(change.Value)
 		changes = append(changes, change)
 	}
-	prefetchValues(changes)
 	return changes
-}
-
-// prefetchValues reads the start of each value. Key order is random access to
-// memory that is no longer cached, and these cache misses overlap each other.
-func prefetchValues(changes []Change) {
-	const prefetchBytes, cacheLineBytes = 512, 64
-	var sum byte
-	for index := range changes {
-		value := changes[index].Value
-		for offset := 0; offset < min(len(value), prefetchBytes); offset += cacheLineBytes {
-			sum += value[offset]
-		}
-	}
-	runtime.KeepAlive(sum)
 }
 
 // changeReducer reduces the mutations of one key, in arrival order, to a Change.
