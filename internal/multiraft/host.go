@@ -41,11 +41,9 @@ type Host struct {
 	writers []*Replica
 	// acknowledgments are sent as soon as that batch is durable.
 	acknowledgments []actor.Envelope
-	// postponed lists the replicas that have postponedApplies.
-	postponed []*Replica
-	// postponedBytes is the size of their entries.
-	postponedBytes int
-	isApplyDue     bool
+	// due lists the followers whose postponed entries can wait no longer.
+	due       []*Replica
+	tickCount int
 
 	cacheBytes    int
 	loads         loadQueue
@@ -126,7 +124,7 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
-	h.isApplyDue = len(h.postponed) > 0
+	h.tickPostponed()
 	h.tickLoads()
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
@@ -184,23 +182,13 @@ func (h *Host) ElectionCount() uint64 { return h.electionCount }
 // Flush sends pending messages, applies committed entries and starts one log
 // write for all replicas.
 func (h *Host) Flush() {
-	for h.FlushUrgent(); len(h.postponed) > 0; h.FlushUrgent() {
-		for _, r := range h.postponed {
-			r.applyPostponed()
-		}
-		h.postponed, h.postponedBytes, h.isApplyDue = h.postponed[:0], 0, false
+	for h.FlushUrgent(); h.scheduleApplies(1); {
+		h.FlushDue()
 	}
 }
 
-// IsFlushDue reports whether the entries that FlushUrgent has left can wait no longer. They
-// collect until the next tick, because a replica's state then enters the CPU cache once for all of them.
-func (h *Host) IsFlushDue() bool {
-	const maxPostponedBytes = 256 << 10
-	return h.isApplyDue || h.postponedBytes >= maxPostponedBytes
-}
-
 // FlushUrgent is Flush without the applying of entries on followers, for which no request
-// waits. Flush must follow if IsFlushDue.
+// waits. FlushDue must follow if HasDueEntries.
 func (h *Host) FlushUrgent() {
 	// Applying entries can make replicas dirty again, so the list may grow.
 	for i := 0; i < len(h.dirty); i++ {

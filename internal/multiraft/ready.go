@@ -50,33 +50,6 @@ func (r *Replica) processReady() {
 	r.maybeStartConfirmation()
 }
 
-func (r *Replica) applyOrPostpone(request *raftpb.Message) {
-	r.postponedApplies = append(r.postponedApplies, request)
-	if r.isRaftLeader() {
-		r.applyPostponed()
-		return
-	}
-	if len(r.postponedApplies) == 1 {
-		r.host.postponed = append(r.host.postponed, r)
-	}
-	for _, entry := range request.Entries {
-		r.host.postponedBytes += len(entry.Data)
-		// Elections depend on the applied membership.
-		r.host.isApplyDue = r.host.isApplyDue || entry.GetType() == raftpb.EntryConfChange
-	}
-}
-
-func (r *Replica) applyPostponed() {
-	for _, request := range r.postponedApplies {
-		if !r.isClosed {
-			r.applyEntries(request.Entries)
-			r.deliverResponses(request.Responses)
-		}
-	}
-	clear(r.postponedApplies)
-	r.postponedApplies = r.postponedApplies[:0]
-}
-
 // startWrite adds a MsgStorageAppend to the host's log batch. A change of the
 // commit index alone is not written: it goes with the next entries.
 func (r *Replica) startWrite(request *raftpb.Message) {

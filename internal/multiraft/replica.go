@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
@@ -59,8 +58,7 @@ type Replica struct {
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
 	writes      []pendingWrite
-	// postponedApplies holds MsgStorageApply messages between Host.FlushUrgent and Host.Flush.
-	postponedApplies []*raftpb.Message
+	postponed   postponedApplies
 
 	// leadingIndex is the entry that must be applied before the state machine
 	// may lead in leadingTerm. leadingTerm is zero if it may not lead.

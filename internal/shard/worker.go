@@ -308,9 +308,9 @@ func (w *Worker) Flush() {
 		}
 	}
 	w.flushReplicas(w.host.FlushUrgent)
-	if w.host.IsFlushDue() {
+	if w.host.HasDueEntries() {
 		w.env.FlushMessages()
-		w.flushReplicas(w.host.Flush)
+		w.flushReplicas(w.host.FlushDue)
 	}
 }
 

@@ -1,0 +1,78 @@
+package multiraft
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// No commit waits for a follower to apply an entry. Its entries therefore collect for a few ticks, and its
+// state enters the CPU cache once for all of them. To the protocol, that is a commit index that arrives
+// later. See journal/cpu-per-commit.md.
+const (
+	applyIntervalTicks = 4
+	// maxPostponedBytes bounds the pause of the loop, and the work of a new leader.
+	maxPostponedBytes = 64 << 10
+)
+
+// postponedApplies holds a follower's MsgStorageApply messages.
+type postponedApplies struct {
+	requests  []*raftpb.Message
+	byteCount int
+}
+
+func (r *Replica) applyOrPostpone(request *raftpb.Message) {
+	r.postponed.requests = append(r.postponed.requests, request)
+	if r.isRaftLeader() {
+		r.applyPostponed()
+		return
+	}
+	changesMembership := false
+	for _, entry := range request.Entries {
+		r.postponed.byteCount += len(entry.Data)
+		changesMembership = changesMembership || entry.GetType() == raftpb.EntryConfChange
+	}
+	// Elections depend on the applied membership.
+	if changesMembership || r.postponed.byteCount >= maxPostponedBytes {
+		r.host.due = append(r.host.due, r)
+	}
+}
+
+func (r *Replica) applyPostponed() {
+	for _, request := range r.postponed.requests {
+		if !r.isClosed {
+			r.applyEntries(request.Entries)
+			r.deliverResponses(request.Responses)
+		}
+	}
+	clear(r.postponed.requests)
+	r.postponed = postponedApplies{requests: r.postponed.requests[:0]}
+}
+
+func (h *Host) tickPostponed() {
+	if h.tickCount++; h.isIdle {
+		h.scheduleApplies(1)
+	} else {
+		h.scheduleApplies(applyIntervalTicks)
+	}
+}
+
+// scheduleApplies makes the postponed entries of one in stride replicas due, of others in each tick. It returns HasDueEntries.
+func (h *Host) scheduleApplies(stride int) bool {
+	for index := h.tickCount % stride; index < len(h.replicas); index += stride {
+		if r := h.replicas[index]; len(r.postponed.requests) > 0 {
+			h.due = append(h.due, r)
+		}
+	}
+	return h.HasDueEntries()
+}
+
+// HasDueEntries reports whether FlushUrgent has left work for FlushDue.
+func (h *Host) HasDueEntries() bool { return len(h.due) > 0 }
+
+// FlushDue is FlushUrgent, and also applies the entries of followers that can wait no longer.
+func (h *Host) FlushDue() {
+	for h.FlushUrgent(); h.HasDueEntries(); h.FlushUrgent() {
+		for _, r := range h.due {
+			r.applyPostponed()
+		}
+		clear(h.due)
+		h.due = h.due[:0]
+	}
+}
