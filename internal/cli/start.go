@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"runtime"
 
 	"github.com/spf13/cobra"
 
@@ -28,6 +29,10 @@ data directory is empty is treated as having lost its disk, and refills from its
 				return err
 			}
 			slog.SetDefault(a.newLogger(cfg.LogLevel))
+			if !cfg.Debug.Profiling {
+				// Nothing could read the samples, and taking them costs 0.5% of the CPU.
+				runtime.MemProfileRate = 0
+			}
 			return server.Run(command.Context(), cfg, node.ID, options)
 		},
 	}
