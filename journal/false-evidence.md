@@ -14,7 +14,7 @@ So a follower sends no acknowledgment for a past term, and each order names evid
 | Rebuild of a rival leader | It leads a separate group | Stale if the rival has rejoined since. The order now expires with the rival's term, unless both led in one term. |
 | Removal | No member, and not in the placement | Already checked against the term and the log's end |
 | The whole log is set aside | A sector with one of two matching trailer fields | False for a blank sector, for one seed and one segment number in 2^32. A blank sector is now unwritten. |
-| A shard's log is dropped at startup | A read fails its checksum, or the log starts after the base | Read from the disk itself. The base is kept. "Has another copy" is judged by the placement, not by the voters; unchanged. |
+| A shard's log is dropped at startup | A read fails its checksum, or the log starts after the base | Read from the disk itself. The base is kept. A primary keeps the log if the placement or the voters of its base name no other node. |
 | The log is reset to a snapshot | The log lacks the snapshot's last entry | Raft's own rule |
 
 A majority that was rolled back without a trace could also repeat a term, after which no comparison finds the divergence. Every voter that

@@ -30,8 +30,8 @@ type lifecycle struct {
 // replica rejoins under a new ID.
 func (a *Agent) restoreGroup() error {
 	err := a.openGroup()
-	_, isCorrupt := errors.AsType[*wal.CorruptionError](err)
-	if len(a.state.Control.Nodes) == 1 || !isCorrupt && !errors.Is(err, multiraft.ErrLogGap) {
+	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
+	if !isUnusable || unusable.IsSoleVoter && !isStandby(a.state) || len(a.state.Control.Nodes) == 1 {
 		return err
 	}
 	a.env.Logger().Error("the control group's log is unusable; it will be repaired from the other replicas", "error", err)

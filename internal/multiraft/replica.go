@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -21,8 +22,12 @@ const (
 	maxInflightBytes = 4 << 20
 )
 
-// ErrLogGap reports a log that starts after the state machine's snapshot.
-var ErrLogGap = errors.New("log starts after the snapshot")
+// UnusableLogError reports a log that is damaged, or starts after the state machine's snapshot.
+type UnusableLogError struct {
+	error
+	// IsSoleVoter holds as of that snapshot. The other nodes of the placement may then have no copy yet.
+	IsSoleVoter bool
+}
 
 // StateMachine consumes a group's committed entries. Host.Flush and
 // Host.CloseReplica call it; it may call the Replica but not Host.Flush.
@@ -100,13 +105,19 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 			return nil, err
 		}
 	}
+	isSoleVoter := slices.Equal(applied.Voters, []uint64{state.ReplicaID})
 	if state.FirstIndex > applied.Index+1 {
-		return nil, fmt.Errorf("group %d: first index %d, snapshot index %d: %w", group, state.FirstIndex, applied.Index, ErrLogGap)
+		gap := fmt.Errorf("the log of group %d starts at index %d, after the snapshot at index %d", group, state.FirstIndex, applied.Index)
+		return nil, UnusableLogError{gap, isSoleVoter}
 	}
 	state = h.alignLog(state, applied)
 	cache, err := loadLogCache(h.log, state, applied)
 	if err != nil {
-		return nil, fmt.Errorf("read the log of group %d: %w", group, err)
+		err = fmt.Errorf("read the log of group %d: %w", group, err)
+		if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); isCorrupt {
+			err = UnusableLogError{err, isSoleVoter}
+		}
+		return nil, err
 	}
 	r := &Replica{
 		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,

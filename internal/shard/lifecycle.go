@@ -10,7 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -47,7 +46,7 @@ func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err erro
 // unusableLog is the log of a replica that could not be restored.
 type unusableLog struct {
 	shard kv.ShardID
-	err   error
+	err   multiraft.UnusableLogError
 }
 
 // restoreReplica opens a replica at startup. If its log is damaged or does not
@@ -58,10 +57,11 @@ func (w *Worker) restoreReplica(shard kv.ShardID) error {
 		return err
 	}
 	err = w.attachReplica(r, position)
-	if _, isCorrupt := errors.AsType[*wal.CorruptionError](err); !isCorrupt && !errors.Is(err, multiraft.ErrLogGap) {
+	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
+	if !isUnusable {
 		return err
 	}
-	w.changing[shard], w.unusableLogs = true, append(w.unusableLogs, unusableLog{shard, err})
+	w.changing[shard], w.unusableLogs = true, append(w.unusableLogs, unusableLog{shard, unusable})
 	return nil
 }
 
@@ -69,7 +69,8 @@ func (w *Worker) restoreReplica(shard kv.ShardID) error {
 // state: the only copy of a primary's shard is kept, but a standby can refill its own.
 func (w *Worker) dropUnusableLogs() {
 	for _, log := range w.unusableLogs {
-		if nodes := w.site.Shards[log.shard].Nodes; slices.Equal(nodes, []uint32{uint32(w.config.Node)}) && !w.site.Mode.Role.IsStandby() {
+		isOnlyCopy := log.err.IsSoleVoter || slices.Equal(w.site.Shards[log.shard].Nodes, []uint32{uint32(w.config.Node)})
+		if isOnlyCopy && !w.site.Mode.Role.IsStandby() {
 			w.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
 		}
 		w.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
