@@ -111,6 +111,21 @@ var mutants = []mutant{
 		replacement: `return false`,
 	},
 	{
+		name: "H4 the earlier branch counts as restored", test: "TestLostHistory",
+		original:    `primary.first != nil && primary.first.Site == standbySite`,
+		replacement: `false`,
+	},
+	{
+		name: "P10 a returning replica overrides a rolled-back majority", test: "TestLostHistory",
+		original:    `v.isMajority(check.earlierTermVoters)`,
+		replacement: `false`,
+	},
+	{
+		name: "P1 the encoder is trusted", test: "TestSeeds",
+		original:    `err != nil || !bytes.Equal(decoded, chunk)`,
+		replacement: `err != nil && !bytes.Equal(decoded, chunk)`,
+	},
+	{
 		name: "T2 reads do not raise max_ts", test: "TestSeeds",
 		original:    `round, max(l.maxTimestamp, rd.at)`,
 		replacement: `round, l.maxTimestamp`,

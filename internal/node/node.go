@@ -56,6 +56,8 @@ type Host struct {
 	GetEnv func(id actor.ID) actor.Env
 	Log    wal.Log
 	Engine storage.Engine
+	// Encoder is that of shard.Config.
+	Encoder wire.BlockEncoder
 	// RunInParallel, which may be nil, runs the actors' constructors, which block
 	// on the disk, and joins their errors.
 	RunInParallel func(constructors []func() error) error
@@ -123,7 +125,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
-		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount, Terms: &n.Terms,
+		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount, Terms: &n.Terms, Encoder: host.Encoder,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 		RowCacheBytes: config.RowCacheBytes,
 	})

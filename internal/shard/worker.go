@@ -41,6 +41,8 @@ type Config struct {
 	WorkerCount int
 	// Terms, which may be nil, is shared by the node's workers.
 	Terms *TermTable
+	// Encoder, which may be nil, compresses log entries, change batches and row diffs.
+	Encoder wire.BlockEncoder
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
 	MemoryBytes int64
 	// RowCacheBytes, unless it is zero, bounds the row caches of all workers together.
@@ -132,7 +134,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
 	}
 	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
-	w.budgets = newBudgets(config)
+	w.budgets, w.scratch.Encoder = newBudgets(config), config.Encoder
 	w.updateInitialHold()
 	w.host.SetCacheBytes(w.budgets.totalBytes / logCacheDivisor)
 	for _, group := range groups {

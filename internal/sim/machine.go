@@ -83,8 +83,8 @@ func (m *machine) start() {
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion,
-		WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes,
-	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine})
+		WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
+	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)
 	}

@@ -129,6 +129,9 @@ func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
 	// A restored disk may publish an old state that no node has published before.
 	if !s.hasNodeWithNewerState(state) {
 		m.logger.Info("new site state", "state", state)
+		if procedure := state.MembershipProcedure; procedure.GetKind() == pb.ProcedureKind_REREPLICATE && procedure.Id == state.Version {
+			s.counts["re-replication"]++
+		}
 		monitor.seenVersions[version], monitor.siteStates[state.Site] = true, state
 	}
 	if monitor.timelines[state.Mode.Timeline] == nil {

@@ -24,6 +24,8 @@ type Options struct {
 	standbyShapes []siteShape
 	// hasLargePrimary selects 5 to 7 nodes, enough for leader shedding, and up to 12 shards.
 	hasLargePrimary bool
+	// rereplicationDelay is that of every node. Zero turns automatic moves off.
+	rereplicationDelay time.Duration
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
 	initialBinaryVersion version.Deployment
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.

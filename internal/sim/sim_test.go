@@ -12,6 +12,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -31,6 +32,11 @@ func TestSeeds(t *testing.T) {
 
 func TestRejoinWithDestroyedShards(t *testing.T) {
 	runSeeds(t, Options{}, (*simulation).destroyShards, min(60, 6*runtime.GOMAXPROCS(0)))
+}
+
+func TestAutomaticRereplication(t *testing.T) {
+	script := func(s *simulation, p *process) { s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds)) }
+	runSeeds(t, Options{hasLargePrimary: true, rereplicationDelay: time.Second}, script, 16, "re-replication")
 }
 
 func TestOverloadedSites(t *testing.T) {

@@ -49,26 +49,24 @@ func ReuseBuffer(buffer []byte) []byte {
 type Scratch struct {
 	// Version selects the format that Compress writes. Decompress reads all formats.
 	Version version.Deployment
+	// Encoder, unless it is nil, replaces minlz.Encode.
+	Encoder BlockEncoder
 
 	encoded, verified, decoded []byte
 }
 
 // Clone returns a Scratch that writes the same format and shares no memory with s.
-func (s *Scratch) Clone() *Scratch { return &Scratch{Version: s.Version} }
+func (s *Scratch) Clone() *Scratch { return &Scratch{Version: s.Version, Encoder: s.Encoder} }
 
-// blockEncoder has the signature of minlz.Encode.
-type blockEncoder func(buffer, data []byte, level int) ([]byte, error)
+// BlockEncoder has the signature of minlz.Encode.
+type BlockEncoder func(buffer, data []byte, level int) ([]byte, error)
 
 // Compress returns a new slice with prefix followed by the compressed data.
 func (s *Scratch) Compress(prefix, data []byte) []byte {
-	return s.compressWith(minlz.Encode, prefix, data)
-}
-
-func (s *Scratch) compressWith(encode blockEncoder, prefix, data []byte) []byte {
 	const maxLengthBytes = 4
 	result := slices.Clip(prefix)
 	for chunk := range slices.Chunk(data, minlz.MaxBlockSize) {
-		block := s.encodeBlock(encode, chunk)
+		block := s.encodeBlock(chunk)
 		result = slices.Grow(result, headerBytes+maxLengthBytes+len(block))
 		if len(result) == len(prefix) && s.Version >= version.V2 {
 			result = binary.LittleEndian.AppendUint32(append(result, headerMarker, headerFormat), crc32.Checksum(data, castagnoliTable))
@@ -80,7 +78,11 @@ func (s *Scratch) compressWith(encode blockEncoder, prefix, data []byte) []byte 
 
 // encodeBlock returns a block that is known to decode to chunk. The checksum alone would
 // reveal an encoder fault only after the block has become the only copy of a commit.
-func (s *Scratch) encodeBlock(encode blockEncoder, chunk []byte) []byte {
+func (s *Scratch) encodeBlock(chunk []byte) []byte {
+	encode := s.Encoder
+	if encode == nil {
+		encode = minlz.Encode
+	}
 	block, err := encode(s.encoded[:cap(s.encoded)], chunk, minlz.LevelFastest)
 	var decoded []byte
 	if err == nil {

@@ -25,7 +25,7 @@ func generateRows(size int) []byte {
 }
 
 func TestEncoderFaultLosesNoData(t *testing.T) {
-	faultyEncoders := map[string]blockEncoder{
+	faultyEncoders := map[string]BlockEncoder{
 		"error": func([]byte, []byte, int) ([]byte, error) { return nil, errors.New("injected") },
 		"wrong bytes": func(buffer, data []byte, level int) ([]byte, error) {
 			return minlz.Encode(buffer, bytes.Replace(data, []byte("transit"), []byte("transib"), 1), level)
@@ -38,8 +38,8 @@ func TestEncoderFaultLosesNoData(t *testing.T) {
 	data := generateRows(minlz.MaxBlockSize + 1000)
 	for name, encode := range faultyEncoders {
 		for _, deployment := range []version.Deployment{version.V1, version.V2} {
-			scratch := Scratch{Version: deployment}
-			if decoded, err := scratch.Decompress(scratch.compressWith(encode, nil, data)); err != nil || !bytes.Equal(decoded, data) {
+			scratch := Scratch{Version: deployment, Encoder: encode}
+			if decoded, err := scratch.Decompress(scratch.Compress(nil, data)); err != nil || !bytes.Equal(decoded, data) {
 				t.Errorf("%s, version %d: the decoded bytes differ, error %v", name, deployment, err)
 			}
 		}
