@@ -399,6 +399,8 @@ type NodeStatus struct {
 	CatchUpBytes  uint64 `protobuf:"varint,5,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
 	// The node's log is much slower than its peers', so it hands over its leaderships.
 	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
+	// The same for its round trips to them.
+	SlowNetwork bool `protobuf:"varint,50,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
 	// The remaining fields are unset for a node that has not been heard from. The first release has only binary_version.
 	// The highest deployment version that the node's binary supports.
 	BinaryVersion uint32 `protobuf:"varint,10,opt,name=binary_version,json=binaryVersion,proto3" json:"binary_version,omitempty"`
@@ -482,6 +484,13 @@ func (x *NodeStatus) GetCatchUpBytes() uint64 {
 func (x *NodeStatus) GetSlowDisk() bool {
 	if x != nil {
 		return x.SlowDisk
+	}
+	return false
+}
+
+func (x *NodeStatus) GetSlowNetwork() bool {
+	if x != nil {
+		return x.SlowNetwork
 	}
 	return false
 }
@@ -1253,7 +1262,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf7\x02\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9a\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1261,7 +1270,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\fcommit_count\x18\x03 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x04 \x01(\x04R\relectionCount\x12$\n" +
 	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x12\x1b\n" +
-	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12%\n" +
+	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12!\n" +
+	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12%\n" +
 	"\x0ebinary_version\x18\n" +
 	" \x01(\rR\rbinaryVersion\x12\x14\n" +
 	"\x05build\x18\v \x01(\tR\x05build\x12 \n" +

@@ -48,6 +48,7 @@ type detector struct {
 
 	clock, lastTick, nextHeartbeat time.Duration
 	disk                           diskHealth
+	network                        networkHealth
 	isStopping                     bool
 	// isDiskSpaceLow makes the node drain, because a leader without space refuses its shard's writes.
 	isDiskSpaceLow bool
@@ -69,7 +70,8 @@ type peer struct {
 	// workingAt is when the peer was last alive and not draining.
 	workingAt time.Duration
 	// last is nil before the first heartbeat.
-	last *wire.Heartbeat
+	last  *wire.Heartbeat
+	timer roundTripTimer
 	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
 	// last reached all nodes that this one reaches.
 	partitionRole wire.PartitionRole
@@ -122,6 +124,15 @@ func (d *detector) findPeer(node kv.NodeID) *peer {
 	return d.peers[index]
 }
 
+// listLiveNeighbors iterates over the neighbors that are alive and have sent a heartbeat.
+func (d *detector) listLiveNeighbors(yield func(*peer) bool) {
+	for _, p := range d.peers {
+		if p.isNeighbor && p.last != nil && d.clock < p.aliveUntil && !yield(p) {
+			return
+		}
+	}
+}
+
 // tick advances the clock, and reports whether heartbeats are due.
 func (d *detector) tick(tickInterval time.Duration) bool {
 	now := d.env.Now()
@@ -141,6 +152,7 @@ func (d *detector) tick(tickInterval time.Duration) bool {
 	d.assignPartitionRoles()
 	d.updateOtherSiteContact()
 	d.updateDiskHealth(stats)
+	d.updateNetworkHealth()
 	d.isDiskSpaceLow = stats.LowSpace
 	return true
 }
@@ -148,6 +160,7 @@ func (d *detector) tick(tickInterval time.Duration) bool {
 // recordHeartbeat reports whether p was silent before, and should be answered at once.
 func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	wasSilent := d.clock >= p.heardUntil
+	p.timer.recordHeartbeat(heartbeat, d.env.Now())
 	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
 	if heartbeat.HearsReceiver {
 		p.aliveUntil = p.heardUntil
@@ -181,7 +194,7 @@ func (d *detector) updateLiveness() bool {
 		}
 	}
 	isWithdrawn := ownRole == wire.PartitionRole_PARTITION_ROLE_WITHDRAW
-	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || isWithdrawn
+	isDraining := d.isStopping || d.isDiskSpaceLow || d.otherSite.isLostAlone || d.disk.isSlow(d.clock) || d.network.isSlow(d.clock) || isWithdrawn
 	isControlDraining := isDraining || ownRole != wire.PartitionRole_PARTITION_ROLE_NONE
 	if d.liveness.Withdrawn == isWithdrawn && d.liveness.HasUncheckedRestore == d.hasUncheckedRestore &&
 		hasVerdict(d.liveness, dead, isDraining, draining) && hasVerdict(d.controlLiveness, dead, isControlDraining, controlDraining) {
@@ -256,6 +269,8 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
+		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
+		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock),
 	})
 }
 
@@ -267,7 +282,7 @@ func (a *Agent) publishLiveness() {
 	}
 	liveness := a.detector.liveness
 	a.env.Logger().Info("liveness changed", "dead", liveness.Dead, "draining", liveness.Draining, "draining_peers", liveness.DrainingPeers,
-		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock))
+		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock), "slow_network", a.detector.network.isSlow(a.detector.clock))
 	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
 	a.recordActivity()

@@ -10,21 +10,10 @@ import (
 const (
 	// latencySampleCount is the number of heartbeat intervals whose median is the write latency.
 	latencySampleCount = 10
-	// A disk is slow if its write latency is at least minSlowLatency, and slowDiskRatio
-	// times that of its peers. It recovers below half of either limit.
-	minSlowLatency = 20 * time.Millisecond
-	slowDiskRatio  = 4
-	// slowDiskTimeout is how long a disk must be slow. It exceeds the time by which
-	// the reports of nodes on one shared disk can differ.
-	slowDiskTimeout = time.Second
 	// stallThreshold is the duration at which a single write makes a disk slow at once.
 	stallThreshold = 500 * time.Millisecond
 	// minStallReportTime is how long a stall is reported after its end, beyond its own duration.
 	minStallReportTime = 400 * time.Millisecond
-	// A disk counts as slow for a hold time after it has recovered. That time doubles
-	// whenever the disk is slow again within maxDiskHoldTime.
-	minDiskHoldTime = 3 * time.Second
-	maxDiskHoldTime = 30 * time.Second
 )
 
 // diskHealth decides whether the node's log is so much slower than its peers'
@@ -48,9 +37,7 @@ type diskHealth struct {
 	// latency is the median of peaks, which a burst of slow writes does not move.
 	latency time.Duration
 
-	// unsuspectedAt is when latency was last within the limits.
-	unsuspectedAt       time.Duration
-	slowUntil, holdTime time.Duration
+	slowVerdict
 }
 
 // recordSample must be called at every tick, because a write that has finished leaves no trace in stats.
@@ -72,35 +59,16 @@ func (h *diskHealth) endInterval(stats wal.Stats) {
 	h.recentPeaks[0], h.peak, h.position = h.peak, 0, stats.Position
 }
 
-// updateVerdict compares the disk with peerLatency, which most peers do not exceed.
-func (h *diskHealth) updateVerdict(peerLatency, now time.Duration) {
-	limit := max(minSlowLatency, slowDiskRatio*peerLatency)
-	if h.latency < limit {
-		h.unsuspectedAt = now
-	}
-	isStalled := h.recentPeaks[0] >= max(stallThreshold, limit)
-	switch {
-	case h.isSlow(now):
-		if isStalled || h.latency >= limit/2 {
-			h.slowUntil = now + h.holdTime
-		}
-	case isStalled || now-h.unsuspectedAt >= slowDiskTimeout:
-		if now-h.slowUntil >= maxDiskHoldTime {
-			h.holdTime = 0
-		}
-		h.holdTime = min(max(2*h.holdTime, minDiskHoldTime), maxDiskHoldTime)
-		h.slowUntil = now + h.holdTime
-	}
+func (h *diskHealth) updateVerdict(peerLatencies []time.Duration, now time.Duration) {
+	h.compareLatency(h.latency, h.recentPeaks[0], peerLatencies, now)
 }
-
-func (h *diskHealth) isSlow(now time.Duration) bool { return now < h.slowUntil }
 
 // getReportedLatency includes a stall, so that peers can tell that their own is shared. It does so
 // after the stall too, because a peer's slow write may have begun just before this one ended.
 func (h *diskHealth) getReportedLatency() time.Duration {
 	latency := h.latency
 	for index, peak := range h.recentPeaks {
-		if age := time.Duration(index) * heartbeatInterval; peak >= stallThreshold/slowDiskRatio && age < minStallReportTime+peak {
+		if age := time.Duration(index) * heartbeatInterval; peak >= stallThreshold/slowRatio && age < minStallReportTime+peak {
 			latency = max(latency, peak)
 		}
 	}
@@ -111,15 +79,8 @@ func (h *diskHealth) getReportedLatency() time.Duration {
 func (d *detector) updateDiskHealth(stats wal.Stats) {
 	d.disk.endInterval(stats)
 	latencies := make([]time.Duration, 0, len(d.peers))
-	for _, p := range d.peers {
-		if p.isNeighbor && p.last != nil && d.clock < p.aliveUntil {
-			latencies = append(latencies, time.Duration(p.last.WriteLatencyMs)*time.Millisecond)
-		}
+	for p := range d.listLiveNeighbors {
+		latencies = append(latencies, time.Duration(p.last.WriteLatencyMs)*time.Millisecond)
 	}
-	if len(latencies) == 0 {
-		d.disk.unsuspectedAt = d.clock
-		return
-	}
-	slices.Sort(latencies)
-	d.disk.updateVerdict(latencies[len(latencies)/2], d.clock)
+	d.disk.updateVerdict(latencies, d.clock)
 }

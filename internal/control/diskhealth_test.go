@@ -65,7 +65,7 @@ func TestDiskDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
 					t.Errorf("node 3 reports {%v}", node)
 				}
 			}
-			counts := s.advanceWithWriteTimes(minDiskHoldTime+5*time.Second, slices.Repeat([]time.Duration{fastWrite}, len(s.nodes))...)
+			counts := s.advanceWithWriteTimes(minSlowHoldTime+5*time.Second, slices.Repeat([]time.Duration{fastWrite}, len(s.nodes))...)
 			if slices.Max(counts) > 0 || slices.ContainsFunc(s.nodes, isDraining) || s.getLeader().id != 1 {
 				t.Fatalf("after the recovery, the nodes began to drain %v times and node %d leads", counts, s.getLeader().id)
 			}
@@ -93,7 +93,7 @@ func TestVerdictExpiresWithoutWrites(t *testing.T) {
 		for now := start; now < start+duration; now += heartbeatInterval {
 			health.recordSample(wal.Stats{SyncStall: stall})
 			health.endInterval(wal.Stats{})
-			health.updateVerdict(fastWrite, now)
+			health.updateVerdict([]time.Duration{fastWrite}, now)
 		}
 	}
 	if runFor(0, 3*time.Second, 200*time.Millisecond); !health.isSlow(3 * time.Second) {

@@ -35,13 +35,16 @@ type testNode struct {
 	agent                  *Agent
 	isPaused, isLogStalled bool
 	inbox                  []delivery
+	// sendDelay applies to the messages to other agents.
+	sendDelay time.Duration
 	// received holds what the node's other actors were sent.
 	received []wire.Message
 }
 
 type delivery struct {
-	from    kv.NodeID
-	message wire.Message
+	from           kv.NodeID
+	message        wire.Message
+	remainingDelay time.Duration
 }
 
 // newSite starts nodeCount nodes with role. The other site is the single node 100.
@@ -85,6 +88,9 @@ func (s *testSite) wipe(n *testNode) {
 func (s *testSite) advance(duration time.Duration) {
 	for range duration / actor.TickInterval {
 		for _, n := range s.nodes {
+			for index := range n.inbox {
+				n.inbox[index].remainingDelay -= actor.TickInterval
+			}
 			if n.env.Clock += actor.TickInterval; !n.isPaused {
 				n.agent.Tick()
 			}
@@ -101,10 +107,13 @@ func (s *testSite) settle() {
 			if n.isPaused {
 				continue
 			}
-			for _, d := range n.inbox {
-				n.agent.Receive(d.from, d.message)
-			}
-			n.inbox = nil
+			n.inbox = slices.DeleteFunc(n.inbox, func(d delivery) bool {
+				isDue := d.remainingDelay <= 0
+				if isDue {
+					n.agent.Receive(d.from, d.message)
+				}
+				return isDue
+			})
 			n.env.Flush(n.agent)
 			if !n.isLogStalled && n.log.PendingCount() > 0 {
 				n.log.Sync()
@@ -129,7 +138,11 @@ func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
 	n := s.nodes[to-1]
 	first, end := actor.Route(message, 1)
 	if first <= actor.Agent && actor.Agent < end {
-		n.inbox = append(n.inbox, delivery{from, message})
+		d := delivery{from: from, message: message}
+		if from != to && int(from) <= len(s.nodes) {
+			d.remainingDelay = s.nodes[from-1].sendDelay
+		}
+		n.inbox = append(n.inbox, d)
 	}
 	if first != actor.Agent {
 		n.received = append(n.received, message)

@@ -109,6 +109,7 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range a.localNodes {
 		counters, hasSlowDisk := a.getCounters(), a.detector.disk.isSlow(a.detector.clock)
+		hasSlowNetwork := a.detector.network.isSlow(a.detector.clock)
 		settings, build, uptime := a.settings, a.config.Build, uint64(a.env.Now().Milliseconds())
 		if p := a.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
@@ -116,10 +117,12 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 			if !a.detector.isDead(node) {
 				counters.Admission = p.last.GetAdmission()
 			}
+			hasSlowNetwork = p.last.GetSlowNetwork() && !a.detector.isDead(node)
 			hasSlowDisk = p.last.GetSlowDisk() && !a.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
-			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk, Admission: counters.Admission, UptimeMs: uptime,
+			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
+			Admission: counters.Admission, UptimeMs: uptime,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})

@@ -19,7 +19,10 @@ const (
 	silenceStallTargetMs = 1500
 )
 
-const slowDiskDelayMs = 200
+// maxLatencyTargetMs is the target for the slowest transaction of a scenario with a stall target.
+const maxLatencyTargetMs = 2000
+
+const slowDiskDelayMs, slowNetworkDelayMs = 200, 60
 
 var nodeScenarios = []Scenario{
 	{Name: "kill-node", Description: "SIGKILL a primary node, and restart it", script: newFaultScript(crashStallTargetMs, killFault)},
@@ -28,7 +31,8 @@ var nodeScenarios = []Scenario{
 	{Name: "partition-node-one-way", Description: "drop what a primary node sends, and then what it receives", script: newFaultScript(silenceStallTargetMs, outboundPartitionFault, inboundPartitionFault)},
 	{Name: "partial-partition", Description: "cut the connection between two primary nodes that both reach the third", script: runPartialPartition},
 	{Name: "stalled-disk", Description: "hang the log writes of a primary node", script: newFaultScript(silenceStallTargetMs, stalledDiskFault)},
-	{Name: "slow-disk", Description: "add 200 ms to every log write of a primary node", script: runSlowDisk},
+	{Name: "slow-disk", Description: "add 200 ms to every log write of a primary node", script: newSlowNodeScript(slowDiskFault, (*pb.NodeStatus).GetSlowDisk)},
+	{Name: "slow-network", Description: "delay what a primary node receives from its peers by 60 ms", script: newSlowNodeScript(slowNetworkFault, (*pb.NodeStatus).GetSlowNetwork)},
 	{Name: "restart-site", Description: "SIGKILL and restart the primary site, the standby site, and both", script: runRestartSite},
 	{Name: "lagging-replica", Description: "restart a node that catches up from the retained log", script: runLaggingReplica},
 	{
@@ -50,6 +54,7 @@ var (
 	inboundPartitionFault  = newInjectedFault(func(others []kv.NodeID) faults.Set { return faults.Set{DropFrom: others} })
 	stalledDiskFault       = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogStalled: true} })
 	slowDiskFault          = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{LogDelayMilliseconds: slowDiskDelayMs} })
+	slowNetworkFault       = newInjectedFault(func([]kv.NodeID) faults.Set { return faults.Set{ReceiveDelayMilliseconds: slowNetworkDelayMs} })
 	partialPartitionFault  = nodeFault{inject: cutOffFromFirstPeer, heal: partitionFault.heal}
 )
 
@@ -132,17 +137,20 @@ func runPartialPartition(t *trial) {
 	partialPartitionFault.heal(t, node)
 }
 
-func runSlowDisk(t *trial) {
-	t.report.stallTargetMs = silenceStallTargetMs
-	node := t.selectNode(t.primarySite)
-	t.failPrimaryNode(slowDiskFault, node)
-	t.report.Details["commits_per_second_while_slow"] = t.measureCommitRate(t.options.FaultDuration)
-	t.waitForStatus(t.listPeers(node)[0], "a slow disk that leads nothing", func(status *pb.SiteStatus) bool {
-		isSlow := func(other *pb.NodeStatus) bool { return kv.NodeID(other.Id) == node && other.SlowDisk }
-		return slices.ContainsFunc(status.Nodes, isSlow) && countLedShards(status, node) == 0 && kv.NodeID(status.ControlLeader) != node
-	})
-	slowDiskFault.heal(t, node)
-	t.waitUntilLeading(node)
+// newSlowNodeScript returns a script in which fault must make a primary node hand over its leaderships, with a status for which isSlow holds.
+func newSlowNodeScript(fault nodeFault, isSlow func(*pb.NodeStatus) bool) func(*trial) {
+	return func(t *trial) {
+		t.report.stallTargetMs = silenceStallTargetMs
+		node := t.selectNode(t.primarySite)
+		t.failPrimaryNode(fault, node)
+		t.report.Details["commits_per_second_while_slow"] = t.measureCommitRate(t.options.FaultDuration)
+		t.waitForStatus(t.listPeers(node)[0], "a slow node that leads nothing", func(status *pb.SiteStatus) bool {
+			isReported := func(other *pb.NodeStatus) bool { return kv.NodeID(other.Id) == node && isSlow(other) }
+			return slices.ContainsFunc(status.Nodes, isReported) && countLedShards(status, node) == 0 && kv.NodeID(status.ControlLeader) != node
+		})
+		fault.heal(t, node)
+		t.waitUntilLeading(node)
+	}
 }
 
 func runRestartSite(t *trial) {

@@ -111,6 +111,7 @@ func (t *trial) finishReport() Report {
 	}
 	if report.stallTargetMs > 0 {
 		report.addTarget("longest_stall_ms", report.LongestStallMs, report.stallTargetMs)
+		report.addTarget("latency_max_ms", report.LatencyMaxMs, maxLatencyTargetMs)
 		report.addTarget("miss_count", float64(report.MissCount), 0)
 	}
 	if report.lagTargetMs > 0 && report.StandbyLagP99Ms != nil {

@@ -24,6 +24,8 @@ type Set struct {
 	// DropTo and DropFrom list the nodes whose traffic is silently discarded.
 	DropTo   []kv.NodeID `json:"drop_to,omitempty"`
 	DropFrom []kv.NodeID `json:"drop_from,omitempty"`
+	// ReceiveDelayMilliseconds is added to every read from a peer's connection.
+	ReceiveDelayMilliseconds uint32 `json:"receive_delay_ms,omitempty"`
 	// LogStalled holds all log writes until it is cleared.
 	LogStalled bool `json:"log_stalled,omitempty"`
 	// LogDelayMilliseconds is added to every group of log writes.

@@ -24,6 +24,9 @@ var (
 	checkSlowDisks = newNodeCheck((*pb.NodeStatus).GetSlowDisk,
 		"has a slow disk on node %s, which hands over its leaderships",
 		"inspect the disk; to move its replicas away, run `plimsoll node remove ID`")
+	checkSlowNetworks = newNodeCheck((*pb.NodeStatus).GetSlowNetwork,
+		"has slow round trips to node %s, which hands over its leaderships",
+		"inspect that machine's network and CPU; to move its replicas away, run `plimsoll node remove ID`")
 	checkOverload = newNodeCheck(func(node *pb.NodeStatus) bool { return node.GetAdmission().GetOverloaded() },
 		"throttles requests on node %s for lack of capacity",
 		"look for one hot shard with `plimsoll status --shards`; otherwise lower the load, or run `plimsoll node add ID`")
@@ -39,6 +42,9 @@ func DescribeNode(site *pb.SiteStatus, node *pb.NodeStatus) []string {
 	words, admission := []string{"up"}, node.GetAdmission()
 	if node.GetSlowDisk() {
 		words = append(words, "slow disk")
+	}
+	if node.GetSlowNetwork() {
+		words = append(words, "slow network")
 	}
 	if admission.GetLowDiskSpace() {
 		words = append(words, "low disk space")

@@ -32,6 +32,7 @@ var siteRules = []siteRule{
 	{Kind{"unmerged_lost_batches", Warning}, checkUnmergedBatches},
 	{Kind{"pending_lost_transactions", Warning}, checkPendingEntries},
 	{Kind{"slow_disk", Warning}, checkSlowDisks},
+	{Kind{"slow_network", Warning}, checkSlowNetworks},
 	{Kind{"high_lag", Warning}, checkHighLag},
 	{Kind{"standby_backlog", Warning}, checkBacklogThrottling},
 	{Kind{"overload", Warning}, checkOverload},

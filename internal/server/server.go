@@ -317,7 +317,7 @@ func (s *server) stopActors() error {
 // applyFaults replaces the node's injected faults.
 func (s *server) applyFaults(set faults.Set) {
 	s.logger.Warn("setting injected faults", "faults", set)
-	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom})
+	s.transport.SetFilter(transport.Filter{DropTo: set.DropTo, DropFrom: set.DropFrom, ReceiveDelay: time.Duration(set.ReceiveDelayMilliseconds) * time.Millisecond})
 	s.log.SetFaults(set)
 	s.frontend.requestWeight.Store(uint32(set.RequestWeight))
 	s.commitHolder.SetFaults(set)

@@ -203,6 +203,7 @@ func (t *Transport) receiveFrames(key inboundKey, reader *bufio.Reader) error {
 			byteCount += length
 		}
 		if !t.isDroppingFrom(key.from) {
+			time.Sleep(t.filter.Load().ReceiveDelay)
 			t.dialForDelivery(delivery)
 			receive(delivery)
 		}

@@ -24,6 +24,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -150,9 +151,11 @@ func (t *Transport) findPeer(node kv.NodeID) *peer { return (*t.peers.Load())[no
 // GetStats returns the live counters of lane.
 func (t *Transport) GetStats(lane wire.Lane) *Stats { return &t.stats[lane] }
 
-// Filter silently discards traffic, as a network partition does.
+// Filter silently discards traffic, as a network partition does, or delays it.
 type Filter struct {
 	DropTo, DropFrom []kv.NodeID
+	// ReceiveDelay precedes every delivery.
+	ReceiveDelay time.Duration
 }
 
 // SetFilter replaces the filter. It is for fault injection.

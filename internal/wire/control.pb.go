@@ -324,6 +324,14 @@ type Heartbeat struct {
 	ChangedMember *Member                     `protobuf:"bytes,24,opt,name=changed_member,json=changedMember,proto3" json:"changed_member,omitempty"`
 	Admission     *plimsollv1.AdmissionStatus `protobuf:"bytes,40,opt,name=admission,proto3" json:"admission,omitempty"`
 	UptimeMs      uint64                      `protobuf:"varint,41,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// On the sender's monotonic clock.
+	SendTimeNs int64 `protobuf:"varint,50,opt,name=send_time_ns,json=sendTimeNs,proto3" json:"send_time_ns,omitempty"`
+	// The receiver's latest send_time_ns plus the time since it arrived, or zero.
+	EchoTimeNs int64 `protobuf:"varint,51,opt,name=echo_time_ns,json=echoTimeNs,proto3" json:"echo_time_ns,omitempty"`
+	// The sender's usual round trip to its neighbors. Zero means unknown.
+	RoundTripNs int64 `protobuf:"varint,52,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
+	// The sender drains because that is much longer than its peers'.
+	SlowNetwork   bool `protobuf:"varint,53,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -489,6 +497,34 @@ func (x *Heartbeat) GetUptimeMs() uint64 {
 		return x.UptimeMs
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetSendTimeNs() int64 {
+	if x != nil {
+		return x.SendTimeNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetEchoTimeNs() int64 {
+	if x != nil {
+		return x.EchoTimeNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetRoundTripNs() int64 {
+	if x != nil {
+		return x.RoundTripNs
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetSlowNetwork() bool {
+	if x != nil {
+		return x.SlowNetwork
+	}
+	return false
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -1530,7 +1566,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x8c\x06\n" +
+	"\x16ControlSnapshotRequest\"\x97\a\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1552,7 +1588,13 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
 	"\x0echanged_member\x18\x18 \x01(\v2\x15.plimsoll.wire.MemberR\rchangedMember\x12:\n" +
 	"\tadmission\x18( \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
-	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\"\xaa\x02\n" +
+	"\tuptime_ms\x18) \x01(\x04R\buptimeMs\x12 \n" +
+	"\fsend_time_ns\x182 \x01(\x03R\n" +
+	"sendTimeNs\x12 \n" +
+	"\fecho_time_ns\x183 \x01(\x03R\n" +
+	"echoTimeNs\x12\"\n" +
+	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
+	"\fslow_network\x185 \x01(\bR\vslowNetwork\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
