@@ -100,17 +100,25 @@ func (x *index) getEntryOffset(groupIndex int) int {
 
 // findBlock returns the last block whose separator is not above key, or else the first block.
 func (x *index) findBlock(key []byte) extent {
+	if bytes.Compare(key, x.firstKey) < 0 {
+		key = x.firstKey
+	}
 	groupIndex := sort.Search(len(x.groups)/groupBytes-1, func(previousIndex int) bool {
 		_, separator, _ := cutSeparator(x.entries[x.getEntryOffset(previousIndex+1):])
 		return bytes.Compare(separator, key) > 0
 	})
 	found := extent{offset: int64(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes+4:])) * frameUnit}
-	separator := make([]byte, 0, 128)
+	// The separator of found has separatorBytes, of which matchedBytes are a prefix of key.
+	var separatorBytes, matchedBytes int
 	for entries := x.entries[x.getEntryOffset(groupIndex):x.getEntryOffset(groupIndex+1)]; len(entries) > 0; {
 		droppedBytes, suffix, rest := cutSeparator(entries)
-		separator = append(separator[:len(separator)-droppedBytes], suffix...)
-		if found.byteCount > 0 && bytes.Compare(separator, key) > 0 {
+		sharedBytes := separatorBytes - droppedBytes
+		// A separator that shares more than matchedBytes is below key for the same reason as the previous one.
+		if found.byteCount > 0 && (sharedBytes < matchedBytes || sharedBytes == matchedBytes && bytes.Compare(suffix, key[matchedBytes:]) > 0) {
 			break
+		}
+		if separatorBytes = sharedBytes + len(suffix); sharedBytes == matchedBytes {
+			matchedBytes += crbytes.CommonPrefix(suffix, key[matchedBytes:])
 		}
 		var unitCount int
 		unitCount, entries = cutUvarint(rest)

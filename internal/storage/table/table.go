@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/prefetch"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 )
 
@@ -137,6 +138,13 @@ func (t *Table) DropFilter() {
 	defer t.mutex.Unlock()
 	if t.filter.Swap(nil) != nil {
 		t.cache.filterBytes.Add(-int64(t.footer.filter.byteCount))
+	}
+}
+
+// PrefetchFilter starts to load the memory that PassesFilter is going to read.
+func (t *Table) PrefetchFilter(hash KeyHash) {
+	if resident := t.filter.Load(); resident != nil {
+		prefetch.Value(resident.getLine(hash))
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/minio/minlz"
+	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -127,6 +128,24 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	if _, err := openTable(t, data, NewCache(0)); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Fatalf("the error is %v, expected one that names format version 2", err)
 	}
+}
+
+func TestIndexFindsTheBlockOfEveryKey(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		keys := rapid.StringMatching(`(a{20})?[abc]{0,6}`)
+		separators := slices.Sorted(slices.Values(rapid.SliceOfNDistinct(keys, rapid.IntRange(1, 150).Draw(t, "count"), -1, rapid.ID).Draw(t, "separators")))
+		var builder indexBuilder
+		for index, separator := range separators {
+			builder.add([]byte(separator), extent{int64(index * frameUnit), frameUnit})
+		}
+		decoded := decodeIndex(builder.encode(nil))
+		for _, key := range append(rapid.SliceOfN(keys, 20, 20).Draw(t, "keys"), separators...) {
+			aboveIndex, _ := slices.BinarySearch(separators, key+"\x00")
+			if actual, expected := decoded.findBlock([]byte(key)).offset/frameUnit, int64(max(aboveIndex-1, 0)); actual != expected {
+				t.Fatalf("key %q is in block %d, expected %d", key, actual, expected)
+			}
+		}
+	})
 }
 
 func TestWriterRejectsKeysThatDoNotAscend(t *testing.T) {

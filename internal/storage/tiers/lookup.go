@@ -104,6 +104,9 @@ func (group *lookupGroup) start(version *Version, keys [][]byte, access table.Ac
 		}
 		hash, start := table.HashKey(key), len(group.candidates)
 		for _, r := range p.runs {
+			r.PrefetchFilter(hash)
+		}
+		for _, r := range p.runs {
 			if r.PassesFilter(hash) && r.Spans(key) {
 				group.candidates = append(group.candidates, r.Table)
 			}
