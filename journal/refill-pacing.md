@@ -1,0 +1,41 @@
+# Refills on a limited link
+
+## Problem
+
+A row diff asked for 4 MiB, repeated the request after 1, 3 and 7 s, and gave up after 10 s. Eight of them per worker
+put 32 MiB in flight, which a 4 MB/s link needs 8 s for, so most of the link carried duplicates. Change streams had the
+same fault: 2 s of silence restarted a stream and sent its window again, and the batches still in flight looked like a new gap.
+The collector of lost commits ignored any answer that took over 3 s. Gateways already back off by latency; Raft's own flow control was left alone.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Timeouts from the measured round trip | One 4 MiB row or a sudden slowdown still causes duplicates. Not built. |
+| **A probe on the same ordered connection** | Chosen. Its answer cannot overtake the data, so it proves a loss at any speed. A keep-alive on the control connection tells a slow source from a dead one. |
+| Priorities in the transport | The bottleneck is shared by several nodes, and its queue is not ours. Not built. |
+| **A window per worker that follows queueing delay** | Chosen. It needs no knowledge of the link. |
+| **Shrink it while most live streams are behind the beacons** | Added by reasoning: where each connection has its own queue, a refill cannot see what it takes from the streams. Only unit tests isolate it. |
+
+## Numbers
+
+One run each, all processes on 3 cores of a shared machine, `local up --standby-nodes 2 --memory 1GiB`, incompressible
+rows. The time runs from the start of the wiped node until the lag limit is back; about 3 s of it pass before the first row.
+
+| Case | Before | After |
+|---|---|---|
+| 131 MB at 4 MB/s | 183 s, 723 MB | 37.8 s, 133 MB |
+| 50 MB at 1 MB/s | | 57.1 s, 52.5 MB |
+| `refill_rate = "1MB"`, 2,000 commits/s | | 0.92 to 0.99 MB/s |
+| 1.3 MB/s and 2,000 commits/s: worst delay of the other node's streams | 1.3 s | Below the polling interval of 0.3 s; 1.5 s in two runs with faster links |
+| 400 MB within the site, two shards at a time | Limited to 48 MiB/s per worker | 1.5 s |
+| Two shards of 100 MB, link without a cap | | 6.7 s |
+
+A shard still has one part in flight, so it moves at most 4 MiB per round trip. A node with 32 shards is far from that limit, one with two is not.
+
+## Wrong guesses
+
+- Each late response halved the window, so four of them in one round trip left a sixteenth. The link model of `pacer_test.go` used 84% of 200 kB/s.
+  One halving per round trip and parts of 8 KiB in place of 16, changed together, gave 96%.
+- Recovery first took four messages in a row, and never ended when every third message was lost. A probe now carries a small request again.
+- `drill slow-refill` left 18% of the link idle in a 14 s refill. With slow start whenever the queue is empty it was 7%, though in a longer run at another rate.

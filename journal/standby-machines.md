@@ -1,0 +1,38 @@
+# One standby machine must not stop the primary
+
+## A restart
+
+The [backlog limiter](admission.md) gave a shard three seconds of its drain rate, which is zero while its node is down.
+Starting it at 60% of the limit would have made it useless for a slow shard, which by then has queued half a minute of work.
+It now tells the cases apart: a shard is slowed only if its backlog ages while it drains. After an outage it is observed
+for half of the backlog's age, because its connections are still opening.
+
+`bench --rate 6000 --scale 0.02 --duration 25s`, with one of three standby nodes killed for 5 s; one run each on 3 saturated cores:
+
+| | p50 | p99 | Retries | Highest lag |
+|---|---|---|---|---|
+| Before | 59 ms | 6,455 ms | 43,234 | 6.6 s |
+| After | 55 ms | 172 ms | 678 | 6.7 s |
+
+That leaves 1.3 s until writes are refused. At the peak the node replays more log, and that has not been measured.
+
+## Longer work
+
+A plain suspension ends once the lag has reached half the limit. A quick reboot therefore left it lifted for good, and a
+failure of the link ended it before the work began. `standby suspend --node` records the node's process ID, and ends when
+another process runs or the node is no member. A wiped node can be back before the lag has risen, so the cut must also pass a timestamp issued after that.
+
+A two-node standby has no control majority without either node. `node remove` now gives the order that `node recover` gave,
+which loses nothing while the primary answers, and refuses otherwise. The survivor sends no beacons, so it names the dead node in a message of its own.
+
+## Automatic suspension
+
+A standby cannot know what a silent primary does, so no window with an end is true once the primary may lift the limit by itself.
+
+| Option | Verdict |
+|---|---|
+| Suspend only after the standby has recorded it | Keeps the bound, but fails when the standby is lost, which is the purpose. |
+| **Announce the setting, and report open-ended windows while it is on** | Chosen, and therefore off by default. |
+
+The trigger is a cut that stands still below the watermark, not the lag, so a slow standby still throttles. A primary without
+a confirmed cut never suspends: it may have started from old disks.
