@@ -10,8 +10,8 @@ package flush
 import "time"
 
 const (
-	// The interval is at least the round trip divided by roundTripDivisor, so a hop takes a fifth longer on average.
-	roundTripDivisor = 5
+	// The interval is at least the round trip divided by roundTripDivisor, so a hop takes a quarter longer on average.
+	roundTripDivisor = 4
 	// A round trip below slowRoundTrip is ignored, because a timer can fire a millisecond late.
 	slowRoundTrip = 1500 * time.Microsecond
 	// Each sample moves the estimate of the round trip by 1/medianStepDivisor, so it settles at their median.
@@ -41,7 +41,7 @@ type Intervals struct {
 }
 
 // GetRound returns the age at which an unanswered Raft entry or epoch fetch no longer holds back the next one.
-func (intervals Intervals) GetRound() time.Duration { return max(2*intervals.Write, slowRoundTrip) }
+func (intervals Intervals) GetRound() time.Duration { return max(intervals.Write*3/2, slowRoundTrip) }
 
 // Policy derives a node's Intervals from its measurements. It has no clock. The zero value is ready for use.
 type Policy struct {

@@ -43,9 +43,9 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 		resolved.Memory = max(share, minDefaultMemory)
 	}
 	if resolved.WorkerCount == 0 {
-		// Half of the cores are left to the gateway, connections, the log and compactions.
+		// With fewer workers, the one that has the hottest shard sets the p99. See journal/flush-policy.md.
 		coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU()/countNodesOnHost(deployment.NodesOf(self.Site), self))
-		resolved.WorkerCount = min(max(coreCount/2, 1), maxDefaultWorkerCount)
+		resolved.WorkerCount = min(max(coreCount*3/4, 1), maxDefaultWorkerCount)
 	}
 	memory := int64(resolved.Memory)
 	cacheBytes := min(cmp.Or(int64(resolved.Cache), memory), memory/10*3)
