@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -52,6 +53,30 @@ func TestDirectReadNeedsNewerReportWithoutHigherTerm(t *testing.T) {
 	}
 }
 
+func TestCommitSentToAllLeadersSurvivesSilentLeader(t *testing.T) {
+	cluster, db := startFanOutClient(t, func(node *fakeNode, request *pb.Request) *pb.Response {
+		switch {
+		case isCommit(request):
+			node.silent = slices.Contains(request.Commit.VoteShards, 1)
+			return &pb.Response{Commit: &pb.CommitResponse{HighestVote: 7}}
+		case isResolve(request):
+			return &pb.Response{Resolve: &pb.ResolveResponse{Committed: true, CommitTimestamp: 9}}
+		}
+		return nil
+	})
+	result, err := db.UpdateWithResult(newTestContext(t), updateBothShards)
+	requireNoError(t, err)
+	requireEqual(t, "CommitTimestamp", result.CommitTimestamp, 9)
+	requireEqual(t, "count of Commit requests", len(cluster.listRequests(isCommit)), 2)
+	requireEqual(t, "node of the first Resolve request", cluster.listRequests(isResolve)[0].node.address, cluster.nodes[0].address)
+}
+
+func updateBothShards(txn *Txn) error {
+	_, err := txn.Get(findKeyOfShard(0))
+	txn.Put(findKeyOfShard(1), nil)
+	return err
+}
+
 func TestCommitSentToAllLeaders(t *testing.T) {
 	newVote := func(vote uint64) *pb.Response { return &pb.Response{Commit: &pb.CommitResponse{HighestVote: vote}} }
 	newRefusal := func(code pb.Error_Code) *pb.Response {
@@ -78,11 +103,7 @@ func TestCommitSentToAllLeaders(t *testing.T) {
 				}
 				return test.responses[request.Commit.VoteShards[0]].CloneVT()
 			})
-			result, err := db.UpdateWithResult(newTestContext(t), func(txn *Txn) error {
-				_, err := txn.Get(findKeyOfShard(0))
-				txn.Put(findKeyOfShard(1), nil)
-				return err
-			})
+			result, err := db.UpdateWithResult(newTestContext(t), updateBothShards)
 			if test.kind != nil {
 				requireErrorKind(t, err, test.kind)
 			}

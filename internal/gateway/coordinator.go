@@ -250,10 +250,11 @@ func (c *coordinator) stopParticipant(t *transaction, p *participant) {
 	if !p.isInWindow {
 		return
 	}
-	window := &c.router.routes[p.shard].window
-	window.pendingCount, p.isInWindow = window.pendingCount-1, false
+	route := &c.router.routes[p.shard]
+	route.window.pendingCount, p.isInWindow = route.window.pendingCount-1, false
 	if p.state != wire.TxnState_TXN_STATE_UNKNOWN {
-		window.recordVote(c.env.Now() - t.prepareTime)
+		// The wait for a leader is no queue at that leader.
+		route.window.recordVote(c.env.Now() - max(t.prepareTime, route.activationTime))
 	}
 }
 

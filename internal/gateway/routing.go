@@ -50,7 +50,8 @@ type route struct {
 	term             uint64
 	announcementTime time.Duration
 	// isActive is false once leader is dead or has denied being the leader.
-	isActive bool
+	isActive       bool
+	activationTime time.Duration
 	// announcement is the latest, or nil.
 	announcement *wire.Leaders
 	// exchanges is ordered by retransmission deadline.
@@ -158,7 +159,7 @@ func (r *router) receiveLeaders(from kv.NodeID, leaders *wire.Leaders) {
 // activateRoute sends everything that is waiting for shard to its leader.
 func (r *router) activateRoute(shard kv.ShardID) {
 	route := &r.routes[shard]
-	route.isActive, r.hasChanged = true, true
+	route.isActive, route.activationTime, r.hasChanged = true, r.env.Now(), true
 	route.exchanges.drain(func(e *exchange) { r.startExchange(e, e.message) })
 	route.window.reset()
 }

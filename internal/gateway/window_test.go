@@ -105,3 +105,14 @@ func TestBacklogPostponesOnlyResolutionWithLiveCoordinator(t *testing.T) {
 	report(resolutionLatencyFactor * maxLatencyEstimate)
 	takeMessages[*wire.Query](m.harness, 2)
 }
+
+func TestElectionDoesNotLimitNewLeader(t *testing.T) {
+	h := newHarness(t)
+	key, request := h.newCommit(0)
+	h.submit(request)
+	h.advance(3 * minWindowInterval)
+	h.deliver(3, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{100}})
+	h.deliverVote(key, 0, committed, 1)
+	h.advance(minWindowInterval)
+	requireEqual(t, "window size", h.gateway.router.routes[0].window.size, 0)
+}
