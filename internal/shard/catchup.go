@@ -265,6 +265,10 @@ func (r *replica) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 		if request.Timeline != 0 {
 			return r.offerRefill(request)
 		}
+		// A log of another history can reach MinIndex without the record that has saved the target's lost commits.
+		if request.MinIndex > 0 && (!r.raft.MayAnswer() || r.raft.AppliedPosition().Term != r.raft.Term()) {
+			return rowdiff.Offer{}, false
+		}
 		if r.checkpoints.replayIndex < request.MinIndex {
 			r.checkpoints.isRequested = true
 			return rowdiff.Offer{}, false

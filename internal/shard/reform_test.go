@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -370,4 +371,21 @@ func TestOneOfTwoLeadersInOneTermIsRebuilt(t *testing.T) {
 	c.waitForVoters(c.standby, 4, 5, 6)
 	c.writeRows(0, 10)
 	c.requireEqualReplicas(10, 1, 4, 5, 6)
+}
+
+func TestReplicaWithUnconfirmedLogRepairsNoStalePeer(t *testing.T) {
+	c := newCluster(t, 1)
+	c.writeRows(0, 1000)
+	c.advance(time.Minute)
+	source := c.getNode(3)
+	for index, isConfirmed := range []bool{true, false} {
+		if !isConfirmed {
+			c.crash(source)
+			c.start(source)
+		}
+		source.env.Deliver(source.worker, 1, &wire.DiffRequest{TransferId: uint64(index + 1), Sequence: 1, MinIndex: 2})
+		if response := actortest.Take[*wire.DiffResponse](source.env)[0].Message; (response.InitialPosition != nil) != isConfirmed {
+			t.Errorf("the response is {%v}, and the source's log is confirmed: %t", response, isConfirmed)
+		}
+	}
 }
