@@ -111,6 +111,15 @@ func TestWaitForRetryTokenEndsWithContextRetryTimeoutOrClose(t *testing.T) {
 	_ = requireErrorKind(t, err, ErrThrottled)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 1)
 
+	deadline := time.Now().Add(time.Hour)
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithDeadline(t.Context(), deadline)
+		defer cancel()
+		r := retrier{client: &Client{pool: new(pool)}, firstFailureTime: time.Now()}
+		time.AfterFunc(time.Until(deadline)-maxDeadlineMargin/2, func() { r.client.pool.retryBudget.tick(0) })
+		requireEqual(t, "acquireToken within maxDeadlineMargin", r.acquireToken(ctx), false)
+	})
+
 	failWhileWaiting := func(interrupt func(cancel context.CancelFunc)) error {
 		ctx, cancel := context.WithCancel(newTestContext(t))
 		defer cancel()

@@ -77,13 +77,14 @@ func (r *retrier) waitForRetry(ctx context.Context, failure *Error) *Error {
 	return nil
 }
 
-// acquireToken waits until the deadline of ctx or, without one, until RetryTimeout.
+// acquireToken waits until shortly before the deadline of ctx or, without one, until RetryTimeout.
 func (r *retrier) acquireToken(ctx context.Context) bool {
-	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, r.firstFailureTime.Add(r.client.config.RetryTimeout))
-		defer cancel()
+	expiry := r.firstFailureTime.Add(r.client.config.RetryTimeout)
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		expiry = computeExpiry(deadline, r.firstFailureTime)
 	}
+	ctx, cancel := context.WithDeadline(ctx, expiry)
+	defer cancel()
 	return r.client.pool.retryBudget.acquireToken(ctx)
 }
 

@@ -73,7 +73,7 @@ func (w *sendWindow) addRequest(request *pb.Request, waiter *call, now time.Time
 	encoded, _ := request.MarshalVT()
 	waiter.queued = &queuedRequest{call: waiter, encoded: encoded, start: now}
 	if deadline, hasDeadline := waiter.exchange.ctx.Deadline(); hasDeadline {
-		waiter.queued.expiry = deadline.Add(-min(deadline.Sub(now)/2, maxDeadlineMargin))
+		waiter.queued.expiry = computeExpiry(deadline, now)
 	}
 	queue := &w.queues[1]
 	if waiter.exchange.isRetry {
@@ -81,6 +81,11 @@ func (w *sendWindow) addRequest(request *pb.Request, waiter *call, now time.Time
 	}
 	*queue = append(*queue, waiter.queued)
 	w.queuedCount, w.queuedBytes = w.queuedCount+1, w.queuedBytes+len(encoded)
+}
+
+// computeExpiry returns the end of a wait for capacity that begins at now.
+func computeExpiry(deadline, now time.Time) time.Time {
+	return deadline.Add(-min(deadline.Sub(now)/2, maxDeadlineMargin))
 }
 
 // removeRequest returns the encoded request of waiter, which must be queued.

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	overloadFactor = 3
+	overloadFactor = 4
 	// surgeTimeout is the time after which a client of the surge gives up.
 	surgeTimeout = 2 * time.Second
 	// minSurgeRate saves the steps that no node needs.
@@ -25,7 +25,7 @@ var loadScenarios = []Scenario{
 		configure: func(options *localcluster.Options) { options.LagLimit = max(options.LagLimit, orphanLagLimit) },
 	},
 	{
-		Name: "overload", Description: "raise the load to three times the capacity, and drop it again", script: runOverload,
+		Name: "overload", Description: "raise the load to four times the capacity, and drop it again", script: runOverload,
 		// The load generator needs more cores than the nodes have.
 		configure: func(options *localcluster.Options) { options.MaxProcs = cmp.Or(options.MaxProcs, 1) },
 	},
@@ -36,7 +36,7 @@ var loadScenarios = []Scenario{
 }
 
 // runOverload adds a second freight load, and doubles it until the site commits
-// at most a third of what is offered.
+// at most a quarter of what is offered.
 func runOverload(t *trial) {
 	store, err := workload.OpenClientStore(t.ctx, t.clientConfig, overloadFactor)
 	t.require(err)
@@ -60,7 +60,7 @@ func runOverload(t *trial) {
 	details := t.report.Details
 	details["peak_commits_per_second"], details["overload_offered_rate"], details["overload_commits_per_second"] = capacity, offered, goodput
 	details["refusal_count"] = t.fetchMetric(t.listPrimaryNodes(), "throttled_requests_total")
-	t.report.addTarget("goodput_loss_percent", 100*(1-goodput/capacity), 30)
+	t.report.addTarget("goodput_loss_percent", 100*(1-goodput/capacity), 10)
 	t.report.addTarget("election_count", t.fetchMetric(t.listPrimaryNodes(), "elections_total")-electionsBefore, 0)
 	t.verifyFreight(surge)
 }

@@ -182,7 +182,7 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
 		pin.releaseAfterFailure(g, call)
 	}
-	g.overload.removeCall(call)
+	g.overload.removeCall(call, err)
 	g.reads.release(&call.reservation)
 	g.sendResponse(call, err)
 }

@@ -64,10 +64,13 @@ func (l *overloadLimiter) addCall(call *Call) {
 	l.byteCount += call.byteCount
 }
 
-func (l *overloadLimiter) removeCall(call *Call) {
+// removeCall does not count a refusal as a completion, or more load would raise the limit.
+func (l *overloadLimiter) removeCall(call *Call, err *pb.Error) {
 	l.callCount--
 	l.byteCount -= call.byteCount
-	l.completedCount++
+	if err.GetCode() != pb.Error_THROTTLED {
+		l.completedCount++
+	}
 }
 
 func (l *overloadLimiter) recordLatency(latency time.Duration) {

@@ -116,3 +116,16 @@ func TestElectionDoesNotLimitNewLeader(t *testing.T) {
 	h.advance(minWindowInterval)
 	requireEqual(t, "window size", h.gateway.router.routes[0].window.size, 0)
 }
+
+func TestRefusalsOfFullWindowDoNotRaiseCallLimit(t *testing.T) {
+	limiter, call := newOverloadLimiter(Config{MaxInFlightCalls: defaultMaxInFlightCalls}), new(Call)
+	for now := overloadInterval; now <= time.Second; now += overloadInterval {
+		for range 10 * minCallLimit {
+			limiter.addCall(call)
+			limiter.removeCall(call, errShardBacklogged)
+		}
+		limiter.recordLatency(2 * slowLatency)
+		limiter.adjustLimit(now)
+	}
+	requireEqual(t, "callLimit", limiter.callLimit, minCallLimit)
+}
