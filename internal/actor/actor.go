@@ -85,29 +85,3 @@ const (
 	Agent
 	FirstWorker
 )
-
-// WorkerOfShard returns the worker that hosts shard's replica.
-func WorkerOfShard(shard kv.ShardID, workerCount int) ID {
-	return FirstWorker + ID(kv.SpreadShard(shard, workerCount))
-}
-
-// Route returns the actors that receive message, as the range [first, end).
-func Route(message wire.Message, workerCount int) (first, end ID) {
-	switch message.Kind().Destination() {
-	case wire.ToGateway:
-		return Gateway, Gateway + 1
-	case wire.ToAgent:
-		return Agent, Agent + 1
-	case wire.ToWorkers:
-		return FirstWorker, FirstWorker + ID(workerCount)
-	case wire.ToReplica:
-		shard := wire.GetShard(message)
-		if shard == kv.ControlGroup {
-			return Agent, Agent + 1
-		}
-		worker := WorkerOfShard(shard, workerCount)
-		return worker, worker + 1
-	default:
-		return Gateway, FirstWorker + ID(workerCount)
-	}
-}

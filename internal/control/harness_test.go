@@ -136,7 +136,7 @@ func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
 		return
 	}
 	n := s.nodes[to-1]
-	first, end := actor.Route(message, 1)
+	first, end := actor.Assignment{WorkerCount: 1}.Route(message)
 	if first <= actor.Agent && actor.Agent < end {
 		d := delivery{from: from, message: message}
 		if from != to && int(from) <= len(s.nodes) {

@@ -58,7 +58,7 @@ func startEchoNodes(b *testing.B) []*echoActor {
 			b.Fatal(err)
 		}
 		var network *transport.Transport
-		runtime := New(Config{Node: id, WorkerCount: benchmarkWorkerCount, NewOutbox: func() Outbox { return network.NewOutbox() }})
+		runtime := New(Config{Node: id, Assignment: actor.Assignment{WorkerCount: benchmarkWorkerCount}, NewOutbox: func() Outbox { return network.NewOutbox() }})
 		network = transport.New(transport.Config{Node: id, Logger: slog.New(slog.DiscardHandler)}, runtime)
 		var actors []actor.Actor
 		for _, loop := range runtime.loops {

@@ -51,7 +51,7 @@ func runNode(t *testing.T, test func(*testing.T, *testNode)) {
 	synctest.Test(t, func(t *testing.T) {
 		n := &testNode{}
 		n.Runtime = New(Config{
-			Node: selfID, WorkerCount: testWorkerCount, Logger: slog.Default(),
+			Node: selfID, Assignment: actor.Assignment{WorkerCount: testWorkerCount}, Logger: slog.Default(),
 			NewOutbox:        func() Outbox { return &n.outbox },
 			ObserveSiteState: func(*wire.SiteState) { n.observedStates++ },
 		})
@@ -89,7 +89,7 @@ func TestLocalMessagesReachTheirActorsOnceAndInOrder(t *testing.T) {
 		synctest.Wait()
 		for id, received := range n.recorders {
 			expectedHere := expected[:1]
-			if actor.ID(id) == actor.WorkerOfShard(shard, testWorkerCount) {
+			if actor.ID(id) == n.config.Assignment.GetWorker(shard) {
 				expectedHere = expected
 			}
 			if !slices.Equal(received.messages, expectedHere) {
@@ -185,7 +185,7 @@ func TestFailSendsNothingAndStopsAllLoops(t *testing.T) {
 }
 
 func TestRunInParallelReportsAConstructorThatCallsFail(t *testing.T) {
-	runtime, failure := New(Config{WorkerCount: 1}), errors.New("unreadable base")
+	runtime, failure := New(Config{Assignment: actor.Assignment{WorkerCount: 1}}), errors.New("unreadable base")
 	err := runtime.RunInParallel([]func() error{func() error { runtime.GetLoop(actor.FirstWorker).Fail(failure); return nil }})
 	if !errors.Is(err, failure) {
 		t.Errorf("error is %v, expected %v", err, failure)

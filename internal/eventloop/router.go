@@ -24,7 +24,7 @@ func newRouter(r *Runtime) *router {
 }
 
 func (r *router) add(from kv.NodeID, message wire.Message, size int) {
-	first, end := actor.Route(message, r.runtime.config.WorkerCount)
+	first, end := r.runtime.config.Assignment.Route(message)
 	for id := first; id < end; id++ {
 		batch := &r.batches[id]
 		batch.events = append(batch.events, event{from: from, message: message})

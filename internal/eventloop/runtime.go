@@ -35,9 +35,9 @@ type Outbox interface {
 
 // Config describes the node.
 type Config struct {
-	Node        kv.NodeID
-	WorkerCount int
-	Logger      *slog.Logger
+	Node       kv.NodeID
+	Assignment actor.Assignment
+	Logger     *slog.Logger
 	// NewOutbox is called when a loop first sends or posts messages to another node.
 	NewOutbox func() Outbox
 	// ObserveSiteState runs on the sender's loop for every local wire.SiteState.
@@ -77,7 +77,7 @@ func New(config Config) *Runtime {
 	r.tickInterval.Store(int64(actor.TickInterval))
 	r.tickIntervalChanged = make(chan struct{}, 1)
 	r.jobs = newJobPool(r.lifetime)
-	r.loops = make([]*Loop, int(actor.FirstWorker)+config.WorkerCount)
+	r.loops = make([]*Loop, int(actor.FirstWorker)+config.Assignment.WorkerCount)
 	r.loadMeter = loadmeter.New(len(r.loops))
 	for id := range r.loops {
 		r.loops[id] = newLoop(r, actor.ID(id))

@@ -32,7 +32,8 @@ type Config struct {
 	Member        *wire.Member
 	Build         string
 	BinaryVersion version.Deployment
-	WorkerCount   int
+	// Assignment must be the one by which the host routes messages.
+	actor.Assignment
 	// WorkerMemoryBytes is divided among the workers.
 	WorkerMemoryBytes int64
 	// RowCacheBytes, unless it is zero, bounds the part of it that caches rows.
@@ -125,7 +126,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
-		Node: config.Self, Actor: id, WorkerCount: config.WorkerCount, Terms: &n.Terms, Encoder: host.Encoder,
+		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 		RowCacheBytes: config.RowCacheBytes,
 	})

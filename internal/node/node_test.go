@@ -29,7 +29,7 @@ func TestNodeLeadsItsShardsWithAnyWorkerCount(t *testing.T) {
 		log = log.Clone()
 		env := actortest.NewEnv(uint64(workerCount))
 		n, err := New(
-			Config{Self: self, InitialState: state, LagLimit: config.DefaultLagLimit, WorkerCount: workerCount, WorkerMemoryBytes: 64 << 20},
+			Config{Self: self, InitialState: state, LagLimit: config.DefaultLagLimit, Assignment: actor.Assignment{WorkerCount: workerCount}, WorkerMemoryBytes: 64 << 20},
 			Host{GetEnv: func(actor.ID) actor.Env { return env }, Log: log, Engine: engine})
 		if err != nil {
 			t.Fatal(err)
@@ -54,7 +54,7 @@ func runNode(n *Node, env *actortest.Env, log *memlog.Log) {
 			env.Advance(target, actor.TickInterval)
 		}
 		for _, sent := range actortest.Take[wire.Message](env) {
-			first, end := actor.Route(sent.Message, len(n.Workers))
+			first, end := actor.Assignment{WorkerCount: len(n.Workers)}.Route(sent.Message)
 			for _, target := range actors[first:end] {
 				env.Deliver(target, sent.To, sent.Message)
 			}

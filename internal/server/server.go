@@ -60,6 +60,7 @@ type server struct {
 	deployment *config.Config
 	self       config.Node
 	budgets    budgets
+	assignment actor.Assignment
 	logger     *slog.Logger
 	// credentials is nil without TLS.
 	credentials *security.Credentials
@@ -174,8 +175,9 @@ func (s *server) listen() error {
 }
 
 func (s *server) createRuntime() {
+	s.assignment = actor.NewAssignment(s.self.ID, control.NewInitialState(s.deployment, s.self.Site), s.budgets.WorkerCount)
 	s.runtime = eventloop.New(eventloop.Config{
-		Node: s.self.ID, WorkerCount: s.budgets.WorkerCount, Logger: s.logger,
+		Node: s.self.ID, Assignment: s.assignment, Logger: s.logger,
 		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
 		ObserveSiteState: s.observeSiteState,
 	})
@@ -269,7 +271,7 @@ func (s *server) startActors() (err error) {
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
 		LagLimit:     s.deployment.LagLimit.Duration, Member: control.NewMember(s.self), Build: version.GetBuild(),
-		WorkerCount: s.budgets.WorkerCount, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
+		Assignment: s.assignment, WorkerMemoryBytes: s.budgets.workerBytes, ShardStats: &s.shardStats,
 		GetWorkerMemoryLimit: s.workerMemory.GetLimitBytes, RowCacheBytes: s.budgets.rowCacheBytes, RequestBytes: int(s.budgets.requestBytes),
 		GetUnsentPercent: func() int { return s.frontend.getUnsentPercent() }, RereplicationDelay: s.deployment.RereplicationDelay.Duration,
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,

@@ -112,7 +112,7 @@ func (c *testCluster) start(n *testNode) {
 	n.env, n.stats, n.report = actortest.NewEnv(c.sequence), &shard.Stats{}, nil
 	var err error
 	n.worker, err = shard.NewWorker(n.env, n.log, n.engine, shard.Config{
-		Node: n.id, Actor: actor.FirstWorker, WorkerCount: 1, MemoryBytes: c.memoryBytes, Stats: n.stats,
+		Node: n.id, Actor: actor.FirstWorker, Assignment: actor.Assignment{WorkerCount: 1}, MemoryBytes: c.memoryBytes, Stats: n.stats,
 		GetMemoryLimit: func() int64 { return c.memoryLimit },
 	})
 	if err != nil {

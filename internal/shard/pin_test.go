@@ -217,7 +217,7 @@ func TestNewerPinFormatIsRefused(t *testing.T) {
 	log := memlog.New()
 	log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: "pins/0", Value: wire.Marshal(&wire.StoredPins{FormatVersion: 2})}}}, nil)
 	log.Sync()
-	config := shard.Config{Node: 1, Actor: actor.FirstWorker, WorkerCount: 1, Stats: &shard.Stats{}}
+	config := shard.Config{Node: 1, Actor: actor.FirstWorker, Assignment: actor.Assignment{WorkerCount: 1}, Stats: &shard.Stats{}}
 	if _, err := shard.NewWorker(actortest.NewEnv(1), log, membase.NewEngine(), config); err == nil || !strings.Contains(err.Error(), "format version 2") {
 		t.Fatalf("NewWorker returned %v, expected it to name the format version", err)
 	}

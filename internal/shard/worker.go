@@ -36,9 +36,9 @@ const maintenanceInterval = 100 * time.Millisecond
 
 // Config describes one worker.
 type Config struct {
-	Node        kv.NodeID
-	Actor       actor.ID
-	WorkerCount int
+	Node  kv.NodeID
+	Actor actor.ID
+	actor.Assignment
 	// Terms, which may be nil, is shared by the node's workers.
 	Terms *TermTable
 	// Encoder, which may be nil, compresses log entries, change batches and row diffs.
@@ -152,7 +152,7 @@ func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config)
 }
 
 func (w *Worker) isResponsibleFor(shard kv.ShardID) bool {
-	return shard != kv.ControlGroup && actor.WorkerOfShard(shard, w.config.WorkerCount) == w.config.Actor
+	return shard != kv.ControlGroup && w.config.GetWorker(shard) == w.config.Actor
 }
 
 // Close closes the stores. The loop and all jobs must have stopped.

@@ -22,6 +22,7 @@ type machine struct {
 	settings      config.Node
 	startSettings startSettings
 	initialState  *wire.SiteState
+	assignment    actor.Assignment
 	logger        *slog.Logger
 
 	disk *disk
@@ -80,10 +81,11 @@ func (m *machine) start() {
 	}
 	i.loadMeter = loadmeter.New(len(i.loops))
 	var err error
+	m.assignment = actor.NewAssignment(m.settings.ID, m.initialState, s.scenario.workerCount)
 	i.node, err = node.New(node.Config{
 		Self: m.settings.ID, DeploymentID: s.scenario.deployment.DeploymentID, InitialState: m.initialState,
 		LagLimit: i.settings.lagLimit, AutoSuspendDelay: i.settings.autoSuspendDelay, BinaryVersion: i.settings.binaryVersion,
-		WorkerCount: s.scenario.workerCount, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
+		Assignment: m.assignment, WorkerMemoryBytes: s.scenario.workerMemoryBytes, RereplicationDelay: s.options.rereplicationDelay,
 	}, node.Host{GetEnv: func(id actor.ID) actor.Env { return i.loops[id] }, Log: m.disk, Engine: m.disk.engine, Encoder: s.encodeWithFaults})
 	if err != nil {
 		s.fail("node failure", "node %d cannot start: %v", m.settings.ID, err)
@@ -141,7 +143,7 @@ func (i *instance) maybePublishLoad() {
 }
 
 func (i *instance) deliver(from kv.NodeID, message wire.Message) {
-	first, end := actor.Route(message, len(i.loops)-int(actor.FirstWorker))
+	first, end := i.machine.assignment.Route(message)
 	for _, l := range i.loops[first:end] {
 		l.mailbox = append(l.mailbox, loopEvent{from: from, message: message})
 		l.wake()

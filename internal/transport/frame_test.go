@@ -25,7 +25,7 @@ func FuzzReadMessages(f *testing.F) {
 		}
 		for _, message := range delivery.Messages {
 			const workerCount = 3
-			if first, end := actor.Route(message, workerCount); first >= end || end > actor.FirstWorker+workerCount {
+			if first, end := (actor.Assignment{WorkerCount: workerCount}).Route(message); first >= end || end > actor.FirstWorker+workerCount {
 				t.Fatalf("%T is routed to actors [%d, %d)", message, first, end)
 			}
 			encoded := wire.AppendMessage(nil, message)

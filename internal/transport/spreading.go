@@ -51,8 +51,6 @@ func (p *peer) isSpread(lane wire.Lane) bool { return len(p.connections[lane]) >
 
 // findShardConnection returns the connection of lane that carries message under a heavy load.
 func (p *peer) findShardConnection(lane wire.Lane, message wire.Message) *outbound {
-	// Workers get their shards from the same function, so the output of one worker
-	// goes to few connections and takes few writes.
 	return p.connections[lane][kv.SpreadShard(wire.GetShard(message), len(p.connections[lane]))]
 }
 
