@@ -111,7 +111,7 @@ func replaceInherited(element *wire.Incarnation, subset []uint64) *wire.Incarnat
 		return element
 	}
 	return &wire.Incarnation{
-		Id: element.Id, Start: element.Start, Site: element.Site,
+		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
 	}
 }

@@ -106,12 +106,15 @@ func TestRollbackSharesTheCommitsThatTheRestoredSiteInherited(t *testing.T) {
 }
 
 func TestRollbackFindsTheRestoredSiteAfterAnElectionInBothHistories(t *testing.T) {
-	shipped := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 2, Start: 10, Site: "east"}}}
+	shipped := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 2, Start: 10, Site: "east", InheritedUpTo: 11}}}
 	for start, expectedUnknownUpTo := range map[uint64]uint64{10: 0, 12: 12} {
 		restored := &wire.History{End: 30, Incarnations: Chain{{Id: 1}, {Id: 3, Start: start, Site: "east", InheritedCommits: []uint64{7}}}}
 		for _, rollback := range []*wire.Rollback{PlanRollback("west", shipped, restored), PlanRollback("east", restored, shipped)} {
 			if rollback.CommonTimestamp != 10 || rollback.UnknownUpTo != expectedUnknownUpTo || !slices.Equal(rollback.SharedCommits, []uint64{7}) {
 				t.Errorf("the rollback is {%v}, expected timestamp 10, unknown commits up to %d and the shared commit 7", rollback, expectedUnknownUpTo)
+			}
+			if expected := min(11, expectedUnknownUpTo); rollback.SharedUpTo != expected {
+				t.Errorf("the rollback is {%v}, expected shared commits up to %d", rollback, expected)
 			}
 		}
 	}

@@ -78,12 +78,12 @@ func FindCommonTimestamp(target, source *wire.History) kv.Timestamp {
 // branch has then inherited it, or the common incarnation has resolved it there.
 func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Rollback {
 	standbyBranch, primaryBranch := findBranches(standby, primary)
-	restored := chooseRestoredBranch(standbySite, standbyBranch, primaryBranch)
+	restored, original := chooseRestoredBranch(standbySite, standbyBranch, primaryBranch)
 	common := min(standbyBranch.start, primaryBranch.start)
 	rollback := &wire.Rollback{CommonTimestamp: uint64(common), SharedCommits: restored.first.GetInheritedCommits()}
 	if restored.start > common {
-		// The disks had log entries that the other branch has dropped. It may have kept their commits or not.
-		rollback.UnknownUpTo = uint64(restored.start)
+		// The disks had log entries that the other branch has dropped. Only what it has inherited is certainly in both.
+		rollback.SharedUpTo, rollback.UnknownUpTo = min(original.first.GetInheritedUpTo(), uint64(restored.start)), uint64(restored.start)
 	}
 	if rollback.CommonTimestamp == 0 {
 		rollback.UnknownUpTo = findUnknownEnd(standby, primary)
@@ -91,17 +91,17 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	return rollback
 }
 
-// chooseRestoredBranch returns the branch of the site that has lost the other one.
-func chooseRestoredBranch(standbySite string, standby, primary branch) branch {
+// chooseRestoredBranch returns the branch of the site that has lost the other one, and then that other one.
+func chooseRestoredBranch(standbySite string, standby, primary branch) (restored, original branch) {
 	switch {
 	case primary.first != nil && primary.first.Site == standbySite:
-		return standby
+		return standby, primary
 	case standby.first != nil && standby.first.Site != standbySite:
-		return primary
+		return primary, standby
 	case standby.start < primary.start:
-		return standby
+		return standby, primary
 	default:
-		return primary
+		return primary, standby
 	}
 }
 

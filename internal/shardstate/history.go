@@ -35,7 +35,7 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 	}
 	s.updateResolved()
 	predecessors, next := announced[:len(announced)-1], announced[len(announced)-1]
-	next.Start = uint64(s.complete)
+	next.Start, next.InheritedUpTo = uint64(s.complete), uint64(max(s.closed, s.lastCommit))
 	for commit := range s.ListCommits(max(s.complete, s.CheckpointTimestamp()), kv.MaxTimestamp) {
 		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(commit))
 	}
@@ -63,7 +63,7 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 		return err
 	}
 	lost := slices.DeleteFunc(s.removeCommitsAbove(common), func(commit kv.Commit) bool {
-		return incarnation.ContainsCommit(rollback.SharedCommits, commit)
+		return incarnation.ContainsCommit(rollback.SharedCommits, commit) || uint64(commit.Timestamp) <= rollback.SharedUpTo
 	})
 	unknownCount := sort.Search(len(lost), func(index int) bool { return uint64(lost[index].Timestamp) > rollback.UnknownUpTo })
 	s.saveCommits(lost[:unknownCount], loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true, isOutcomeUnknown: true})

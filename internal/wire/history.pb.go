@@ -100,7 +100,9 @@ type Incarnation struct {
 	// Only the newest incarnations have them, and change batches omit them.
 	InheritedCommits []uint64 `protobuf:"fixed64,5,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
 	// The leader's site. A site that lacks one of its own incarnations has been restored.
-	Site          string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
+	// Every commit from start up to this timestamp is an inherited one.
+	InheritedUpTo uint64 `protobuf:"varint,7,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -175,6 +177,13 @@ func (x *Incarnation) GetSite() string {
 		return x.Site
 	}
 	return ""
+}
+
+func (x *Incarnation) GetInheritedUpTo() uint64 {
+	if x != nil {
+		return x.InheritedUpTo
+	}
+	return 0
 }
 
 // History identifies a replica's commits up to end.
@@ -303,7 +312,9 @@ type Rollback struct {
 	// The ascending hashes of the commits above common_timestamp that the primary has.
 	SharedCommits []uint64 `protobuf:"fixed64,3,rep,packed,name=shared_commits,json=sharedCommits,proto3" json:"shared_commits,omitempty"`
 	// The timeline on which the commits were made.
-	Timeline      uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The commits up to this timestamp are shared too.
+	SharedUpTo    uint64 `protobuf:"varint,5,opt,name=shared_up_to,json=sharedUpTo,proto3" json:"shared_up_to,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -366,30 +377,40 @@ func (x *Rollback) GetTimeline() uint64 {
 	return 0
 }
 
+func (x *Rollback) GetSharedUpTo() uint64 {
+	if x != nil {
+		return x.SharedUpTo
+	}
+	return 0
+}
+
 var File_internal_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_wire_history_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/history.proto\x12\rplimsoll.wire\"\xcd\x01\n" +
+	"\x1binternal/wire/history.proto\x12\rplimsoll.wire\"\xf5\x01\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
 	"\x12is_always_recorded\x18\x03 \x01(\bR\x10isAlwaysRecorded\x12)\n" +
 	"\x10follows_recovery\x18\x04 \x01(\bR\x0ffollowsRecovery\x12+\n" +
 	"\x11inherited_commits\x18\x05 \x03(\x06R\x10inheritedCommits\x12\x12\n" +
-	"\x04site\x18\x06 \x01(\tR\x04site\"[\n" +
+	"\x04site\x18\x06 \x01(\tR\x04site\x12&\n" +
+	"\x0finherited_up_to\x18\a \x01(\x04R\rinheritedUpTo\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
 	"\x0fHistoryMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\x9c\x01\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xbe\x01\n" +
 	"\bRollback\x12)\n" +
 	"\x10common_timestamp\x18\x01 \x01(\x04R\x0fcommonTimestamp\x12\"\n" +
 	"\runknown_up_to\x18\x02 \x01(\x04R\vunknownUpTo\x12%\n" +
 	"\x0eshared_commits\x18\x03 \x03(\x06R\rsharedCommits\x12\x1a\n" +
-	"\btimeline\x18\x04 \x01(\x06R\btimeline*\x92\x01\n" +
+	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
+	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
+	"sharedUpTo*\x92\x01\n" +
 	"\fHistoryCheck\x12\x13\n" +
 	"\x0fHISTORY_ASSUMED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +

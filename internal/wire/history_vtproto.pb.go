@@ -31,6 +31,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.IsAlwaysRecorded = m.IsAlwaysRecorded
 	r.FollowsRecovery = m.FollowsRecovery
 	r.Site = m.Site
+	r.InheritedUpTo = m.InheritedUpTo
 	if rhs := m.InheritedCommits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -98,6 +99,7 @@ func (m *Rollback) CloneVT() *Rollback {
 	r.CommonTimestamp = m.CommonTimestamp
 	r.UnknownUpTo = m.UnknownUpTo
 	r.Timeline = m.Timeline
+	r.SharedUpTo = m.SharedUpTo
 	if rhs := m.SharedCommits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -143,6 +145,11 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.InheritedUpTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUpTo))
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.Site) > 0 {
 		i -= len(m.Site)
@@ -328,6 +335,11 @@ func (m *Rollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SharedUpTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedUpTo))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Timeline != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timeline))
@@ -380,6 +392,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	l = len(m.Site)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.InheritedUpTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedUpTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -441,6 +456,9 @@ func (m *Rollback) SizeVT() (n int) {
 	}
 	if m.Timeline != 0 {
 		n += 9
+	}
+	if m.SharedUpTo != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedUpTo))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -628,6 +646,25 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Site = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUpTo", wireType)
+			}
+			m.InheritedUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -999,6 +1036,25 @@ func (m *Rollback) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUpTo", wireType)
+			}
+			m.SharedUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1207,6 +1263,25 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Site = stringValue
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedUpTo", wireType)
+			}
+			m.InheritedUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.InheritedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1578,6 +1653,25 @@ func (m *Rollback) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Timeline = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SharedUpTo", wireType)
+			}
+			m.SharedUpTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SharedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
