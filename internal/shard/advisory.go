@@ -36,7 +36,7 @@ type advisoryWait struct {
 }
 
 // receiveLock takes or releases the advisory locks of GetForUpdate.
-func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
+func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	received := lockRequest{from: from, request: request, deadline: l.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
 	if request.Read != nil {
 		received.round = l.requestConfirmation(request.Read)
@@ -63,7 +63,7 @@ func (l *leader) receiveLock(from kv.NodeID, request *wire.Lock) {
 }
 
 // acquireAdvisoryLocks takes or renews the locks of received. After a wait it is called again from the start.
-func (l *leader) acquireAdvisoryLocks(received lockRequest) {
+func (l *primaryLeader) acquireAdvisoryLocks(received lockRequest) {
 	request, now := received.request, l.env.Now()
 	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from, HoldTime: time.Duration(request.HoldMs) * time.Millisecond}
 	for _, requested := range request.Keys {
@@ -94,7 +94,7 @@ func (l *leader) acquireAdvisoryLocks(received lockRequest) {
 }
 
 // waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
-func (l *leader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
+func (l *primaryLeader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
 	if current, replaced := l.advisory.SetSuccessor(key, waiter); replaced != nil {
 		l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
 	} else {
@@ -102,7 +102,7 @@ func (l *leader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
 	}
 }
 
-func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key, requested []byte) *locks.Waiter {
+func (l *primaryLeader) startAdvisoryWait(received lockRequest, owner locks.Owner, key, requested []byte) *locks.Waiter {
 	wait := &advisoryWait{lockRequest: received, key: key}
 	wait.Owner, wait.Requested = owner, requested
 	wait.Resume = func() {
@@ -117,22 +117,24 @@ func (l *leader) startAdvisoryWait(received lockRequest, owner locks.Owner, key,
 	return &wait.Waiter
 }
 
-func (l *leader) isWaiting(wait *advisoryWait) bool { return l.advisoryWaits[wait.Owner.Token] == wait }
+func (l *primaryLeader) isWaiting(wait *advisoryWait) bool {
+	return l.advisoryWaits[wait.Owner.Token] == wait
+}
 
 // cancelAdvisoryWait gives up the turn of wait, and answers its request.
-func (l *leader) cancelAdvisoryWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
+func (l *primaryLeader) cancelAdvisoryWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
 	l.advisory.Cancel(wait.key, &wait.Waiter)
 	delete(l.advisoryWaits, wait.Owner.Token)
 	l.refuseLock(wait.lockRequest, failure, failedKey)
 }
 
-func (l *leader) refuseLock(received lockRequest, failure wire.Failure, failedKey []byte) {
+func (l *primaryLeader) refuseLock(received lockRequest, failure wire.Failure, failedKey []byte) {
 	l.env.Send(received.from, &wire.ReadResult{Shard: received.request.Shard, RequestId: received.request.RequestId, Failure: failure, FailedKey: failedKey})
 }
 
 // expireAdvisoryWaits refuses the waiters whose queue was slower than estimated, so
 // that no turn goes to a caller that is about to time out.
-func (l *leader) expireAdvisoryWaits() {
+func (l *primaryLeader) expireAdvisoryWaits() {
 	l.advisoryWaitOrder = slices.DeleteFunc(l.advisoryWaitOrder, func(wait *advisoryWait) bool {
 		if l.isWaiting(wait) && wait.deadline <= l.env.Now() {
 			l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
@@ -142,13 +144,13 @@ func (l *leader) expireAdvisoryWaits() {
 }
 
 // resumeLater schedules resume, so that it never runs inside the advisory table.
-func (l *leader) resumeLater(resume func()) {
+func (l *primaryLeader) resumeLater(resume func()) {
 	l.waitForRelease(nil, resume)
 	l.replica.markDirty()
 }
 
 // expediteTurn keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
-func (l *leader) expediteTurn(t *transaction) {
+func (l *primaryLeader) expediteTurn(t *transaction) {
 	if owner := t.request.GetLockOwner(); owner != 0 && l.advisory.IsAwaited(owner) {
 		l.isEntryUrgent = true
 	}
@@ -161,7 +163,7 @@ func (l *leader) expediteTurn(t *transaction) {
 // The owner may be waiting for a cross-shard transaction's locks on another shard.
 // That transaction therefore waits only if it has failed before and the key has a
 // queue, which a retry would meet again.
-func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
+func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 	// A transaction that has had its turn goes ahead.
 	if l.advisory.IsEmpty() || t.hasQueued {
 		return false
@@ -197,7 +199,7 @@ func (l *leader) waitForAdvisoryLocks(t *transaction) bool {
 
 // findAdvisoryLock returns the name of a lock that holds back request's write of key.
 // A transaction with locks of its own yields only to the range of an older one.
-func (l *leader) findAdvisoryLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
+func (l *primaryLeader) findAdvisoryLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
 	switch {
 	case request.LockOwner != 0:
 		return l.advisory.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)

@@ -85,7 +85,7 @@ func (r *replica) maybeStartCatchUp() {
 		}
 		r.repair.attemptCount++
 		r.startCatchUp(&catchUp{}, source, func(err error) { r.finishCatchUp(source, err) })
-	} else if r.leader != nil && r.leader.mayStartRefill() {
+	} else if r.standby != nil && r.standby.mayStartRefill() {
 		r.startRefill()
 	}
 }

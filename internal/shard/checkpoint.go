@@ -191,8 +191,8 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 
 // getStreamLimit keeps the commits that a standby is catching up on, until memory runs short.
 func (r *replica) getStreamLimit() kv.Timestamp {
-	if r.leader != nil && r.leader.sender != nil && !r.worker.budgets.isNearlyFull() {
-		if sent, isSubscribed := r.leader.sender.GetPosition(); isSubscribed {
+	if r.primary != nil && !r.worker.budgets.isNearlyFull() {
+		if sent, isSubscribed := r.primary.sender.GetPosition(); isSubscribed {
 			return sent
 		}
 	}

@@ -20,10 +20,6 @@ const (
 	// maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
 	// can release. They take at least 2.5 s, and cover the round trip to the standby.
 	maxUnusedCloseCount = 128
-
-	// outcomeRetention is the minimum age of the outcome horizon (C4).
-	outcomeRetention = 30 * time.Second
-	horizonInterval  = 2 * time.Second
 )
 
 // epochRequests is a worker's conversation with the gateway's epoch fetcher.
@@ -66,7 +62,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 		return
 	}
 	for _, r := range w.replicas {
-		if l := r.leader; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
+		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
 			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime)
 		}
@@ -75,9 +71,7 @@ func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 
 // closingState remembers the records that a leader has appended last.
 type closingState struct {
-	closed      kv.Timestamp
-	horizon     kv.Timestamp
-	nextHorizon time.Duration
+	closed kv.Timestamp
 	// unusedCount counts the close records since the last vote, change of the
 	// site's state, or change of frontier.
 	unusedCount int
@@ -89,8 +83,8 @@ type closingState struct {
 
 // requestClose makes a leader close timestamp, even if it is paused.
 func (r *replica) requestClose(timestamp kv.Timestamp) {
-	if r.leader != nil {
-		r.leader.closing.requested = max(r.leader.closing.requested, timestamp)
+	if r.primary != nil {
+		r.primary.closing.requested = max(r.primary.closing.requested, timestamp)
 	}
 }
 
@@ -99,7 +93,7 @@ func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseC
 
 // isCloseNeeded is false while the standby or another shard has long held the frontier back.
 // This shard's closed timestamp is then above the frontier, so their return moves it without a further record.
-func (l *leader) isCloseNeeded() bool {
+func (l *primaryLeader) isCloseNeeded() bool {
 	r, w := l.replica, l.replica.worker
 	frontier := r.getProgress().GetWatermark()
 	if len(w.remoteNodes) > 0 && w.site.LimitLiftedReason == "" {
@@ -112,7 +106,7 @@ func (l *leader) isCloseNeeded() bool {
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
-func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
+func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
 	if closed := l.replica.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
@@ -127,48 +121,9 @@ func (l *leader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	}
 }
 
-func (l *leader) waitForEpoch(t *transaction) {
+func (l *primaryLeader) waitForEpoch(t *transaction) {
 	if len(l.awaitingEpoch) == 0 && l.hasFreshEpoch {
 		l.replica.worker.requestFreshEpoch()
 	}
 	l.awaitingEpoch = append(l.awaitingEpoch, t)
-}
-
-// maybeRaiseHorizon lets the shard forget outcomes that are old and that no
-// participant can still be waiting for (C4).
-func (l *leader) maybeRaiseHorizon() {
-	r, now := l.replica, l.env.Now()
-	if now < l.closing.nextHorizon || l.isForking() {
-		return
-	}
-	l.closing.nextHorizon = now + horizonInterval
-	limit := r.getProgress().GetWatermark()
-	// Strictly below: a transaction may have its commit timestamp at the limit.
-	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
-		l.closing.horizon = max(l.closing.horizon, horizon)
-		l.appendRecords().AddHorizon(horizon)
-	}
-}
-
-// timestampHistory samples a replica's applied timestamp on the local clock.
-type timestampHistory struct{ samples []timestampSample }
-
-type timestampSample struct {
-	at        time.Duration
-	timestamp kv.Timestamp
-}
-
-func (h *timestampHistory) record(now time.Duration, timestamp kv.Timestamp) {
-	for len(h.samples) > 1 && h.samples[1].at <= now-outcomeRetention {
-		h.samples = h.samples[1:]
-	}
-	h.samples = append(h.samples, timestampSample{now, timestamp})
-}
-
-// getTimestampAt returns a timestamp that had been issued by the time at, or zero.
-func (h *timestampHistory) getTimestampAt(at time.Duration) kv.Timestamp {
-	if len(h.samples) == 0 || h.samples[0].at > at {
-		return 0
-	}
-	return h.samples[0].timestamp
 }

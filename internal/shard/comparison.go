@@ -24,7 +24,7 @@ type rowComparison struct {
 
 // compareNextRange makes one exchange with the primary unless keys remain, and then calls done.
 // After a failure, the next call starts over.
-func (c *rowComparison) compareNextRange(l *leader, done func()) {
+func (c *rowComparison) compareNextRange(l *standbyLeader, done func()) {
 	switch c.onCompared = done; {
 	case len(c.keys) > 0 || !l.isReceiving():
 		done()
@@ -35,7 +35,7 @@ func (c *rowComparison) compareNextRange(l *leader, done func()) {
 	}
 }
 
-func (c *rowComparison) startTransfer(l *leader) {
+func (c *rowComparison) startTransfer(l *standbyLeader) {
 	r := l.replica
 	c.target = r.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
 	c.fetcher = rowdiff.StartFetcher(l.env, r.runInfallibleJob, rowdiff.Transfer{

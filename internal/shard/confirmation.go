@@ -28,13 +28,13 @@ type confirmationQueue struct {
 	notices [noticeSlotCount]noticedRound
 }
 
-func (l *leader) receiveReadNotice(notice *wire.ReadNotice) {
+func (l *primaryLeader) receiveReadNotice(notice *wire.ReadNotice) {
 	l.confirmations.notices[notice.FetchSequence%noticeSlotCount] = noticedRound{notice.FetchSequence, l.replica.raft.ConfirmLeadership()}
 }
 
 // requestConfirmation returns the round that request must wait for. Unless a
 // notice has announced request, that round begins after its timestamp was issued.
-func (l *leader) requestConfirmation(request *wire.Read) uint64 {
+func (l *primaryLeader) requestConfirmation(request *wire.Read) uint64 {
 	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
 	// Every later leader applies this log, and so votes above its closed timestamp and its last commit.
 	isSettled := timestamp <= max(l.replica.state.Complete(), l.replica.state.Closed(), l.replica.state.LastCommit())
@@ -50,7 +50,7 @@ func (l *leader) requestConfirmation(request *wire.Read) uint64 {
 	return q.round
 }
 
-func (l *leader) sendConfirmedResults() {
+func (l *primaryLeader) sendConfirmedResults() {
 	q, confirmed := &l.confirmations, l.replica.raft.ConfirmedRound()
 	if confirmed == q.sentRound {
 		return

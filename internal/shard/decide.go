@@ -12,7 +12,7 @@ import (
 const resolutionDelay = 300 * time.Millisecond
 
 // receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
-func (l *leader) receiveDecide(request *wire.Decide) {
+func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 	if !l.isPrimaryOf(request.Timeline) {
 		return
 	}
@@ -45,7 +45,7 @@ func (l *leader) receiveDecide(request *wire.Decide) {
 }
 
 // receiveQuery answers with the transaction's applied state, once it has one.
-func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
+func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	if !l.isPrimaryOf(request.Timeline) {
 		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
@@ -62,7 +62,7 @@ func (l *leader) receiveQuery(from kv.NodeID, request *wire.Query) {
 
 // forceVote refuses an ID that has no applied record, unless its vote is
 // already on its way through the log.
-func (l *leader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction {
+func (l *primaryLeader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
 		t = &transaction{id: id, fingerprint: fingerprint}
@@ -76,7 +76,7 @@ func (l *leader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction
 
 // sweepInDoubt asks the local gateway to resolve the prepares that are old,
 // were inherited from an earlier leader, or have lost their coordinator (C5).
-func (l *leader) sweepInDoubt() {
+func (l *primaryLeader) sweepInDoubt() {
 	w, now := l.replica.worker, l.env.Now()
 	for prepare := range l.replica.state.ListPrepares() {
 		t, _ := l.transactions.Get(prepare.ID)
@@ -96,7 +96,7 @@ func (l *leader) sweepInDoubt() {
 }
 
 // countResolvable returns the number of undecided prepares that a drain has to wait for.
-func (l *leader) countResolvable() int {
+func (l *primaryLeader) countResolvable() int {
 	count := l.replica.state.InDoubtCount()
 	if len(l.replica.worker.site.DestroyedShards) > 0 {
 		for prepare := range l.replica.state.ListPrepares() {

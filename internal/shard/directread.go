@@ -118,7 +118,7 @@ type directReads struct {
 func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 	w.fetches.add(result, w.env.Now())
 	for _, r := range w.replicas {
-		if l := r.leader; l != nil && l.isPrimaryOf(result.Timeline) {
+		if l := r.primary; l != nil && l.isPrimaryOf(result.Timeline) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
 			l.direct.barriers = l.direct.barriers.removeUpTo(result.Number)
 			// The waiting writes go ahead of the next read, which would place a new barrier.
@@ -128,11 +128,11 @@ func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 	}
 }
 
-func (l *leader) getLatestFetch() fetchResult {
+func (l *primaryLeader) getLatestFetch() fetchResult {
 	return l.replica.worker.fetches.getLatest(l.mode.Timeline)
 }
 
-func (l *leader) waitForFetch(resume func()) {
+func (l *primaryLeader) waitForFetch(resume func()) {
 	l.waiterCount++
 	l.direct.waiters = append(l.direct.waiters, resume)
 }
@@ -159,7 +159,7 @@ func (rd *read) startDirect() {
 	rd.chooseTimestamp(request.Keys, l.maxTimestamp)
 }
 
-func (l *leader) tryPlaceBarriers(request *wire.Read) bool {
+func (l *primaryLeader) tryPlaceBarriers(request *wire.Read) bool {
 	if l.direct.barriers == nil {
 		l.direct.barriers = readBarriers{}
 	}
@@ -189,7 +189,7 @@ func (rd *read) reportFetchTimestamp() {
 
 // waitForDirectReads returns true if t must vote above an epoch that has not arrived:
 // that of its own direct read (T1), or that of another one whose keys it writes.
-func (l *leader) waitForDirectReads(t *transaction) bool {
+func (l *primaryLeader) waitForDirectReads(t *transaction) bool {
 	// Its own barrier would not do, because the commit may write other keys than it has read.
 	isOwnFetchPending := t.request.LeaderToken != 0 && t.request.PendingFetch > l.getLatestFetch().number
 	if !l.direct.barriers.blockWrites(t.claim.Mutations) && !isOwnFetchPending {

@@ -11,7 +11,7 @@ import (
 )
 
 // validateReads checks that nothing t read has a version above its start timestamp.
-func (l *leader) validateReads(t *transaction) (failure wire.Failure, key []byte) {
+func (l *primaryLeader) validateReads(t *transaction) (failure wire.Failure, key []byte) {
 	store, start := l.replica.store, kv.Timestamp(t.request.StartTimestamp)
 	if !l.acceptsToken(t.request.LeaderToken) {
 		return wire.Failure_FAILURE_CONFLICT, nil
@@ -41,7 +41,7 @@ type evaluation struct {
 }
 
 // evaluate checks t against the latest committed rows. No other transaction may hold a conflicting lock on them.
-func (l *leader) evaluate(t *transaction, loaded *storage.Load) evaluation {
+func (l *primaryLeader) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
 	for _, condition := range t.request.Conditions {
 		value, version, result := l.replica.store.Get(condition.Key, kv.MaxTimestamp, loaded)

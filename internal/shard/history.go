@@ -27,9 +27,9 @@ func (w *Worker) isCommonHistory(target, source *wire.History) bool {
 }
 
 // maybeBeginIncarnation appends a primary leader's first record, and another when the deployment version rises (H1).
-func (l *leader) maybeBeginIncarnation() {
+func (l *primaryLeader) maybeBeginIncarnation() {
 	w := l.replica.worker
-	if l.sender != nil && !l.isForking() && (l.incarnation == nil || w.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
+	if !l.isForking() && (l.incarnation == nil || w.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
 		l.incarnation = w.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.replica.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
 	}
@@ -54,15 +54,8 @@ func (r *replica) isShippingHeld() bool {
 	return progress == nil || progress.AwaitsHistoryCheck
 }
 
-func (l *leader) getHistoryCheck() wire.HistoryCheck {
-	if l.historyChecker == nil {
-		return wire.HistoryCheck_HISTORY_ASSUMED
-	}
-	return l.historyChecker.GetVerdict()
-}
-
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
-func (l *leader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
+func (l *primaryLeader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	r := l.replica
 	if !r.isOnTimeline(ack.Timeline) {
 		return
@@ -80,7 +73,7 @@ func (l *leader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 }
 
 // receiveHistoryMismatch rolls a standby shard back to the history that it has in common with the primary (H4).
-func (l *leader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
+func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 	r, w := l.replica, l.replica.worker
 	// The plan must describe the state to which its record is applied.
 	isLogApplied := l.entry.Len() == 0 && r.raft.UnappliedCount() == 0

@@ -32,7 +32,7 @@ func (table *intentTable) remove(t *transaction) {
 }
 
 // waitForIntents returns true if t conflicts with the intent of an older transaction, and so waits or is refused.
-func (l *leader) waitForIntents(t *transaction) bool {
+func (l *primaryLeader) waitForIntents(t *transaction) bool {
 	// The owner of an advisory lock goes ahead, because the other may be waiting for that lock.
 	if l.intents.count == 0 || t.intent != nil || t.request.LockOwner != 0 {
 		return false

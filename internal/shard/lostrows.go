@@ -20,7 +20,7 @@ const lostRowPageBytes = 1 << 20
 // There can be any amount of these, so the collector pulls them from the base a
 // page at a time. Nothing is logged: a new leader starts over, which is harmless.
 type lostRows struct {
-	leader    *leader
+	leader    *standbyLeader
 	staleness *shardstate.Staleness
 	snapshot  *storage.Snapshot
 	reader    changeReader
@@ -51,7 +51,7 @@ func (l *leader) hasLostRows() bool {
 	return staleness != nil && staleness.LostTimeline != 0 && l.lostRowsBarrier == 0
 }
 
-func (l *leader) openLostRows() *lostRows {
+func (l *standbyLeader) openLostRows() *lostRows {
 	staleness, snapshot := l.replica.state.GetStaleness(), l.replica.store.Freeze()
 	rows := &lostRows{leader: l, staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo)}
 	if staleness.ValidUpTo == 0 {
@@ -126,7 +126,7 @@ func (rows *lostRows) serve(from kv.NodeID, request *wire.FetchLost) {
 // fetchLostRows answers the collector while the base is stale. The lost batches
 // have to wait, because the replicas of a stale shard may number them differently.
 func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
-	if c := l.replica.catchUp; c != nil && c.refill != nil && c.refill.lostRows != nil && c.refill.leader == l {
+	if c := l.replica.catchUp; c != nil && c.refill != nil && c.refill.lostRows != nil && &c.refill.leader.leader == l {
 		c.refill.lostRows.serve(from, request)
 		return
 	}

@@ -21,7 +21,7 @@ const maxPipelinedKeyCount = 32
 
 // publishPendingWrites follows the appending of the record that commits t. It
 // passes t's advisory locks to their next owners.
-func (l *leader) publishPendingWrites(t *transaction, commitTimestamp kv.Timestamp) {
+func (l *primaryLeader) publishPendingWrites(t *transaction, commitTimestamp kv.Timestamp) {
 	t.commitTimestamp = commitTimestamp
 	l.scheduleWaiters(t)
 	if owner := t.request.GetLockOwner(); owner != 0 {
@@ -49,7 +49,7 @@ func (t *transaction) findPendingWrite(key []byte) (kv.Mutation, bool) {
 // waitForLocks returns true if t conflicts with a lock, and so waits or is
 // refused. The lock of a pending write is no conflict for a Put or Delete, nor
 // for a read that has observed it.
-func (l *leader) waitForLocks(t *transaction) bool {
+func (l *primaryLeader) waitForLocks(t *transaction) bool {
 	holder, key, found := l.locks.FindConflict(&t.claim)
 	if found && holder.commitTimestamp != 0 && len(t.claim.ReadRanges) == 0 && len(t.claim.ReadKeys) <= maxPipelinedKeyCount {
 		if key, isStale := l.findOverwrittenRead(t); isStale {
@@ -65,7 +65,7 @@ func (l *leader) waitForLocks(t *transaction) bool {
 }
 
 // findOverwrittenRead is validateReads for the commits that are not applied yet.
-func (l *leader) findOverwrittenRead(t *transaction) ([]byte, bool) {
+func (l *primaryLeader) findOverwrittenRead(t *transaction) ([]byte, bool) {
 	for _, key := range t.request.ReadKeys {
 		if writer, found := l.locks.FindWriter(key, kv.MaxTimestamp); found && writer.commitTimestamp > kv.Timestamp(t.request.StartTimestamp) {
 			return key, true
@@ -79,7 +79,7 @@ func (l *leader) findOverwrittenRead(t *transaction) ([]byte, bool) {
 //
 // The newest conflicting lock of each key suffices: a pending write conflicts
 // with every older lock on its key, so those are pending writes too.
-func (l *leader) findBlockingLock(t, firstHolder *transaction, firstKey []byte) (*transaction, []byte, bool) {
+func (l *primaryLeader) findBlockingLock(t, firstHolder *transaction, firstKey []byte) (*transaction, []byte, bool) {
 	findHolder := func(claim locks.Claim, key []byte, needsAppliedRow bool) (*transaction, bool) {
 		holder, _, found := l.locks.FindConflict(&claim)
 		if !found || needsAppliedRow {

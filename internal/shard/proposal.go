@@ -20,7 +20,6 @@ func (l *leader) isProposalDue() bool {
 }
 
 func (l *leader) maybePropose() {
-	l.resumeWaiters()
 	if !l.isProposalDue() || !l.replica.raft.CanPropose() {
 		return
 	}

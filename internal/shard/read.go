@@ -21,7 +21,7 @@ const (
 type read struct {
 	replica *replica
 	// leader is nil for a read that no undecided write can affect.
-	leader *leader
+	leader *primaryLeader
 	// round must be confirmed before the result is sent. Zero needs no confirmation.
 	round uint64
 	// finishTime is when the wait for round began.
@@ -39,7 +39,7 @@ type read struct {
 	byteCount int
 }
 
-func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *leader) *read {
+func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) *read {
 	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}
 	return &read{replica: r, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
@@ -47,7 +47,7 @@ func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *leader) *read {
 // serveRead serves a strictly serializable read. It raises maxTimestamp so that
 // no later vote is at or below the read, and waits for the earlier votes and for
 // round, which confirms that no other leader could have voted below it.
-func (l *leader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
+func (l *primaryLeader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
 	r := l.replica
 	if failure := l.checkRead(request); failure != wire.Failure_FAILURE_NONE {
 		r.worker.reject(from, request, failure)
@@ -67,7 +67,7 @@ func (l *leader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
 	}
 }
 
-func (l *leader) checkRead(request *wire.Read) wire.Failure {
+func (l *primaryLeader) checkRead(request *wire.Read) wire.Failure {
 	switch {
 	case !l.isInRole(wire.Role_ROLE_PRIMARY) || !l.replica.isOnTimeline(request.Timeline):
 		return wire.Failure_FAILURE_WRONG_MODE

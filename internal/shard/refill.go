@@ -15,7 +15,7 @@ import (
 // leader then appends a refill record and installs the diff at that position;
 // its followers copy the result from it, so the rows cross the link once.
 type refill struct {
-	leader   *leader
+	leader   *standbyLeader
 	timeline uint64
 	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
 	timestamp kv.Timestamp
@@ -35,39 +35,39 @@ const (
 var errRefillAbandoned = errors.New("the replica no longer leads the standby shard, or needs no refill")
 
 // getRefillTimestamp returns the timestamp of the site's round of refills, or zero if the shard has passed it.
-func (l *leader) getRefillTimestamp() kv.Timestamp {
+func (l *standbyLeader) getRefillTimestamp() kv.Timestamp {
 	if timestamp := kv.Timestamp(l.replica.getProgress().GetRefillTimestamp()); timestamp > l.receiver.GetAccepted() {
 		return timestamp
 	}
 	return 0
 }
 
-func (l *leader) isReceiving() bool {
+func (l *standbyLeader) isReceiving() bool {
 	return l.receiver != nil && l.receiver.GetSource() != 0 && l.isInRole(wire.Role_ROLE_STANDBY)
 }
 
 // needsRefill is also true for a shard whose backlog cannot hold the stream up to the round's timestamp.
-func (l *leader) needsRefill() bool {
+func (l *standbyLeader) needsRefill() bool {
 	r := l.replica
 	return l.isReceiving() && (l.receiver.IsTruncated() || r.state.IsStale() || l.getRefillTimestamp() != 0 && r.getFreeBacklogBytes() <= 0)
 }
 
 // mayStartRefill waits for a round, unless the site has no cut to preserve.
-func (l *leader) mayStartRefill() bool {
+func (l *standbyLeader) mayStartRefill() bool {
 	progress := l.replica.getProgress()
 	return l.needsRefill() &&
 		(l.replica.state.IsStale() || l.getRefillTimestamp() != 0 || progress.GetRefillsStaged() && progress.RefillTimestamp == 0)
 }
 
 // isStagedDiffUseful is false once the stream has overtaken the diff, or a later round has begun.
-func (l *leader) isStagedDiffUseful(staged kv.Timestamp) bool {
+func (l *standbyLeader) isStagedDiffUseful(staged kv.Timestamp) bool {
 	if !l.isReceiving() || l.replica.state.IsStale() {
 		return l.isReceiving()
 	}
 	return staged > l.receiver.GetAccepted() && staged >= l.getRefillTimestamp() && (l.receiver.IsTruncated() || l.getRefillTimestamp() != 0)
 }
 
-func (l *leader) getRefillProgress() wire.Refill {
+func (l *standbyLeader) getRefillProgress() wire.Refill {
 	switch c := l.replica.catchUp; {
 	case c != nil && c.refill != nil && c.refill.phase >= refillStaged:
 		return wire.Refill_REFILL_STAGED
@@ -82,7 +82,7 @@ func (r *replica) isInstallingRefill() bool {
 }
 
 func (r *replica) startRefill() {
-	l := r.leader
+	l := r.standby
 	c := &catchUp{refill: &refill{leader: l, timeline: l.mode.Timeline, timestamp: l.getRefillTimestamp()}}
 	r.catchUp = c
 	if l.hasLostRows() {
@@ -109,7 +109,7 @@ func (refill *refill) isSource(node kv.NodeID) bool {
 func (w *Worker) paceRefills() {
 	pacing, shardCount := w.progress.RefillPacing, uint64(0)
 	for _, r := range w.replicas {
-		if r.leader != nil && r.leader.getRefillProgress() == wire.Refill_REFILL_FETCHING {
+		if r.standby != nil && r.standby.getRefillProgress() == wire.Refill_REFILL_FETCHING {
 			shardCount++
 		}
 	}
@@ -118,7 +118,7 @@ func (w *Worker) paceRefills() {
 }
 
 // describeRefill adds what the control leader needs to measure and pace the site's refills.
-func (l *leader) describeRefill(report *wire.ShardReport) {
+func (l *standbyLeader) describeRefill(report *wire.ShardReport) {
 	r := l.replica
 	if c := r.catchUp; c != nil && c.refill != nil && report.Refill == wire.Refill_REFILL_FETCHING {
 		report.RefillReceivedBytes, report.RefillExpectedBytes = c.receivedBytes, c.expectedBytes
@@ -147,7 +147,7 @@ func (r *replica) tickRefill(c *catchUp) {
 
 // installRefill is called while the entry that made the base stale is applied.
 func (r *replica) installRefill(c *catchUp) {
-	isOwnRecord := c.refill.phase == refillProposed && c.refill.leader == r.leader &&
+	isOwnRecord := c.refill.phase == refillProposed && c.refill.leader == r.standby &&
 		r.state.Mode().Timeline == c.refill.timeline && r.state.Complete() == c.target.Timestamp()
 	if !isOwnRecord {
 		return

@@ -22,6 +22,9 @@ type replica struct {
 	state  *shardstate.State
 	// leader is nil unless the replica leads.
 	leader *leader
+	// While it leads, exactly one of primary and standby is set, and contains leader.
+	primary *primaryLeader
+	standby *standbyLeader
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
 	// hasLargeRows describes the rows that the last scans have met.
@@ -55,8 +58,10 @@ type replica struct {
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
 	var observe shardstate.Observer
+	if r.primary != nil {
+		observe = r.primary.observe
+	}
 	if r.leader != nil {
-		observe = r.leader.observe
 		r.markDirty()
 	}
 	previous, staleness, rollbackCount := r.state.Mode(), r.state.GetStaleness(), r.state.GetRollbackCount()
@@ -99,22 +104,15 @@ func (r *replica) restartHistory() {
 	r.SetLeading(r.leader != nil)
 }
 
-// SetLeading implements multiraft.StateMachine.
-func (r *replica) SetLeading(leading bool) {
-	r.leader = nil
-	if leading {
-		r.leader = newLeader(r)
-		r.leader.start()
-	}
-}
-
 func (r *replica) followSiteState() {
 	if shards := r.worker.site.Shards; int(r.shard) < len(shards) {
 		r.raft.SetPlacement(shards[r.shard].Nodes)
 	}
+	if r.primary != nil {
+		r.primary.closing.unusedCount = 0
+		r.primary.maybeBeginIncarnation()
+	}
 	if r.leader != nil {
-		r.leader.closing.unusedCount = 0
-		r.leader.maybeBeginIncarnation()
 		r.leader.maybeProposeMode()
 	}
 }
@@ -153,7 +151,7 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	if r.leader == nil || !r.raft.IsLeading() {
 		return false
 	}
-	r.leader.receive(from, message)
+	r.receiveAsLeader(from, message)
 	return true
 }
 
@@ -167,6 +165,9 @@ func (r *replica) markDirty() {
 func (r *replica) flush() {
 	r.maybeStartLoad()
 	r.startScans()
+	if r.primary != nil {
+		r.primary.resumeWaiters()
+	}
 	if r.leader != nil {
 		r.leader.maybePropose()
 	}

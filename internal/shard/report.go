@@ -39,8 +39,8 @@ func (w *Worker) sendReports() {
 	w.reporting.isDue = false
 	var reports []*wire.ShardReport
 	for _, r := range w.replicas {
-		if r.leader != nil && r.leader.isReportDue() {
-			reports = append(reports, r.leader.buildReport())
+		if r.leader != nil && r.isReportDue() {
+			reports = append(reports, r.buildReport())
 		}
 	}
 	if len(reports) > 0 {
@@ -70,26 +70,42 @@ func (w *Worker) announceLeaders(nodes []kv.NodeID) {
 	}
 }
 
-func (l *leader) isReportDue() bool {
-	last, state := l.lastReport, l.replica.state
-	return last == nil || l.env.Now() >= l.nextReport ||
-		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
-		last.BaseStale != state.IsStale() || last.Refill != l.getRefillProgress() || last.HistoryCheck != l.getHistoryCheck() ||
-		last.ModeVersion != state.Mode().Version || last.InDoubtCount != uint32(l.countResolvable())
+// roleProgress has the fields of a wire.ShardReport that depend on the leader's role.
+type roleProgress struct {
+	inDoubtCount uint32
+	historyCheck wire.HistoryCheck
+	refill       wire.Refill
 }
 
-func (l *leader) buildReport() *wire.ShardReport {
-	r, state := l.replica, l.replica.state
+func (r *replica) getRoleProgress() roleProgress {
+	if l := r.primary; l != nil {
+		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.historyChecker.GetVerdict()}
+	}
+	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress()}
+}
+
+func (r *replica) isReportDue() bool {
+	l, last, state, role := r.leader, r.leader.lastReport, r.state, r.getRoleProgress()
+	return last == nil || l.env.Now() >= l.nextReport ||
+		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
+		last.BaseStale != state.IsStale() || last.Refill != role.refill || last.HistoryCheck != role.historyCheck ||
+		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount
+}
+
+func (r *replica) buildReport() *wire.ShardReport {
+	l, state, role := r.leader, r.state, r.getRoleProgress()
 	report := &wire.ShardReport{
 		Shard: uint32(r.shard), Term: r.raft.Term(), ModeVersion: state.Mode().Version, Timeline: state.Mode().Timeline,
 		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
 		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetLatestWallTime(),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
-		InDoubtCount: uint32(l.countResolvable()), BacklogBytes: uint64(state.BacklogBytes()),
-		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: l.closing.isPaused(), HistoryCheck: l.getHistoryCheck(),
-		Refill: l.getRefillProgress(), BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
+		InDoubtCount: role.inDoubtCount, BacklogBytes: uint64(state.BacklogBytes()),
+		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: r.primary != nil && r.primary.closing.isPaused(), HistoryCheck: role.historyCheck,
+		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
 	}
-	l.describeRefill(report)
+	if r.standby != nil {
+		r.standby.describeRefill(report)
+	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
 	l.lastReport, l.nextReport = report, l.env.Now()+reportRepeatInterval

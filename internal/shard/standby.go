@@ -52,46 +52,16 @@ func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
 		r.subscription.MaybeSendProbe(w.env)
 		return
 	}
-	if r.leader == nil || r.leader.sender == nil {
+	if r.primary == nil {
 		return
 	}
-	r.leader.receiveStreamAck(from, ack)
+	r.primary.receiveStreamAck(from, ack)
 	if copied := r.subscription.TakeCopy(w.env.Now()); copied != nil {
 		for _, voter := range r.raft.AppliedPosition().Voters {
 			if node := kv.NodeOfReplica(voter); node != w.config.Node {
 				w.env.Send(node, copied)
 			}
 		}
-	}
-}
-
-// receiveChangeBatch appends the next batch of the primary's stream to the log.
-func (l *leader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
-	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || l.replica.isInstallingRefill() {
-		return
-	}
-	for _, accepted := range l.receiver.Accept(from, batch) {
-		if !l.replica.state.IsStale() {
-			l.appendRecords().AddChangeBatch(accepted)
-		}
-	}
-}
-
-func (l *leader) tickStreams() {
-	r, w := l.replica, l.replica.worker
-	switch {
-	case l.sender != nil && !r.state.IsStale() && !r.isShippingHeld():
-		l.sender.Tick()
-	case w.site.FindMember(uint32(w.config.Node)) == nil:
-		// A node that was removed while it was down must not take the stream from the re-formed shard.
-	case l.receiver != nil && l.isInRole(wire.Role_ROLE_STANDBY):
-		freeBytes := r.getFreeBacklogBytes()
-		if w.budgets.isDiskSpaceLow {
-			freeBytes = 0
-		}
-		l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
-		l.receiver.SetVersion(w.scratch.Version)
-		l.receiver.Tick(r.state, freeBytes, w.remoteNodes, w.isSiteIdle)
 	}
 }
 

@@ -84,7 +84,7 @@ func (t *transaction) addInquirer(node kv.NodeID, fingerprint kv.Fingerprint) {
 }
 
 // recoverPrepare takes the locks of a prepare that an earlier leader replicated.
-func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
+func (l *primaryLeader) recoverPrepare(prepare *shardstate.Prepare) {
 	t := &transaction{id: prepare.ID, fingerprint: prepare.Fingerprint, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
 	l.transactions.Put(t.id, t)
 	t.grant = l.locks.Acquire(t)
@@ -93,7 +93,7 @@ func (l *leader) recoverPrepare(prepare *shardstate.Prepare) {
 
 // observe implements shardstate.Observer. Every answer about a transaction comes
 // from here or from the applied state, never from what the leader intended (C3).
-func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
+func (l *primaryLeader) observe(id kv.TxnID, status shardstate.Status) {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
 		return
@@ -120,7 +120,7 @@ func (l *leader) observe(id kv.TxnID, status shardstate.Status) {
 }
 
 // newVote returns what the status of id means for the request with fingerprint (C7).
-func (l *leader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
+func (l *primaryLeader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
 	vote := &wire.Vote{
 		Shard: uint32(l.replica.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: l.replica.state.Mode().Timeline,
 	}
@@ -133,7 +133,7 @@ func (l *leader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardst
 }
 
 // finish releases the locks of a transaction whose outcome is applied.
-func (l *leader) finish(t *transaction) {
+func (l *primaryLeader) finish(t *transaction) {
 	t.phase = phaseFinished
 	l.transactions.Delete(t.id)
 	if t.vote == 0 {
@@ -144,14 +144,14 @@ func (l *leader) finish(t *transaction) {
 	l.scheduleWaiters(t)
 }
 
-func (l *leader) scheduleWaiters(t *transaction) {
+func (l *primaryLeader) scheduleWaiters(t *transaction) {
 	l.resumable = append(l.resumable, t.waiters...)
 	t.waiters = nil
 }
 
 // waitForRelease calls resume after holder has released its locks or, if holder
 // is nil, after the entry that is being applied.
-func (l *leader) waitForRelease(holder *transaction, resume func()) {
+func (l *primaryLeader) waitForRelease(holder *transaction, resume func()) {
 	l.waiterCount++
 	if holder == nil {
 		l.resumable = append(l.resumable, resume)
@@ -164,7 +164,7 @@ func (l *leader) waitForRelease(holder *transaction, resume func()) {
 	})
 }
 
-func (l *leader) resumeWaiters() {
+func (l *primaryLeader) resumeWaiters() {
 	resumable := l.resumable
 	l.resumable = nil
 	l.waiterCount -= len(resumable)

@@ -21,7 +21,7 @@ type lockWait struct {
 }
 
 // receivePrepare votes on a transaction, or repeats the vote that it has.
-func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
+func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	if !l.isPrimaryOf(request.Timeline) {
 		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
@@ -49,12 +49,12 @@ func (l *leader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 
 // isRecordingDeletions reports whether deletions must leave tombstones. The log
 // can be on a timeline that this node has not heard of yet, which may need them.
-func (l *leader) isRecordingDeletions() bool {
+func (l *primaryLeader) isRecordingDeletions() bool {
 	w := l.replica.worker
 	return w.isRecordingDeletions || w.site.GetMode().GetTimeline() != l.mode.Timeline
 }
 
-func (l *leader) isLogSaturated() bool {
+func (l *primaryLeader) isLogSaturated() bool {
 	return l.transactions.Len()-l.replica.state.InDoubtCount() >= maxUnappliedCount
 }
 
@@ -76,7 +76,7 @@ func toRange(keyRange *plimsollv1.KeyRange) kv.Range {
 
 // tryVote locks, validates, evaluates and votes in one step. If it has to wait
 // for anything, it changes nothing and is called again from the start.
-func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
+func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 	if t.phase != phaseWaiting || !l.isCurrent() {
 		return
 	}
@@ -119,7 +119,7 @@ func (l *leader) tryVote(t *transaction, loaded *storage.Load) {
 // needsEpochToReport reports whether failure must wait for an epoch that was issued after t arrived.
 // Any Add can fail on its row's value, which is a read (T1), but its prepare may have been sent before the fetch.
 // After a direct read of another shard, that also holds for conditions and bounds.
-func (l *leader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
+func (l *primaryLeader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
 	mayBeEarly := failure == wire.Failure_FAILURE_NOT_INTEGER || failure == wire.Failure_FAILURE_OVERFLOW ||
 		failure != wire.Failure_FAILURE_NONE && t.request.PendingFetch != 0 && t.request.LeaderToken == 0
 	if !mayBeEarly || !t.isCrossShard() {
@@ -131,7 +131,7 @@ func (l *leader) needsEpochToReport(t *transaction, failure wire.Failure) bool {
 	return l.epochSequence < t.epochSequence
 }
 
-func (l *leader) checkAdmission(t *transaction) wire.Failure {
+func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 	switch {
 	case !l.isInRole(wire.Role_ROLE_PRIMARY):
 		return wire.Failure_FAILURE_WRONG_MODE
@@ -141,7 +141,7 @@ func (l *leader) checkAdmission(t *transaction) wire.Failure {
 	return l.replica.worker.budgets.checkMutations(t.request.Mutations)
 }
 
-func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
+func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	l.intents.remove(t)
 	t.grant = l.locks.Acquire(t)
@@ -156,14 +156,14 @@ func (l *leader) voteYes(t *transaction, vote kv.Timestamp) {
 	}
 	l.appendRecords().AddCommit(commit)
 	// A horizon record ahead in the log is all that can override this vote (C4).
-	if t.id.Epoch().Timestamp() > max(l.closing.horizon, l.replica.state.Horizon()) {
+	if t.id.Epoch().Timestamp() > max(l.horizon, l.replica.state.Horizon()) {
 		l.publishPendingWrites(t, vote)
 	}
 }
 
 // refuse replicates a no vote, so that no duplicate of the request can get a yes
 // (C1). Its commit also confirms the leadership for a failed condition.
-func (l *leader) refuse(t *transaction, failure wire.Failure, key []byte) {
+func (l *primaryLeader) refuse(t *transaction, failure wire.Failure, key []byte) {
 	l.intents.remove(t)
 	l.scheduleWaiters(t)
 	// A refusal that waits for a slow log must not retain the request.
@@ -176,7 +176,7 @@ func (l *leader) refuse(t *transaction, failure wire.Failure, key []byte) {
 // waitOrDie waits for holder unless that could deadlock. A cycle needs two
 // cross-shard transactions that both still wait for a vote; among those, only
 // the older may wait.
-func (l *leader) waitOrDie(t, holder *transaction, key []byte) {
+func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 	canDeadlock := t.isCrossShard() && holder.isCrossShard() && holder.request != nil && holder.phase != phaseDeciding
 	if canDeadlock && !isOlder(t, holder) {
 		l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
@@ -196,7 +196,7 @@ func isOlder(t, other *transaction) bool {
 	return t.id.Compare(other.id) < 0
 }
 
-func (l *leader) startLockWait(t *transaction, key []byte) {
+func (l *primaryLeader) startLockWait(t *transaction, key []byte) {
 	t.failedKey = key
 	if !t.hasWaited {
 		t.hasWaited = true
@@ -205,7 +205,7 @@ func (l *leader) startLockWait(t *transaction, key []byte) {
 }
 
 // expireLockWaits returns the waits that remain.
-func (l *leader) expireLockWaits(waits []lockWait) []lockWait {
+func (l *primaryLeader) expireLockWaits(waits []lockWait) []lockWait {
 	for ; len(waits) > 0 && waits[0].deadline <= l.env.Now(); waits = waits[1:] {
 		t := waits[0].transaction
 		waits[0] = lockWait{}
@@ -218,7 +218,7 @@ func (l *leader) expireLockWaits(waits []lockWait) []lockWait {
 
 // loadRows retries t once missingKeys are read from the base. The second time it
 // loads every key, because the row cache may keep evicting the others.
-func (l *leader) loadRows(t *transaction, missingKeys [][]byte) {
+func (l *primaryLeader) loadRows(t *transaction, missingKeys [][]byte) {
 	if t.hasLoaded {
 		missingKeys = listEvaluatedKeys(t)
 	}

@@ -259,8 +259,8 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	w.announceLeaders(returned)
 	w.host.SetLiveness(liveness)
 	for _, r := range w.replicas {
-		if r.leader != nil {
-			r.leader.sweepInDoubt()
+		if r.primary != nil {
+			r.primary.sweepInDoubt()
 		}
 	}
 }
@@ -271,7 +271,7 @@ func (w *Worker) Tick() {
 	for _, r := range w.replicas {
 		r.applyUpToCut()
 		if r.leader != nil {
-			r.leader.tick()
+			r.tickAsLeader()
 		}
 	}
 	w.maybeRequestEpoch()
@@ -292,8 +292,10 @@ func (w *Worker) runMaintenance() {
 	w.slowReads.removeExpired(w.env.Now())
 	for _, r := range w.replicas {
 		r.tickCatchUp()
+		if r.primary != nil {
+			r.primary.sweepInDoubt()
+		}
 		if r.leader != nil {
-			r.leader.sweepInDoubt()
 			r.leader.maybeRaiseHorizon()
 		}
 	}
@@ -326,8 +328,8 @@ func (w *Worker) flushReplicas(flushHost func()) {
 		w.dirty = w.dirty[:0]
 	}
 	for _, r := range w.replicas {
-		if r.leader != nil {
-			r.leader.sendConfirmedResults()
+		if r.primary != nil {
+			r.primary.sendConfirmedResults()
 		}
 	}
 	w.sendReports()

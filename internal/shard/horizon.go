@@ -1,0 +1,52 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+)
+
+const (
+	// outcomeRetention is the minimum age of the outcome horizon (C4).
+	outcomeRetention = 30 * time.Second
+	horizonInterval  = 2 * time.Second
+)
+
+// maybeRaiseHorizon lets the shard forget outcomes that are old and that no
+// participant can still be waiting for (C4).
+func (l *leader) maybeRaiseHorizon() {
+	r, now := l.replica, l.env.Now()
+	if now < l.nextHorizon || l.isForking() {
+		return
+	}
+	l.nextHorizon = now + horizonInterval
+	limit := r.getProgress().GetWatermark()
+	// Strictly below: a transaction may have its commit timestamp at the limit.
+	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
+		l.horizon = max(l.horizon, horizon)
+		l.appendRecords().AddHorizon(horizon)
+	}
+}
+
+// timestampHistory samples a replica's applied timestamp on the local clock.
+type timestampHistory struct{ samples []timestampSample }
+
+type timestampSample struct {
+	at        time.Duration
+	timestamp kv.Timestamp
+}
+
+func (h *timestampHistory) record(now time.Duration, timestamp kv.Timestamp) {
+	for len(h.samples) > 1 && h.samples[1].at <= now-outcomeRetention {
+		h.samples = h.samples[1:]
+	}
+	h.samples = append(h.samples, timestampSample{now, timestamp})
+}
+
+// getTimestampAt returns a timestamp that had been issued by the time at, or zero.
+func (h *timestampHistory) getTimestampAt(at time.Duration) kv.Timestamp {
+	if len(h.samples) == 0 || h.samples[0].at > at {
+		return 0
+	}
+	return h.samples[0].timestamp
+}
