@@ -60,11 +60,14 @@ type keyLock[H Holder] struct {
 type Table[H Holder] struct {
 	keys keyMap[H]
 	// writes has the written keys, ranked by vote, of all holders but those in unindexed.
-	// A search moves them, so it costs nothing on a shard without scans.
+	// That list is in vote order. A search moves those that it could find, so the tree costs
+	// nothing on a shard without scans, or with scans of older snapshots.
 	writes     intervalTree[H]
 	unindexed  intrusive.List[*Grant[H]]
 	ranges     intervalTree[H]
 	freeGrants freeList[Grant[H]]
+	// lastVote is that of the latest Acquire.
+	lastVote kv.Timestamp
 }
 
 // NewTable returns an empty table.
@@ -104,7 +107,10 @@ func (t *Table[H]) Acquire(holder H) *Grant[H] {
 	for _, keys := range claim.ReadRanges {
 		grant.ranges = append(grant.ranges, t.ranges.insert(span{Range: keys}, 0, holder))
 	}
-	grant.holder, grant.member.Value = holder, grant
+	if holder.GetVote() < t.lastVote {
+		t.indexWrites(kv.MaxTimestamp)
+	}
+	t.lastVote, grant.holder, grant.member.Value = holder.GetVote(), holder, grant
 	t.unindexed.PushBack(&grant.member)
 	return grant
 }
@@ -195,7 +201,7 @@ func (t *Table[H]) FindWriter(key []byte, at kv.Timestamp) (holder H, found bool
 
 // FindRangeWriter returns a holder that writes into ranges and may commit at or below at.
 func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder H, found bool) {
-	t.indexWrites()
+	t.indexWrites(at)
 	for _, keys := range ranges {
 		if holder, found = t.writes.find(span{Range: keys}, uint64(at), nil); found {
 			break
@@ -204,8 +210,8 @@ func (t *Table[H]) FindRangeWriter(ranges kv.RangeSet, at kv.Timestamp) (holder 
 	return holder, found
 }
 
-func (t *Table[H]) indexWrites() {
-	for t.unindexed.Len() > 0 {
+func (t *Table[H]) indexWrites(maxVote kv.Timestamp) {
+	for t.unindexed.Len() > 0 && t.unindexed.Front().Value.holder.GetVote() <= maxVote {
 		grant := t.unindexed.Front().Value
 		t.unindexed.Remove(&grant.member)
 		grant.member.Value = nil
