@@ -7,6 +7,7 @@
 package diskread
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"sync"
@@ -64,7 +65,7 @@ func (request *Request) complete(readBytes int, err error) {
 	switch {
 	case readBytes >= start+request.Length:
 		request.Data = request.target[start : start+request.Length]
-	case err == nil || err == io.EOF:
+	case err == nil || errors.Is(err, io.EOF):
 		request.err = io.ErrUnexpectedEOF
 	default:
 		request.err = err
