@@ -58,6 +58,8 @@ type View interface {
 	Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error
 	// GetRecent visits key if it exists. It is cheaper than Get for a key that changed recently.
 	GetRecent(key []byte, visit func(row kv.Row)) error
+	// PrefetchRecent may read the rows of keys at the same time, so that GetRecent need not wait for each.
+	PrefetchRecent(keys [][]byte)
 	// Scan visits the rows of r in key order until visit returns false.
 	Scan(r kv.Range, visit func(row kv.Row) bool) error
 	// OpenKeyLists returns lists whose union includes every key with a change in

@@ -7,6 +7,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+// lookaheadKeyCount is the number of keys whose rows a changedKeys prefetches together.
+const lookaheadKeyCount = 64
+
 // changedKeys iterates in order over a superset of the keys of a snapshot that
 // changed after since. It merges the base's key lists and the delta.
 type changedKeys struct {
@@ -14,6 +17,10 @@ type changedKeys struct {
 	lists keyListHeap
 	// position is a lower bound of every key that has not been skipped.
 	position []byte
+	// upcoming is the next keys.
+	upcoming [][]byte
+	// prefetch, if not nil, is called with each refill of upcoming.
+	prefetch func(keys [][]byte)
 }
 
 func (snapshot *Snapshot) openChangedKeys(since kv.Timestamp) (*changedKeys, error) {
@@ -43,9 +50,40 @@ func (snapshot *Snapshot) openChangedKeys(since kv.Timestamp) (*changedKeys, err
 // position. The key is valid until the next call.
 func (keys *changedKeys) seek(start []byte) (key []byte, ok bool, err error) {
 	keys.position = append(keys.position[:0], start...)
+	for len(keys.upcoming) > 0 && bytes.Compare(keys.upcoming[0], start) < 0 {
+		keys.upcoming = keys.upcoming[1:]
+	}
+	if len(keys.upcoming) == 0 {
+		if err := keys.refillUpcoming(); err != nil || len(keys.upcoming) == 0 {
+			return nil, false, err
+		}
+	}
+	return keys.upcoming[0], true, nil
+}
+
+func (keys *changedKeys) refillUpcoming() error {
+	keys.upcoming = make([][]byte, 0, lookaheadKeyCount)
+	for start := keys.position; len(keys.upcoming) < lookaheadKeyCount; {
+		key, ok, err := keys.seekLists(start)
+		if err != nil {
+			return err
+		}
+		if !ok {
+			break
+		}
+		start = kv.GetSuccessor(key)
+		keys.upcoming = append(keys.upcoming, start[:len(key):len(key)])
+	}
+	if keys.prefetch != nil {
+		keys.prefetch(keys.upcoming)
+	}
+	return nil
+}
+
+func (keys *changedKeys) seekLists(start []byte) (key []byte, ok bool, err error) {
 	for len(keys.lists) > 0 {
 		head := &keys.lists[0]
-		if bytes.Compare(head.key, keys.position) >= 0 {
+		if bytes.Compare(head.key, start) >= 0 {
 			return head.key, true, nil
 		}
 		if head.key, ok, err = head.list.Next(); err != nil {

@@ -168,6 +168,7 @@ func (export *Export) serveChangedRows(request *diffpb.ChangedRowsRequest, respo
 		if export.changed, err = export.snapshot.openChangedKeys(since); err != nil {
 			return err
 		}
+		export.changed.prefetch = export.snapshot.view.PrefetchRecent
 	}
 	reader := export.snapshot.newRowReader(r)
 	for extraKeys := request.ExtraKeys; ; {

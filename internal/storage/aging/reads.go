@@ -23,6 +23,9 @@ import (
 // diffCheckpointCount is the checkpoints that the target of a row diff has missed.
 const diffCheckpointCount = 6
 
+// diffLookaheadCount is the keys that the source of a row diff prefetches together.
+const diffLookaheadCount = 64
+
 // checkRow verifies a row that is not an account.
 func checkRow(row kv.Row) error {
 	if binary.LittleEndian.Uint64(row.Value) != xxhash.Sum64(row.Key) {
@@ -129,6 +132,9 @@ func (r *replica) measureReads() error {
 		r.measure("row of a backup", 1, *probeDuration, func() (int, error) { return scanRows(view, kv.Range{Start: drawKey(event)}, 1_000_000) }),
 		r.measure("row of a row diff", 1, 0, func() (count int, err error) {
 			for index := 0; index < len(changedKeys) && err == nil; index++ {
+				if index%diffLookaheadCount == 0 {
+					view.PrefetchRecent(changedKeys[index:min(index+diffLookaheadCount, len(changedKeys))])
+				}
 				err = view.GetRecent(changedKeys[index], func(kv.Row) { count++ })
 			}
 			return count, err

@@ -188,6 +188,8 @@ func (s *state) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	return nil
 }
 
+func (*state) PrefetchRecent([][]byte) {}
+
 func (s *state) GetRecent(key []byte, visit func(row kv.Row)) error {
 	return s.Get([][]byte{key}, func(_ int, row kv.Row) { visit(row) })
 }

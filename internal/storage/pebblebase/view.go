@@ -83,6 +83,15 @@ func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
 	return v.getRows([][]byte{key}, table.ClusteredAccess, (*levelsSnapshot).getRecent, func(_ int, row kv.Row) { visit(row) })
 }
 
+func (v *view) PrefetchRecent(keys [][]byte) {
+	if v.base.engine.environment.Reader.GetStats().BypassesPageCache {
+		// GetRecent would get the same error.
+		_ = v.withRows(func() error {
+			return v.tables.Get(keys, table.ClusteredAccess, func(int, storage.Change) error { return nil })
+		})
+	}
+}
+
 type levelsLookup func(snapshot *levelsSnapshot, key []byte, visit func(row kv.Row)) error
 
 func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsLookup, visit func(keyIndex int, row kv.Row)) error {
