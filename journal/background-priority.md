@@ -40,7 +40,8 @@ Consecutive runs of 25 s on the same machines, not verified:
 | 2 cores, with pipelined entries | 1.81 | 12.6 | 10.9% |
 | 1 core, with pipelined entries | 1.66 | 11.5 | 8.8% |
 
-That is a gain of 5 to 10%, much less than expected. One core looks better still, but is about what the jobs need at scale 1, and
+That is a gain of 5 to 10%, much less than expected. A later run, with cheaper scans and checkpoints, showed none (p50 and p99 of
+35.3 and 110 ms with the limit, 36.4 and 104 without). One core is about what the jobs need at scale 1, and
 a full-size shard needs two. The limit is therefore the cores that are left after three times the loops' own use, and at least a quarter of
 all. It is lifted while checkpoints or compactions are urgent.
 

@@ -62,3 +62,66 @@ interval. The node derives the interval from its median epoch fetch and its requ
 - TCP's own round-trip estimate was rejected on paper: delayed acknowledgments inflate it at light load.
 - A round trip below 1.5 ms is ignored. An idle Go process rounds a sleep of 50 µs up to a millisecond.
 - Lock grants and lock holders' requests end the wait, because every waiter on a hot row would inherit it.
+
+With the policy in place and one round trip fewer per read, the interval was varied again. Each cell is p50 and p99:
+
+| Writes apart | Run 1 | Run 2 | Run 3, with two slow machines |
+|---|---|---|---|
+| 0.5 ms | 40.2, 126 | | |
+| A fifth of the round trip, 1.0 to 1.7 ms | 35.3, 110 | 38.1, 148 | 60.6, 282 |
+| 1.5 ms, entries 2 ms apart | | 34.3, 118 | 62.1, 197 |
+| 2 ms | 39.7, 124 | | |
+
+Hence a quarter of the round trip, and rounds of 1.5 intervals. At 10,000 commits/s, with a fifth, a primary sent 16,600 segments
+a second in place of 21,700, and the p50 was 14.5 ms in place of 18.8, some of it from the saved round trip. That is fewer packets, but
+not far fewer, and a generator sent more (11,100 against 7,000). At that load, 1 and 2 ms cost 4 ms of the median against 0.5 ms.
+
+## Passes through a follower's loop
+
+A replication took 12.5 ms, of which the network explained 4 and the sync 0.7. The rest was three passes through busy workers.
+
+| Change | Quorum | p50 |
+|---|---|---|
+| Neither | 11.6 | 36.7 |
+| The log's writer sends the acknowledgment itself | 10.6 | 36.2 |
+| Also, followers apply entries after the batch's output has left | 10.8 | 35.3 |
+
+The first saves its millisecond. The second shortens a batch from 1.15 to 1.07 ms, and its effect on a transaction is within the noise.
+
+## What sets the p99
+
+A temporary build logged every collection, audit and batch above 5 ms, and the start of every slow transaction. In four runs:
+
+- Retried transactions were 0.3 to 0.4% of all, and 18 to 26% of those above the p99. Without them the p99 would be only 5% lower.
+- Collections coincided with the tail about as often as with any time. Spacing them 8 s apart instead of 2 left the p99 at 126 against 128 ms.
+  The start of an audit did not stand out either.
+- Half to three quarters of the tail fell into 5% of the time, and 78 to 100% of it was near a batch above 10 ms on one machine, the slowest
+  of its set. That machine had at least twice as many such batches as the next.
+
+So the busiest worker of the slowest machine sets the p99. Consecutive runs of 24 s on two sets of machines; the median second's p50 and p99:
+
+| Workers on 8 cores | Set 1 | Floor's p99 | Set 2 | Floor's p99 |
+|---|---|---|---|---|
+| 4, in 4d6bfe6 | 52, 158 | 31 | | |
+| 4 | 46, 113; 46, 115 | 31; 29 | 58, 235; 59, 206 | 67; 47 |
+| **6** | 36, 82 | 25 | 49, 172 | 43 |
+| 8 | 44, 95 | 25 | 47, 163 | 35 |
+
+The floor moved with the results, so part of that gain may be the machines'. Eight workers cost 0.1 to 0.2 cores more than four.
+
+The hash that chose a shard's worker gave one of six up to 1.7 times the mean load (calculated, with a leader as six followers).
+Preferred leaders and successors are now dealt in turn. Moving a running replica between workers was not built: its
+jobs, timers and Raft host all belong to one loop, and the hottest shard would still fill a worker by itself.
+
+## What did not help
+
+| Attempt | p50, p99 | Against |
+|---|---|---|
+| Each loop locked to a thread | 47.1, 188 | 35.3, 110 |
+| Locked, and pinned to its own core | 38.9, 127 | The same |
+| Locked, at a niceness of -10 | 42.7, 132 | The same |
+| The whole node at a niceness of 5 | 34.0, 91; 37.2, 145; 66.1, 234 | 35.3, 110; 38.1, 148; 60.6, 282 |
+| `GOMAXPROCS` of 6 on 8 cores, with 4 workers; twice with 8 | 32.9, 105; 37.9, 156; 70.6, 438 | 35.3, 110; 36.8, 131; 58.8, 261 |
+| A kernel time slice of 0.1 ms | 59.9, 779 | 49.1, 512 |
+
+A locked goroutine needs two thread switches for each wake-up, which costs more than any placement gains.
