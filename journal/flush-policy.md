@@ -93,10 +93,10 @@ The first saves its millisecond. The second shortens a batch from 1.15 to 1.07 m
 A temporary build logged every collection, audit and batch above 5 ms, and the start of every slow transaction. In four runs:
 
 - Retried transactions were 0.3 to 0.4% of all, and 18 to 26% of those above the p99. Without them the p99 would be only 5% lower.
-- Collections coincided with the tail about as often as with any time. Spacing them 8 s apart instead of 2 left the p99 at 126 against 128 ms.
+- Collections coincided with the tail about as often as with any time, with few exceptions (at worst 29% against 6%). Spacing them 8 s apart instead of 2 left the p99 at 126 against 128 ms.
   The start of an audit did not stand out either.
 - Half to three quarters of the tail fell into 5% of the time, and 78 to 100% of it was near a batch above 10 ms on one machine, the slowest
-  of its set. That machine had at least twice as many such batches as the next.
+  of its set (against 49 to 91% of all time). That machine had at least twice as many such batches as the next.
 
 So the busiest worker of the slowest machine sets the p99. Consecutive runs of 24 s on two sets of machines; the median second's p50 and p99:
 
