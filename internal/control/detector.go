@@ -137,6 +137,7 @@ func (d *detector) listLiveNeighbors(yield func(*peer) bool) {
 func (d *detector) tick(tickInterval time.Duration) bool {
 	now := d.env.Now()
 	d.clock += min(now-d.lastTick, tickInterval+maxTickDelay)
+	d.network.recordPause(now - d.lastTick - tickInterval)
 	d.lastTick = now
 	stats := d.log.GetStats()
 	d.disk.recordSample(stats)

@@ -42,8 +42,13 @@ type networkHealth struct {
 	// samples has one round trip per heartbeat interval, the newest first.
 	samples   [latencySampleCount]time.Duration
 	roundTrip time.Duration
+	// longestPause is that of the current interval.
+	longestPause time.Duration
 	slowVerdict
 }
+
+// recordPause takes the delay of a tick. A CPU quota pauses a process every 100 ms, and so can miss every heartbeat.
+func (h *networkHealth) recordPause(pause time.Duration) { h.longestPause = max(h.longestPause, pause) }
 
 // recordRoundTrips sorts roundTrips and samples their lower median, which one slow peer of two does not raise.
 func (h *networkHealth) recordRoundTrips(roundTrips []time.Duration) {
@@ -52,7 +57,8 @@ func (h *networkHealth) recordRoundTrips(roundTrips []time.Duration) {
 	}
 	slices.Sort(roundTrips)
 	copy(h.samples[1:], h.samples[:])
-	h.samples[0] = roundTrips[(len(roundTrips)-1)/2]
+	// A message that arrives during a pause waits for half of it on average.
+	h.samples[0], h.longestPause = max(roundTrips[(len(roundTrips)-1)/2], h.longestPause/2), 0
 	sorted := h.samples
 	slices.Sort(sorted[:])
 	h.roundTrip = sorted[roundTripRank]

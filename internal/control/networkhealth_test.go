@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 func TestNetworkDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
@@ -43,5 +45,22 @@ func TestNetworkDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
 				t.Fatalf("after the recovery, a node drains or node %d leads, expected node 1", s.getLeader().id)
 			}
 		})
+	}
+}
+
+func TestThrottledNodeDrainsWhateverThePhaseOfItsPauses(t *testing.T) {
+	const pause = 60 * time.Millisecond
+	for phase := time.Duration(0); phase < heartbeatInterval; phase += actor.TickInterval {
+		s := newSite(t, config.Primary, 3)
+		s.advance(phase)
+		for range 30 {
+			s.nodes[0].isPaused = true
+			s.advance(pause)
+			s.nodes[0].isPaused = false
+			s.advance(heartbeatInterval - pause)
+		}
+		if peers := getLast[*wire.Liveness](s.nodes[1]).DrainingPeers; !slices.Equal(peers, []uint32{1}) {
+			t.Errorf("at phase %v, the draining peers are %v, expected node 1", phase, peers)
+		}
 	}
 }
