@@ -13,7 +13,7 @@ const (
 	minWindowSize = 16
 	// successesPerWindowSlot sets the growth of a full window, and so the share of refused calls.
 	successesPerWindowSlot = 32
-	// From fastGrowthTicks after a refusal, the window grows by a quarter per tick. From
+	// From fastGrowthTicks after a refusal, a full window grows with each tick. From
 	// unlimitedTicks on, it is removed if no request is queued.
 	fastGrowthTicks = 6
 	unlimitedTicks  = int(time.Second / tickInterval)
@@ -32,6 +32,8 @@ type sendWindow struct {
 	// successCount is the part of the successes that has not raised size yet.
 	successCount                    int
 	ticksSinceRefusal, backlogTicks int
+	// hasProgress is set by a success since the last tick.
+	hasProgress bool
 
 	// queues holds the retries, which are sent first, and the first attempts.
 	queues                   [2][]*queuedRequest
@@ -124,6 +126,7 @@ func (w *sendWindow) recordResponses(responses []*pb.Response, pendingCount int)
 			}
 			w.size, w.ticksSinceRefusal = max(w.size-1, minWindowSize), 0
 		case w.queuedCount > 0 && response.Error == nil:
+			w.hasProgress = true
 			if w.successCount++; w.successCount == successesPerWindowSlot {
 				w.size, w.successCount = w.size+1, 0
 			}
@@ -138,9 +141,14 @@ func (w *sendWindow) tick() {
 	switch w.ticksSinceRefusal++; {
 	case w.ticksSinceRefusal >= unlimitedTicks && w.queuedCount == 0:
 		w.size = 0
-	case w.ticksSinceRefusal >= fastGrowthTicks:
-		w.size = min(w.size+w.size/4, maxPendingCalls)
+	case w.ticksSinceRefusal < fastGrowthTicks || w.queuedCount == 0:
+	case w.hasProgress:
+		w.size += w.size / 4
+	default:
+		// The node may be stalled, or all calls may be waiting for locks.
+		w.size += minWindowSize
 	}
+	w.hasProgress = false
 }
 
 // releaseQueuedRequests fails the expired requests, and sends those for which the window has room. The caller holds the mutex.

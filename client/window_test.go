@@ -117,3 +117,15 @@ func TestQueuedRequestFailsDefinitelyBeforeItsDeadlineOrWithItsConnection(t *tes
 		requireEqual(t, "queuedBytes", f.conn.window.queuedBytes, 0)
 	})
 }
+
+func TestStalledNodeGetsOnlyLinearGrowth(t *testing.T) {
+	runWindowTest(t, 1000, func(t *testing.T, f *windowFixture) {
+		f.startReads(t.Context(), 10_000)
+		for range unlimitedTicks {
+			f.conn.expireCalls()
+		}
+		if size, limit := f.conn.window.size, f.callLimit+unlimitedTicks*minWindowSize; size <= f.callLimit || size > limit {
+			t.Fatalf("the window size is %d, expected it in (%d, %d]", size, f.callLimit, limit)
+		}
+	})
+}

@@ -82,7 +82,9 @@ func (l *overloadLimiter) recordLatency(latency time.Duration) {
 
 func (l *overloadLimiter) adjustLimit(now time.Duration) {
 	elapsed := now - l.intervalStart
-	if elapsed < overloadInterval {
+	// A long queue is answered in bursts, and the silence between them is no sign of recovery.
+	isSilent := l.sampleCount == 0 && l.slowIntervalCount > 0 && l.callCount > 0
+	if elapsed < overloadInterval || isSilent && elapsed < maxSampleDuration {
 		return
 	}
 	if 2*l.slowCount > l.sampleCount {

@@ -129,3 +129,17 @@ func TestRefusalsOfFullWindowDoNotRaiseCallLimit(t *testing.T) {
 	}
 	requireEqual(t, "callLimit", limiter.callLimit, minCallLimit)
 }
+
+func TestSilenceBetweenBurstsDoesNotRaiseCallLimit(t *testing.T) {
+	limiter := newOverloadLimiter(Config{MaxInFlightCalls: defaultMaxInFlightCalls})
+	limiter.addCall(new(Call))
+	for index := range 30 {
+		if index%3 == 0 {
+			limiter.recordLatency(2 * slowLatency)
+		}
+		limiter.adjustLimit(time.Duration(index+1) * overloadInterval)
+	}
+	requireEqual(t, "callLimit between bursts", limiter.callLimit, minCallLimit)
+	limiter.adjustLimit(30*overloadInterval + maxSampleDuration)
+	requireEqual(t, "callLimit rises after maxSampleDuration", limiter.callLimit > minCallLimit, true)
+}
