@@ -20,8 +20,6 @@ import (
 const (
 	// TickInterval is the nominal time between calls to Actor.Tick.
 	TickInterval = 10 * time.Millisecond
-	// IdleTickInterval replaces it while the site is idle (wire.Idleness).
-	IdleTickInterval = 50 * time.Millisecond
 )
 
 // Actor is a state machine driven by an event loop. The loop delivers a batch
@@ -58,8 +56,6 @@ type Env interface {
 	Go(job, done func())
 	// Post runs event on the loop, in call order. It never blocks.
 	Post(event func())
-	// SetTickInterval changes the time between the ticks of all actors of the node.
-	SetTickInterval(interval time.Duration)
 	// GetFlushIntervals returns how long work may collect. RecordRoundTrip supplies the measurements behind it.
 	GetFlushIntervals() flush.Intervals
 	RecordRoundTrip(duration time.Duration)

@@ -13,8 +13,6 @@ import (
 
 const (
 	ackInterval = 50 * time.Millisecond
-	// idleAckInterval is well below ackTimeout.
-	idleAckInterval = 600 * time.Millisecond
 	// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
 	maxWindowBytes = 4 << 20
 	// searchTimeout is the silence after which acknowledgments go to every node
@@ -56,8 +54,6 @@ type Receiver struct {
 	version         version.Deployment
 
 	lastBatch, lastRestart, nextAck time.Duration
-	// lastIdle is the last tick at which the primary was idle, and so expected to be silent.
-	lastIdle time.Duration
 }
 
 // NewReceiver returns a receiver that continues history after received.
@@ -151,16 +147,13 @@ type Log interface {
 }
 
 // Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
-func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID, isSiteIdle bool) {
+func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	now := r.env.Now()
 	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= restartTimeout
 	if isSilent || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
 		r.restart()
 	}
-	if isSiteIdle {
-		r.lastIdle = now
-	}
-	if now < r.nextAck || isSiteIdle && now.Truncate(idleAckInterval) < r.nextAck {
+	if now < r.nextAck {
 		return
 	}
 	ack := &wire.StreamAck{
@@ -168,7 +161,7 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID, isSite
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
 	}
 	searchTime := time.Duration(len(primaryNodes)) * searchTimePerNode
-	if r.source != 0 && now-max(r.lastBatch, r.lastIdle) < max(searchTimeout, searchTime) {
+	if r.source != 0 && now-r.lastBatch < max(searchTimeout, searchTime) {
 		r.env.Send(r.source, ack)
 		// All shards of a node acknowledge in the same tick, and share one socket write.
 		r.nextAck = now.Truncate(ackInterval) + ackInterval

@@ -127,7 +127,7 @@ func TestStreamHasNoGapDespiteFaults(t *testing.T) {
 			s.env.Clock += actor.TickInterval
 			s.sender.Tick()
 			s.receiver.SetVersion(deployment)
-			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
+			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
 			if tick < faultyTickCount {
 				s.source.resolveNext(random.IntN(3), 10)
 				s.injectFaults(random)
@@ -158,7 +158,7 @@ func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	}
 	getStreamIDAfter := func(duration time.Duration) uint64 {
 		s.env.Clock += duration
-		s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
+		s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
 		return actortest.Take[*wire.StreamAck](s.env)[0].Message.StreamId
 	}
 	streamID := getStreamIDAfter(time.Second)
@@ -185,7 +185,7 @@ func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
 		carriedCount := 0
 		for s.receiver.GetAccepted() < batchCount && s.env.Clock < time.Hour {
 			s.env.Clock += ackInterval
-			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode}, false)
+			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
 			for _, ack := range actortest.Take[*wire.StreamAck](s.env) {
 				s.sender.ReceiveAck(standbyNode, ack.Message)
 			}
@@ -240,7 +240,7 @@ func TestSenderPausesWithoutAcknowledgments(t *testing.T) {
 	s := newStream(1)
 	s.source.resolveNext(1, 10)
 	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
-	s.env.Clock += idleAckInterval + actor.IdleTickInterval
+	s.env.Clock += ackTimeout - actor.TickInterval
 	s.requireBatchEnds(t, 1)
 	s.source.resolveNext(1, 10)
 	s.env.Clock = ackTimeout
@@ -291,7 +291,7 @@ func TestNewLeaderResumesFromRecentCopy(t *testing.T) {
 func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
 	s := newStream(1)
 	s.source.resolveNext(1, 10)
-	s.receiver.Tick(&fakeSource{}, 0, []kv.NodeID{primaryNode}, false)
+	s.receiver.Tick(&fakeSource{}, 0, []kv.NodeID{primaryNode})
 	s.sender.ReceiveAck(standbyNode, actortest.Take[*wire.StreamAck](s.env)[0].Message)
 	if batch := s.requireBatchEnds(t, 0)[0]; s.receiver.Accept(primaryNode, batch) != nil || s.receiver.GetSource() != primaryNode {
 		t.Errorf("after the batch {%v} the source is node %d, expected node %d and nothing to log", batch, s.receiver.GetSource(), primaryNode)

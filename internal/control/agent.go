@@ -85,7 +85,6 @@ type Agent struct {
 
 	lifecycle     lifecycle
 	detector      *detector
-	activity      activity
 	reporter      reporter
 	view          leaderView
 	link          link
@@ -115,7 +114,6 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.detector = newDetector(env, log, config.Self, a.localNodes)
 	a.detector.markNeighbors(a.state)
 	a.loadRestoreMark()
-	a.activity = activity{activeUntil: env.Now() + idleTimeout, isActive: true}
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {
@@ -160,8 +158,6 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.ConnectionLost:
 		a.detector.recordConnectionLoss(kv.NodeID(message.Node))
 		a.publishLiveness()
-	case *wire.Activity:
-		a.recordActivity()
 	case *wire.ShardReports:
 		a.reporter.record(message.Reports, a.env.Now())
 	case *wire.NodeReports:
@@ -194,11 +190,10 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 // Tick implements actor.Actor.
 func (a *Agent) Tick() {
 	a.ensureStarted()
-	if a.detector.tick(a.getTickInterval()) {
+	if a.detector.tick() {
 		a.sendHeartbeats(false)
 	}
 	a.publishLiveness()
-	a.tickActivity()
 	a.host.Tick()
 	a.retryCalls()
 	a.maybeConfirmState()

@@ -134,10 +134,10 @@ func (d *detector) listLiveNeighbors(yield func(*peer) bool) {
 }
 
 // tick advances the clock, and reports whether heartbeats are due.
-func (d *detector) tick(tickInterval time.Duration) bool {
+func (d *detector) tick() bool {
 	now := d.env.Now()
-	d.clock += min(now-d.lastTick, tickInterval+maxTickDelay)
-	d.network.recordPause(now - d.lastTick - tickInterval)
+	d.clock += min(now-d.lastTick, actor.TickInterval+maxTickDelay)
+	d.network.recordPause(now - d.lastTick - actor.TickInterval)
 	d.lastTick = now
 	stats := d.log.GetStats()
 	d.disk.recordSample(stats)
@@ -235,15 +235,11 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		return
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
-	changesIdleness := p.last.GetIdle() != heartbeat.Idle
 	if a.detector.recordHeartbeat(p, heartbeat) {
 		a.sendHeartbeat(p, a.getCounters())
 	}
 	if changesLiveness {
 		a.publishLiveness()
-	}
-	if changesIdleness {
-		a.publishIdleness()
 	}
 }
 
@@ -266,7 +262,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	a.env.Send(p.node, &wire.Heartbeat{
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings, Build: a.config.Build, ChangedMember: a.changedMember,
 		HearsReceiver: d.clock < p.heardUntil, Draining: d.liveness.Draining, Dead: d.liveness.Dead, PartitionRole: p.partitionRole,
-		HearsOtherSite: d.hearsOtherSite(), Idle: !a.activity.isActive, DiskUsage: a.diskUsage,
+		HearsOtherSite: d.hearsOtherSite(), DiskUsage: a.diskUsage,
 		WriteLatencyMs: uint32(d.disk.getReportedLatency().Milliseconds()), SlowDisk: d.disk.isSlow(d.clock), StateVersion: a.getStateVersion(),
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
@@ -286,7 +282,6 @@ func (a *Agent) publishLiveness() {
 		"withdrawn", liveness.Withdrawn, "slow_disk", a.detector.disk.isSlow(a.detector.clock), "slow_network", a.detector.network.isSlow(a.detector.clock))
 	a.host.SetLiveness(a.detector.controlLiveness)
 	a.env.Send(a.config.Self, liveness)
-	a.recordActivity()
 	if liveness.Draining != wasDraining {
 		a.sendHeartbeats(true)
 	}

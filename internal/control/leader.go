@@ -82,7 +82,7 @@ func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 func (l *leader) tick() {
 	now := l.env.Now()
 	l.isStale, l.view.heardAt, l.nodes = true, now, l.surveyNodes()
-	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now, l.activity.isSiteIdle)
+	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now)
 	if now-l.lastBacklogs >= backlogInterval {
 		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
 		l.superviseRefills()
@@ -149,7 +149,7 @@ func (l *leader) updateProgress() {
 	if l.adoptProgress(progress) {
 		l.updates.hasUnsentChanges, l.beacons.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
-	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now(), l.activity.isSiteIdle)
+	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
 }
 
 func (l *leader) observe() failover.Observation {
@@ -211,7 +211,7 @@ type lagProbe struct {
 	isMeasured bool
 }
 
-func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration, isSiteIdle bool) {
+func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration) {
 	if p.epoch != 0 {
 		if visibleCut.Epoch() < p.epoch {
 			return
@@ -219,9 +219,6 @@ func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.
 		p.last, p.isMeasured = max(now-p.startedAt, 0), true
 	}
 	p.epoch, p.startedAt = nextEpoch, now
-	if isSiteIdle {
-		p.startedAt += idleProbeDelay
-	}
 }
 
 func (p *lagProbe) getLag(now time.Duration) time.Duration {

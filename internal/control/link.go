@@ -147,9 +147,6 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 	a.link.record(beacon, a.state.Remote.GetVersion(), a.env.Now())
 	if a.leader != nil {
 		a.leader.isStale = true
-		if a.state.Mode.Role.IsStandby() && !beacon.Idle {
-			a.recordActivity()
-		}
 		return
 	}
 	// The sender may have an outdated list of this site's control nodes.
@@ -171,7 +168,7 @@ func (l *leader) maybeSendBeacon() {
 	}
 	beacon := &wire.Beacon{
 		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.beacon.GetSummary().GetVersion(),
-		EpochCeiling: l.group.machine.EpochCeiling, Idle: l.activity.isSiteIdle, LinkSilent: isSilent,
+		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent,
 	}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		beacon.Progress = &wire.SiteProgress{

@@ -16,8 +16,6 @@ const (
 	reorderWindow = time.Second
 	// backlogAge is how far a shard must be behind the others to count as a backlog.
 	backlogAge = 250 * time.Millisecond
-	// idleBacklogAge replaces it in an idle site, whose shards close timestamps less often.
-	idleBacklogAge = 750 * time.Millisecond
 	// maxBacklogCount bounds the backlogs in a SiteProgress. The worst come first.
 	maxBacklogCount = 256
 )
@@ -119,8 +117,8 @@ type frontierHistory struct {
 	sampledAt   time.Duration
 }
 
-func (h *frontierHistory) maybeSample(table shardTable, mode *wire.Mode, cut uint64, now time.Duration, isSiteIdle bool) {
-	if age := now - h.sampledAt; age < backlogAge || isSiteIdle && age < idleBacklogAge {
+func (h *frontierHistory) maybeSample(table shardTable, mode *wire.Mode, cut uint64, now time.Duration) {
+	if now-h.sampledAt < backlogAge {
 		return
 	}
 	h.old, h.recent, h.sampledAt = h.recent, frontier{cut: cut}, now

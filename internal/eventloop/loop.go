@@ -10,7 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -169,12 +168,6 @@ func (l *Loop) Go(job, done func()) { l.runtime.jobs.submit(task{job: job, done:
 
 // Post implements actor.Env.
 func (l *Loop) Post(posted func()) { l.mailbox.put(acceptOverflow, 0, event{posted: posted}) }
-
-// SetTickInterval implements actor.Env.
-func (l *Loop) SetTickInterval(interval time.Duration) {
-	l.runtime.tickInterval.Store(int64(interval))
-	wakeup.Notify(l.runtime.tickIntervalChanged)
-}
 
 // RecordStage implements actor.Env.
 func (l *Loop) RecordStage(stage stagetime.Stage, start time.Duration) {

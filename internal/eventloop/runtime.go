@@ -65,17 +65,12 @@ type Runtime struct {
 
 	pacing        pacing
 	siteNodeCount atomic.Int64
-
-	tickInterval        atomic.Int64
-	tickIntervalChanged chan struct{}
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.
 func New(config Config) *Runtime {
 	r := &Runtime{config: config, startTime: alignStartTime(time.Now())}
 	r.lifetime, r.cancel = context.WithCancelCause(context.Background())
-	r.tickInterval.Store(int64(actor.TickInterval))
-	r.tickIntervalChanged = make(chan struct{}, 1)
 	r.jobs = newJobPool(r.lifetime)
 	r.loops = make([]*Loop, int(actor.FirstWorker)+config.Assignment.WorkerCount)
 	r.loadMeter = loadmeter.New(len(r.loops))
@@ -114,10 +109,8 @@ func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		interval := time.Duration(r.tickInterval.Load())
-		timer.Reset(interval - r.Now()%interval)
+		timer.Reset(actor.TickInterval - r.Now()%actor.TickInterval)
 		select {
-		case <-r.tickIntervalChanged:
 		case <-timer.C:
 			r.pacing.update(r.Now(), int(r.siteNodeCount.Load()))
 			r.maybePublishLoad()

@@ -43,8 +43,6 @@ const (
 	// pinTimeout covers the wait for a checkpoint at the pinned timestamp.
 	pinTimeout    = time.Minute
 	digestTimeout = 10 * time.Minute
-	// activityReportInterval is well below the time after which the agent takes the node for idle.
-	activityReportInterval = 500 * time.Millisecond
 )
 
 // Config holds a gateway's fixed settings.
@@ -74,7 +72,6 @@ type Gateway struct {
 	isMember                 bool
 	hasUncheckedRestore      bool
 	isCutOff, isWithdrawn    bool
-	nextActivityReport       time.Duration
 
 	epochs      *epochFetcher
 	router      *router
@@ -198,10 +195,6 @@ func (g *Gateway) Flush() {
 	g.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.overload.callCount) {
 		g.announceBoundReads()
-	}
-	if now := g.env.Now(); g.overload.callCount > 0 && now >= g.nextActivityReport {
-		g.nextActivityReport = now + activityReportInterval
-		g.env.Send(g.config.NodeID, &wire.Activity{})
 	}
 	if g.router.hasChanged {
 		g.publishTopology()

@@ -49,7 +49,6 @@ type Host struct {
 	loads         loadQueue
 	lastRebalance time.Duration
 	electionCount uint64
-	isIdle        bool
 
 	holdsInitialReplicas bool
 	shedCount            uint64
@@ -153,9 +152,6 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 
 // HoldInitialReplicas keeps the replicas that have had no entry since Bootstrap from campaigning, or ends that.
 func (h *Host) HoldInitialReplicas(isHeld bool) { h.holdsInitialReplicas = isHeld }
-
-// SetIdle makes the leaders send fewer heartbeats while the site is idle.
-func (h *Host) SetIdle(isIdle bool) { h.isIdle = isIdle }
 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {

@@ -15,8 +15,6 @@ const (
 	// heartbeatInterval paces the library's heartbeats. They retransmit lost
 	// appends and carry the commit index; they do not detect dead nodes.
 	heartbeatInterval = 100 * time.Millisecond
-	// idleHeartbeatInterval is well below leaderSilenceTimeout.
-	idleHeartbeatInterval = 600 * time.Millisecond
 	// transferTimeoutTicks is the number of heartbeats after which the library
 	// abandons a leadership transfer and accepts proposals again.
 	transferTimeoutTicks = 4
@@ -35,7 +33,7 @@ type leaderState struct {
 
 func (r *Replica) tickLeader() {
 	now := r.host.env.Now()
-	if now >= r.leader.nextHeartbeat && (!r.host.isIdle || now.Truncate(idleHeartbeatInterval) >= r.leader.nextHeartbeat) {
+	if now >= r.leader.nextHeartbeat {
 		// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
 		r.leader.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
 		r.election.recordLeader(true)

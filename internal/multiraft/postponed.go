@@ -46,11 +46,8 @@ func (r *Replica) applyPostponed() {
 }
 
 func (h *Host) tickPostponed() {
-	if h.tickCount++; h.isIdle {
-		h.scheduleApplies(1)
-	} else {
-		h.scheduleApplies(applyIntervalTicks)
-	}
+	h.tickCount++
+	h.scheduleApplies(applyIntervalTicks)
 }
 
 // scheduleApplies makes the postponed entries of one in stride replicas due, of others in each tick. It returns HasDueEntries.

@@ -37,7 +37,6 @@ func TestFollowerAppliesPostponedEntries(t *testing.T) {
 				n.Tick()
 			}
 		},
-		"at the next tick of an idle site": func(n *testNode) { n.SetIdle(true); n.Tick() },
 		"at the size limit": func(n *testNode) {
 			n.receiveCommitted(raftpb.EntryNormal, []byte(strings.Repeat("x", maxPostponedBytes)))
 		},

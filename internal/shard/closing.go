@@ -11,12 +11,10 @@ import (
 
 const (
 	// A leader closes a timestamp at activeCloseInterval for activityTimeout after
-	// its worker saw a write, at idleSiteCloseInterval while the whole site is idle,
-	// and otherwise at idleCloseInterval.
-	activeCloseInterval   = 20 * time.Millisecond
-	idleCloseInterval     = 80 * time.Millisecond
-	idleSiteCloseInterval = 300 * time.Millisecond
-	activityTimeout       = time.Second
+	// its worker saw a write, and otherwise at idleCloseInterval.
+	activeCloseInterval = 20 * time.Millisecond
+	idleCloseInterval   = 80 * time.Millisecond
+	activityTimeout     = time.Second
 	// maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
 	// can release. They take at least 2.5 s, and cover the round trip to the standby.
 	maxUnusedCloseCount = 128
@@ -47,8 +45,6 @@ func (w *Worker) maybeRequestEpoch() {
 	now, interval := w.env.Now(), idleCloseInterval
 	if now-w.epochs.lastActivity < activityTimeout {
 		interval = activeCloseInterval
-	} else if w.isSiteIdle {
-		interval = idleSiteCloseInterval
 	}
 	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
 	if due := (now + actor.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {

@@ -63,5 +63,5 @@ func (l *standbyLeader) tick() {
 	}
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
 	l.receiver.SetVersion(w.scratch.Version)
-	l.receiver.Tick(r.state, freeBytes, w.remoteNodes, w.isSiteIdle)
+	l.receiver.Tick(r.state, freeBytes, w.remoteNodes)
 }

@@ -81,7 +81,6 @@ type Worker struct {
 	site        *wire.SiteState
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
-	isSiteIdle  bool
 	// isStateConfirmed is set by wire.StateConfirmed.
 	isStateConfirmed bool
 	// isRecordingDeletions is derived from site.
@@ -177,9 +176,6 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.StateConfirmed:
 		w.isStateConfirmed = true
 		w.updateInitialHold()
-	case *wire.Idleness:
-		w.isSiteIdle = message.Idle
-		w.host.SetIdle(message.Idle)
 	case *wire.Load:
 		w.receiveLoad(message)
 	case *wire.PinRenewal:

@@ -35,16 +35,13 @@ type machine struct {
 
 // instance is one run of a node's process, from its start to its crash.
 type instance struct {
-	// tickerCount counts the calls of startTicks.
-	tickerCount  int
-	tickInterval time.Duration
-	machine      *machine
-	settings     startSettings
-	node         *node.Node
-	loops        []*loop
-	startTime    time.Duration
-	loadMeter    *loadmeter.Meter
-	flushPolicy  flush.Policy
+	machine     *machine
+	settings    startSettings
+	node        *node.Node
+	loops       []*loop
+	startTime   time.Duration
+	loadMeter   *loadmeter.Meter
+	flushPolicy flush.Policy
 	// gatewayState is the newest state that the gateway has processed.
 	gatewayState  *wire.SiteState
 	siteNodeCount int
@@ -93,7 +90,7 @@ func (m *machine) start() {
 	for id, target := range i.node.ListActors() {
 		i.loops[id].actor = target
 	}
-	i.startTicks(actor.TickInterval)
+	i.startTicks()
 }
 
 // crash ends the process and loses unsynced writes. Its peers notice at once only if closesConnections.
@@ -111,13 +108,12 @@ func (m *machine) crash(closesConnections bool) {
 
 func (i *instance) isRunning() bool { return i.machine.instance == i }
 
-// startTicks ticks every interval, from a random phase, until it is called again.
-func (i *instance) startTicks(interval time.Duration) {
-	i.tickerCount, i.tickInterval = i.tickerCount+1, interval
-	s, ticker := i.machine.sim, i.tickerCount
+// startTicks ticks from a random phase on, while the instance runs.
+func (i *instance) startTicks() {
+	s := i.machine.sim
 	var tick func()
 	tick = func() {
-		if !i.isRunning() || ticker != i.tickerCount {
+		if !i.isRunning() {
 			return
 		}
 		i.maybePublishLoad()
@@ -125,9 +121,9 @@ func (i *instance) startTicks(interval time.Duration) {
 			l.isTickDue = true
 			l.wake()
 		}
-		s.schedule(interval, tick)
+		s.schedule(actor.TickInterval, tick)
 	}
-	s.schedule(s.drawDuration(0, interval), tick)
+	s.schedule(s.drawDuration(0, actor.TickInterval), tick)
 }
 
 // maybePublishLoad must be followed by a wake of every worker. A simulated request stands for many, so any node may shed.
@@ -257,8 +253,6 @@ func (l *loop) Post(posted func()) {
 	l.mailbox = append(l.mailbox, loopEvent{posted: posted})
 	l.wake()
 }
-
-func (l *loop) SetTickInterval(interval time.Duration) { l.instance.startTicks(interval) }
 
 func (l *loop) Fail(err error) {
 	m := l.instance.machine

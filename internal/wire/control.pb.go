@@ -312,8 +312,6 @@ type Heartbeat struct {
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	DiskUsage *DiskUsage `protobuf:"bytes,16,opt,name=disk_usage,json=diskUsage,proto3" json:"disk_usage,omitempty"`
-	// The sender has had no request, fault or procedure for a while.
-	Idle bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
 	// How much later than usual the next heartbeat may come.
 	ExtraIntervalMs uint32 `protobuf:"varint,21,opt,name=extra_interval_ms,json=extraIntervalMs,proto3" json:"extra_interval_ms,omitempty"`
 	// The first release does not send it.
@@ -448,13 +446,6 @@ func (x *Heartbeat) GetDiskUsage() *DiskUsage {
 		return x.DiskUsage
 	}
 	return nil
-}
-
-func (x *Heartbeat) GetIdle() bool {
-	if x != nil {
-		return x.Idle
-	}
-	return false
 }
 
 func (x *Heartbeat) GetExtraIntervalMs() uint32 {
@@ -829,9 +820,7 @@ type Beacon struct {
 	// The sender has heard nothing from the receiver's site for the link's timeout.
 	LinkSilent bool `protobuf:"varint,7,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// From a standby: every shard has reported, and none has received anything.
-	Empty bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
-	// All nodes of the sender's site are idle.
-	Idle          bool `protobuf:"varint,20,opt,name=idle,proto3" json:"idle,omitempty"`
+	Empty         bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -925,13 +914,6 @@ func (x *Beacon) GetLinkSilent() bool {
 func (x *Beacon) GetEmpty() bool {
 	if x != nil {
 		return x.Empty
-	}
-	return false
-}
-
-func (x *Beacon) GetIdle() bool {
-	if x != nil {
-		return x.Idle
 	}
 	return false
 }
@@ -1566,7 +1548,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x97\a\n" +
+	"\x16ControlSnapshotRequest\"\x89\a\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1581,8 +1563,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	" \x01(\bR\x0ehearsOtherSite\x12\x1b\n" +
 	"\tslow_disk\x18\x0f \x01(\bR\bslowDisk\x127\n" +
 	"\n" +
-	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\x12*\n" +
+	"disk_usage\x18\x10 \x01(\v2\x18.plimsoll.wire.DiskUsageR\tdiskUsage\x12*\n" +
 	"\x11extra_interval_ms\x18\x15 \x01(\rR\x0fextraIntervalMs\x127\n" +
 	"\bsettings\x18\x16 \x01(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x14\n" +
 	"\x05build\x18\x17 \x01(\tR\x05build\x12<\n" +
@@ -1594,7 +1575,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fecho_time_ns\x183 \x01(\x03R\n" +
 	"echoTimeNs\x12\"\n" +
 	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
-	"\fslow_network\x185 \x01(\bR\vslowNetwork\"\xaa\x02\n" +
+	"\fslow_network\x185 \x01(\bR\vslowNetworkJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -1620,7 +1601,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x97\x03\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x89\x03\n" +
 	"\x06Beacon\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -1632,8 +1613,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
-	"\x05empty\x18\b \x01(\bR\x05empty\x12\x12\n" +
-	"\x04idle\x18\x14 \x01(\bR\x04idle\"\xe6\x01\n" +
+	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xe6\x01\n" +
 	"\rBeaconDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +

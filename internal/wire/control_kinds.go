@@ -12,8 +12,6 @@ func init() {
 	register[ProcedureReply](ToAgent, ControlLane)
 	register[ControlSnapshotRequest](ToAgent, ControlLane)
 	register[ControlSnapshot](ToAgent, ControlLane)
-	register[Activity](ToAgent, LocalLane)
-	register[Idleness](ToWorkers, LocalLane)
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
 	register[StateConfirmed](ToWorkers, LocalLane)
@@ -50,12 +48,6 @@ func (*LostSources) Kind() Kind { return 72 }
 
 // Kind implements Message.
 func (*MergeProgress) Kind() Kind { return 73 }
-
-// Kind implements Message.
-func (*Activity) Kind() Kind { return 90 }
-
-// Kind implements Message.
-func (*Idleness) Kind() Kind { return 91 }
 
 // Kind implements Message.
 func (*ReformTermRequest) Kind() Kind { return 80 }

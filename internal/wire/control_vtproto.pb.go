@@ -98,7 +98,6 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.HearsOtherSite = m.HearsOtherSite
 	r.SlowDisk = m.SlowDisk
 	r.DiskUsage = m.DiskUsage.CloneVT()
-	r.Idle = m.Idle
 	r.ExtraIntervalMs = m.ExtraIntervalMs
 	r.Settings = m.Settings.CloneVT()
 	r.Build = m.Build
@@ -237,7 +236,6 @@ func (m *Beacon) CloneVT() *Beacon {
 	r.UnreadyGroupCount = m.UnreadyGroupCount
 	r.LinkSilent = m.LinkSilent
 	r.Empty = m.Empty
-	r.Idle = m.Idle
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -795,18 +793,6 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa8
 	}
-	if m.Idle {
-		i--
-		if m.Idle {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
-	}
 	if m.DiskUsage != nil {
 		size, err := m.DiskUsage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1179,18 +1165,6 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Idle {
-		i--
-		if m.Idle {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xa0
 	}
 	if m.KnownSummaryVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownSummaryVersion))
@@ -1966,9 +1940,6 @@ func (m *Heartbeat) SizeVT() (n int) {
 		l = m.DiskUsage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Idle {
-		n += 3
-	}
 	if m.ExtraIntervalMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExtraIntervalMs))
 	}
@@ -2143,9 +2114,6 @@ func (m *Beacon) SizeVT() (n int) {
 	}
 	if m.KnownSummaryVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.KnownSummaryVersion))
-	}
-	if m.Idle {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3145,26 +3113,6 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Idle = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtraIntervalMs", wireType)
@@ -4279,26 +4227,6 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6385,26 +6313,6 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Idle = bool(v != 0)
 		case 21:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtraIntervalMs", wireType)
@@ -7524,26 +7432,6 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 20:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Idle", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.Idle = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1684,89 +1684,6 @@ func (x *Liveness) GetHasUncheckedRestore() bool {
 	return false
 }
 
-// Activity tells the local agent that the gateway has requests.
-type Activity struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Activity) Reset() {
-	*x = Activity{}
-	mi := &file_internal_wire_site_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Activity) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Activity) ProtoMessage() {}
-
-func (x *Activity) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
-func (*Activity) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
-}
-
-// Idleness says whether all nodes of the site are healthy and without requests.
-// The agent sends it to its node's workers when it changes.
-type Idleness struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Idle          bool                   `protobuf:"varint,1,opt,name=idle,proto3" json:"idle,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Idleness) Reset() {
-	*x = Idleness{}
-	mi := &file_internal_wire_site_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Idleness) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Idleness) ProtoMessage() {}
-
-func (x *Idleness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Idleness.ProtoReflect.Descriptor instead.
-func (*Idleness) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Idleness) GetIdle() bool {
-	if x != nil {
-		return x.Idle
-	}
-	return false
-}
-
 // Load tells a worker how busy its node is. The event loop sends it periodically.
 type Load struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1781,7 +1698,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1793,7 +1710,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[16]
+	mi := &file_internal_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1806,7 +1723,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -1840,7 +1757,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1769,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[17]
+	mi := &file_internal_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1782,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -1879,7 +1796,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1891,7 +1808,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[18]
+	mi := &file_internal_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1904,7 +1821,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1924,7 +1841,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1936,7 +1853,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[19]
+	mi := &file_internal_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1949,7 +1866,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1977,7 +1894,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_wire_site_proto_msgTypes[20]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +1906,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[20]
+	mi := &file_internal_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +1919,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2094,7 +2011,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_wire_site_proto_msgTypes[21]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2023,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[21]
+	mi := &file_internal_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2036,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{21}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2301,7 +2218,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_wire_site_proto_msgTypes[22]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2313,7 +2230,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[22]
+	mi := &file_internal_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2326,7 +2243,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_wire_site_proto_rawDescGZIP(), []int{22}
+	return file_internal_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2347,7 +2264,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_wire_site_proto_msgTypes[23]
+	mi := &file_internal_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2276,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_site_proto_msgTypes[23]
+	mi := &file_internal_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2533,11 +2450,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
 	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x122\n" +
-	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\n" +
-	"\n" +
-	"\bActivity\"\x1e\n" +
-	"\bIdleness\x12\x12\n" +
-	"\x04idle\x18\x01 \x01(\bR\x04idle\"g\n" +
+	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"g\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
@@ -2616,7 +2529,7 @@ func file_internal_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2637,18 +2550,16 @@ var file_internal_wire_site_proto_goTypes = []any{
 	(*RefillPacing)(nil),         // 16: plimsoll.wire.RefillPacing
 	(*ShardBacklog)(nil),         // 17: plimsoll.wire.ShardBacklog
 	(*Liveness)(nil),             // 18: plimsoll.wire.Liveness
-	(*Activity)(nil),             // 19: plimsoll.wire.Activity
-	(*Idleness)(nil),             // 20: plimsoll.wire.Idleness
-	(*Load)(nil),                 // 21: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 22: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 23: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 24: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 25: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 26: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 27: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),  // 28: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.Procedure)(nil), // 29: plimsoll.v1.Procedure
-	(HistoryCheck)(0),            // 30: plimsoll.wire.HistoryCheck
+	(*Load)(nil),                 // 19: plimsoll.wire.Load
+	(*StateConfirmed)(nil),       // 20: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 21: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 22: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 23: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 24: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 25: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),  // 26: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.Procedure)(nil), // 27: plimsoll.v1.Procedure
+	(HistoryCheck)(0),            // 28: plimsoll.wire.HistoryCheck
 }
 var file_internal_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2662,11 +2573,11 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	11, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
 	12, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
 	13, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	29, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	29, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	27, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	27, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
 	14, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
 	10, // 14: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	28, // 15: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	26, // 15: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
 	4,  // 16: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
 	0,  // 17: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
 	6,  // 18: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
@@ -2679,8 +2590,8 @@ var file_internal_wire_site_proto_depIdxs = []int32{
 	17, // 25: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
 	16, // 26: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
 	2,  // 27: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	30, // 28: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	26, // 29: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	28, // 28: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	24, // 29: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
 	30, // [30:30] is the sub-list for method output_type
 	30, // [30:30] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name
@@ -2700,7 +2611,7 @@ func file_internal_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_site_proto_rawDesc), len(file_internal_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   24,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -66,9 +66,6 @@ func (env *Env) Go(job, done func()) { env.events = append(env.events, job, done
 // Post implements actor.Env. The event runs in Flush.
 func (env *Env) Post(event func()) { env.events = append(env.events, event) }
 
-// SetTickInterval implements actor.Env. Advance ignores it.
-func (*Env) SetTickInterval(time.Duration) {}
-
 // GetFlushIntervals implements actor.Env.
 func (env *Env) GetFlushIntervals() flush.Intervals { return env.FlushIntervals }
 
