@@ -17,6 +17,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
 
 const (
@@ -267,14 +268,7 @@ func newTestContext(t testing.TB) context.Context {
 	return ctx
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = poll.Poller{Timeout: testTimeout, Interval: time.Millisecond}.WaitUntil
 
 func requireNoError(t testing.TB, err error) {
 	t.Helper()

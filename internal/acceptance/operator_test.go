@@ -16,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
 
 const (
@@ -107,16 +108,13 @@ func (o operator) requireNoError(err error) {
 // waitUntil repeats check until it returns nil.
 func (o operator) waitUntil(description string, check func() error) {
 	o.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
+	poll.Poller{Timeout: waitTimeout, Interval: pollInterval}.WaitForSuccess(o.t, description, func() error {
 		err := check()
-		if err == nil {
-			return
+		if err != nil {
+			o.requireNoError(o.cluster.CheckCrashes())
 		}
-		o.requireNoError(o.cluster.CheckCrashes())
-		if time.Now().After(deadline) {
-			o.t.Fatalf("timeout while waiting until %s: %v", description, err)
-		}
-	}
+		return err
+	})
 }
 
 // repeatCommand runs an idempotent command until it succeeds. Commands refuse to start while, for example, a shard has no leader.

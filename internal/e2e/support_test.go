@@ -3,11 +3,13 @@ package e2e
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
 
 const (
@@ -70,13 +72,12 @@ func runForJSON[T any](c commandLine, arguments ...string) (result T) {
 // waitUntil polls check, which also describes what it saw.
 func waitUntil(t *testing.T, check func() (isDone bool, description string)) {
 	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
-		if isDone, description := check(); isDone {
-			return
-		} else if time.Now().After(deadline) {
-			t.Fatalf("timed out: %s", description)
+	poll.Poller{Timeout: waitTimeout, Interval: pollInterval}.WaitForSuccess(t, "the check passes", func() error {
+		if isDone, description := check(); !isDone {
+			return errors.New(description)
 		}
-	}
+		return nil
+	})
 }
 
 func requireNoError(t *testing.T, err error) {

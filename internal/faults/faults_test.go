@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
 
@@ -46,11 +48,8 @@ func TestStalledLogHoldsWritesUntilTheFaultIsCleared(t *testing.T) {
 	defer log.SetFaults(Set{})
 	log.SetFaults(Set{LogStalled: true, LowDiskSpace: true})
 	waitForStall := func(duration time.Duration) {
-		for deadline := time.Now().Add(20 * time.Second); log.GetStats().SyncStall < duration; time.Sleep(time.Millisecond) {
-			if time.Now().After(deadline) {
-				t.Fatalf("SyncStall did not reach %s", duration)
-			}
-		}
+		poller := poll.Poller{Timeout: 20 * time.Second, Interval: time.Millisecond}
+		poller.WaitUntil(t, fmt.Sprintf("SyncStall reaches %v", duration), func() bool { return log.GetStats().SyncStall >= duration })
 	}
 	waitForStall(time.Nanosecond)
 	synced := make(chan struct{})

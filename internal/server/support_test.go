@@ -16,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
 
 const testTimeout = 90 * time.Second
@@ -33,14 +34,7 @@ func requireSuccess(t *testing.T, err error) {
 	}
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(20 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = poll.Poller{Timeout: testTimeout, Interval: 20 * time.Millisecond}.WaitUntil
 
 func startSingleNode(t *testing.T, options localcluster.Options) *localcluster.Cluster {
 	options.PrimaryNodeCount, options.OmitStandby = 1, true

@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -130,11 +131,4 @@ func receiveValue[Value any](t testing.TB, channel <-chan Value) Value {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = poll.Poller{Timeout: testTimeout, Interval: time.Millisecond}.WaitUntil

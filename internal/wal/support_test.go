@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
 
@@ -100,11 +101,4 @@ func checkRange(t failer, log wal.Log, first, last uint64, size int) {
 	}
 }
 
-func waitUntil(t failer, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout after %v waiting until %s", testTimeout, description)
-		}
-	}
-}
+var waitUntil = poll.Poller{Timeout: testTimeout, Interval: time.Millisecond}.WaitUntil

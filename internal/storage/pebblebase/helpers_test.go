@@ -12,6 +12,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
@@ -135,14 +136,7 @@ func listFiles(t *testing.T, fs vfs.FS, directory, extension string) (paths []st
 	return paths
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !isDone(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out waiting until %s", description)
-		}
-	}
-}
+var waitUntil = poll.Poller{Timeout: time.Minute, Interval: time.Millisecond}.WaitUntil
 
 func waitUntilCompacted(t *testing.T, engine *Engine) {
 	t.Helper()
