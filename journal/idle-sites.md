@@ -38,3 +38,26 @@ standby within 200 ms plus the link's delay (`TestFirstCommitWakesIdleSites`).
 - The change shifted the simulator's random numbers, and a test of shared slow disks failed. It failed for 6 of 60
   seeds without the change too: a peer that had just finished a stalled write reported a fast disk. Reports now
   cover four heartbeat intervals, and 0 of 60 fail.
+
+## Why it was removed
+
+The mode reached into 14 files. It gave six things a second timing: ticks, Raft heartbeats, close records, stream
+acknowledgments, the backlog age and the lag estimate. Each later timer had to consider it, as the postponed applies
+of followers did. A deployment with any traffic never enters it, so it saved CPU only where CPU was spare. f01edcb
+still has it.
+
+A default local cluster (3 + 3 nodes, 64 shards, the link emulator included) on five cores, measured for 5 s from 4 s
+after its start, alternately, at a load average of about 60:
+
+| | Cores | Standby lag |
+|---|---|---|
+| With idle mode | 0.38, 0.37, 0.34 | 298, 299, 449 ms |
+| Without | 0.78, 0.81, 0.81 | 241, 190, 259 ms |
+
+Other work shared those cores, which merges wake-ups. Expect up to the 1.25 cores above on a quiet machine. The cost
+falls on large local clusters, which were not measured again: 100 idle nodes took 9.8 cores with the mode.
+
+A node of 4d6bfe6 slows down only while every peer's heartbeat has the idle flag, and a standby only while its
+primary has it. New nodes omit the flag, so one of them keeps its site at the full pace. Four mixes were left idle for
+6 s, and then committed and read a key: one new standby node, a new standby (lag 500 ms behind the idle primary), one
+new primary node (220 ms), and a new primary with an old standby (239 ms).
