@@ -4,18 +4,11 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
-
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
-
-type emptyHolder struct{}
-
-func (emptyHolder) GetVote() kv.Timestamp { return 0 }
-func (emptyHolder) GetClaim() *Claim      { return nil }
 
 func TestKeyMapGrowsAndShrinks(t *testing.T) {
 	const keyCount = 20_000
-	keys, expected := newKeyMap[emptyHolder](), make([]*keyLock[emptyHolder], keyCount)
+	keys, expected := newKeyMap[*keyWriter](), make([]*keyLock[*keyWriter], keyCount)
 	for index := range expected {
 		expected[index] = keys.findOrInsert([]byte(strconv.Itoa(index)))
 	}
