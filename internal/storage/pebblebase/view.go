@@ -85,9 +85,10 @@ func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
 
 func (v *view) PrefetchRecent(keys [][]byte) {
 	if v.base.engine.environment.Reader.GetStats().BypassesPageCache {
-		// GetRecent would get the same error.
+		// GetRecent reports a closed view.
 		_ = v.withRows(func() error {
-			return v.tables.Get(keys, table.ClusteredAccess, func(int, storage.Change) error { return nil })
+			v.tables.Prefetch(keys)
+			return nil
 		})
 	}
 }

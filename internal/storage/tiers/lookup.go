@@ -48,6 +48,21 @@ func (version *Version) MayContain(key []byte) bool {
 	return false
 }
 
+// Prefetch caches the first block that a lookup of each of keys would read.
+func (version *Version) Prefetch(keys [][]byte) {
+	var prefetcher table.Prefetcher
+	for _, key := range keys {
+		hash := table.HashKey(key)
+		for _, r := range version.partitions[version.findPartition(key)].runs {
+			if r.PassesFilter(hash) && r.HasIndex() && r.Spans(key) {
+				prefetcher.Add(r.Table, key)
+				break
+			}
+		}
+	}
+	prefetcher.Finish()
+}
+
 // lookup is the search for one key.
 type lookup struct {
 	key []byte
