@@ -64,14 +64,7 @@ type Gateway struct {
 	config Config
 	stats  Stats
 
-	// site is nil until the agent has sent it.
-	site *wire.SiteState
-	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
-	progress, latestProgress *wire.SiteProgress
-	deadNodes                []uint32
-	isMember                 bool
-	hasUncheckedRestore      bool
-	isCutOff, isWithdrawn    bool
+	siteView
 
 	epochs      *epochFetcher
 	router      *router
@@ -110,6 +103,7 @@ func New(env actor.Env, config Config) *Gateway {
 	g := &Gateway{
 		env:            env,
 		config:         config,
+		siteView:       siteView{node: config.NodeID},
 		epochs:         newEpochFetcher(env, config.NodeID),
 		router:         &router{env: env, routes: make([]route, config.ShardCount)},
 		overload:       newOverloadLimiter(config),

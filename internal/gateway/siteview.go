@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// siteView is what a gateway knows of its site. It decides whether the node may serve a call.
+type siteView struct {
+	node kv.NodeID
+	// site is nil until the agent has sent it.
+	site *wire.SiteState
+	// progress is nil unless it belongs to the site's timeline; latestProgress is unfiltered.
+	progress, latestProgress *wire.SiteProgress
+	deadNodes                []uint32
+	isMember                 bool
+	hasUncheckedRestore      bool
+	isCutOff, isWithdrawn    bool
+}
+
+func (v *siteView) getRole() wire.Role { return v.site.GetMode().GetRole() }
+
+func (v *siteView) getTimeline() uint64 { return v.site.GetMode().GetTimeline() }
+
+func (v *siteView) isDead(node kv.NodeID) bool { return slices.Contains(v.deadNodes, uint32(node)) }
+
+func (v *siteView) isControlMajorityDead() bool {
+	nodes, deadCount := v.site.GetControl().GetNodes(), 0
+	for _, node := range nodes {
+		if v.isDead(kv.NodeID(node)) {
+			deadCount++
+		}
+	}
+	return len(nodes)-deadCount <= len(nodes)/2
+}
+
+func (v *siteView) newCutOffError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach a majority of the control group", v.node)
+}
+
+func (v *siteView) newWithdrawnError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d cannot reach all of the nodes that serve its site; it has lost %v", v.node, v.deadNodes)
+}
+
+func (v *siteView) newNonMemberError() *pb.Error {
+	return newError(pb.Error_UNAVAILABLE, "node %d is not a member of site %q: it has been removed, or not added yet", v.node, v.site.Site)
+}
+
+// checkSite returns an error unless this site's role and timeline can serve call.
+func (v *siteView) checkSite(call *Call) *pb.Error {
+	if v.site == nil {
+		return newError(pb.Error_UNAVAILABLE, "node %d is starting", v.node)
+	}
+	if !v.isMember {
+		return v.newNonMemberError()
+	}
+	expectedRole := wire.Role_ROLE_PRIMARY
+	if call.readPoint.GetStandby() {
+		expectedRole = wire.Role_ROLE_STANDBY
+	}
+	if role := v.getRole(); role != expectedRole {
+		return newError(pb.Error_WRONG_SITE, "site %q has the role %v, and the request needs %v",
+			v.site.Site, role.ToSiteRole(), expectedRole.ToSiteRole())
+	}
+	if v.site.IsAwaitingStandby() {
+		return newError(pb.Error_UNAVAILABLE, "site %q is unavailable: %s", v.site.Site, wire.AwaitingStandbyReason)
+	}
+	if v.hasUncheckedRestore {
+		return newError(pb.Error_UNAVAILABLE, "node %d is unavailable: %s", v.node, wire.UncheckedRestoreReason)
+	}
+	if v.isWithdrawn {
+		return v.newWithdrawnError()
+	}
+	_, isResolve := call.operation.(*resolveOperation)
+	// Resolution does not need the sequencer (C5).
+	if v.isCutOff && (!isResolve || v.isControlMajorityDead()) {
+		return v.newCutOffError()
+	}
+	timeline := call.readPoint.GetTimeline()
+	if timeline == 0 || timeline == v.getTimeline() {
+		return nil
+	}
+	descendants, isAncestor := wire.ListDescendants(v.site.Timelines, timeline)
+	if !isAncestor {
+		return newError(pb.Error_WRONG_SITE, "timeline %016x is not in the history of site %q", timeline, v.site.Site)
+	}
+	_, isCommit := call.operation.(*commitOperation)
+	isMinimumLost := uint64(wire.FindLowestFork(descendants)) < call.readPoint.MinTimestamp
+	if !isResolve && (isCommit || call.readPoint.Timestamp != 0 || isMinimumLost) {
+		return newError(pb.Error_SNAPSHOT_EXPIRED, "timeline %016x has been succeeded by %016x", timeline, v.getTimeline())
+	}
+	return nil
+}
+
+// mayHaveLostCommits reports whether a forced failover followed timeline. Zero stands for any timeline.
+func (v *siteView) mayHaveLostCommits(timeline uint64) bool {
+	if timeline == 0 && len(v.site.Timelines) > 0 {
+		timeline = v.site.Timelines[0].Id
+	}
+	descendants, _ := wire.ListDescendants(v.site.Timelines, timeline)
+	return slices.ContainsFunc(descendants, func(descendant *wire.Timeline) bool { return !descendant.Lossless })
+}
