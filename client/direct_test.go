@@ -105,7 +105,7 @@ func TestCommitSentToAllLeaders(t *testing.T) {
 			})
 			result, err := db.UpdateWithResult(newTestContext(t), updateBothShards)
 			if test.kind != nil {
-				requireErrorKind(t, err, test.kind)
+				_ = requireErrorKind(t, err, test.kind)
 			}
 			requireEqual(t, "CommitTimestamp", result.CommitTimestamp, test.timestamp)
 			requireEqual(t, "count of Resolve requests", len(cluster.listRequests(isResolve)), test.resolveCount)
