@@ -39,3 +39,12 @@ misses dominate, which is why `Submit` exists.
 One goroutine parsed about 200,000 lines a second, while `restore` showed that the same loader commits 740,000 rows a
 second. Lines are now parsed by 8 goroutines per 8 MiB chunk and consumed in order. `import --dry-run` of 200,000 lines
 went from 0.98, 1.10 and 1.11 s to 0.37, 0.47 and 0.47 s.
+
+## One path for Update and Submit
+
+At 75,000 commits/s a generator needed 4.3 and 3.8 cores through `Update` (`freight-blocking`), and 2.2 and 1.9 through `Submit`.
+The two had separate code, and only `Submit` reused memory. Both now run the same steps on one recycled state.
+
+The largest remaining cost was not the goroutine but its stack, which grew twice, deep inside the encoder: over half of the difference.
+Growing it once at the entry halved that. Keeping that frame on the stack while waiting removed most of the rest, because the runtime
+starts goroutines with the average stack use.

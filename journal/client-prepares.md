@@ -24,3 +24,21 @@ does this for up to 5 shards and 4 KiB, and not for a second after a node has th
 A shard names the reason for a refusal only until that is replicated, so the client takes the most specific of the answers.
 If one node has voted and another was not reached or refused admission, it resolves.
 
+## Result
+
+From the same runs as [direct reads](direct-reads.md#result), which every row includes. Medians in ms.
+
+| Commits/s | Design | `settle` | `book` | `update_status` | `file_customs` | Cores per primary |
+|---|---|---|---|---|---|---|
+| 150,000 | One coordinator | 40.5 | 33.3 | 30.1 | 26.6 | 3.60 |
+| | **From the client, after a read** | 38.7 | 34.3 | 31.1 | 27.3 | 3.68 |
+| | For `book` too | 46.6 | 37.9 | 35.3 | 31.1 | 3.89 |
+| 30,000 | One coordinator | 25.0 | 20.4 | 19.2 | 17.4 | 2.46 |
+| | **From the client, after a read** | 23.6 | 21.4 | 20.1 | 18.1 | 2.46 |
+| | For `book` too, and acknowledgments to the client | 21.9 | 17.8 | 17.9 | 15.6 | 2.53 |
+
+The guess was a whole round trip, or 5 to 7 ms. The gain is 2 to 3 ms against the unaffected kinds, because the client now waits for the
+slowest of three of its own connections, which vary more than those between nodes.
+
+Acknowledgments to the client gained another 12%. They were not kept: the client library would decide what is durable, from a
+vote that is predicted and not yet applied, and every node would push its log positions to every client.

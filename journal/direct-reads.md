@@ -49,3 +49,21 @@ fell to about a tenth of that and never recovered. A list per follower had the s
 list and the most messages. The lists are now ordered by probe, so a report touches only the reads that it answers. A timeout
 of 150 ms made it worse by repeating the reads, and now applies only if the follower is silent.
 
+## Result
+
+A temporary build switched every client between the designs by the wall clock, about once a second, so that all shared the same
+machines and noise. The runs had 6 + 2 machines with TLS, and were verified. Figures are medians in ms. A design had only 7 s of
+each run, so its p99 shows which stalls it met, and is left out.
+
+| Commits/s | Design | All | Read | `update_status` | `settle` | `file_customs`, unaffected | Cores per primary |
+|---|---|---|---|---|---|---|---|
+| 150,000 | Bound | 37.1 | 17.4 | 37.9 | 49.4 | 27.5 | 3.58 |
+| | **Direct** | 31.4 | 10.4 | 30.1 | 40.5 | 26.6 | 3.60 |
+| 30,000 | Bound | 22.5 | 11.2 | 23.3 | 29.4 | 17.5 | 2.43 |
+| | **Direct** | 19.8 | 6.3 | 19.2 | 25.0 | 17.4 | 2.46 |
+
+**Leases** (`078b501`) replace the probes by a lease of 200 ms, and keep the barrier. Reads took 10.3 and 6.2 ms in the same runs,
+which is no gain. A lease trusts the clocks and delays every new leader by its length, so it is not even an option.
+
+**One-shot commits** still wait for their epoch. Guessing it and checking afterwards would need the sequencer's verdict to be
+durable, which costs the same round trip.

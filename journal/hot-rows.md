@@ -223,3 +223,29 @@ each, on an otherwise idle machine that was slower than for the result above:
 | Unchanged, with the data on tmpfs, which is not durable | 943, 1,231, 982 |
 
 Neither a free sync nor all prototypes double the rate, and the goal needs a factor of 2.2 even on the faster machine.
+
+## 8. Ranges, slow functions and shared locks
+
+Three kinds of transaction could still starve.
+
+| Starved | By | Now |
+|---|---|---|
+| A scan, 100 ms of work and an insert: 83 attempts and a timeout | Faster inserts into the range | After two conflicts it locks its ranges, and commits on the third attempt. |
+| Any function that takes over 500 ms | The expiry of its lock | The next attempt asks for twice the time that the last one took: four attempts. |
+| A `Put` | `Add`s or readers of its key, whose shared locks overlap in time | At its second wait it declares an intent, which holds back younger transactions. |
+
+A range lock is an advisory lock under an encoded name, so it has the queues, ages and wounds of a key's lock, and a leader of the
+first release takes it for one. A request joins the queue of any lock that overlaps it. Queues per exact range were rejected on paper: scans with a limit all end
+differently, so only the oldest of each round would commit. Letting a lock cover the union of its queue's ranges would chain unrelated ones.
+A scan with a limit first locks only what it covered, because the requested range may be the rest of the database.
+
+200 transactions that scan one prefix and insert at once took 594 attempts on one shard and 601 on all 64, against 4,641.
+
+**The lock table** walked all holders for every scan, and all range holders for every write. Two interval trees replace that. Written
+keys enter theirs only when a scan arrives. A transaction with a range now takes 1 µs beside 100 holders and 2 µs beside 10,000.
+Validating a range still walks the commits since its snapshot.
+
+**A hot row with a second shard** paid for two log syncs in each turn, because the next owner waited until the decision was replicated.
+But the transaction has committed once its votes are, so a read now takes a decided write at once. The epoch fetch also runs beside the
+lock requests, and a read at or below a shard's last commit needs no confirmation. Reading with the lock request would save one more
+of the five round trips, and was not built.
