@@ -20,9 +20,9 @@ const (
 	// A log write is expected to take twice the fastest one, plus latencyMargin, plus
 	// its transfer at transferRate. The disk is congested if the excess over that is
 	// more than maxExcessShare of the time.
-	latencyMargin  = time.Millisecond
+	latencyMargin  = 2 * time.Millisecond
 	transferRate   = 400 << 20
-	maxExcessShare = 0.1
+	maxExcessShare = 0.25
 
 	// Rates are in bytes per second.
 	minRate, maxRate = 4 << 20, 1 << 30

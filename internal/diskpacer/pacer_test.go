@@ -2,6 +2,7 @@ package diskpacer
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -13,7 +14,20 @@ const (
 	chunkBytes = 256 << 10
 	fastWrite  = 200 * time.Microsecond
 	slowWrite  = 10 * time.Millisecond
+	// busyMachineWrite stands for the latencies of drawBusyMachineLatency.
+	busyMachineWrite = -1
 )
+
+// drawBusyMachineLatency follows the log of a node with a healthy disk and few idle cores.
+func drawBusyMachineLatency(random *rand.Rand) time.Duration {
+	draw := random.IntN(10_000)
+	for _, bucket := range []struct{ cumulativeCount, microseconds int }{{1, 12_000}, {4, 9000}, {14, 6000}, {37, 4200}, {93, 3000}, {343, 2000}, {860, 1200}, {9000, 450}} {
+		if draw < bucket.cumulativeCount {
+			return time.Duration(bucket.microseconds) * time.Microsecond
+		}
+	}
+	return fastWrite / 4
+}
 
 // simulatedDisk has a log that writes without pause, and a background writer that tries 250 MiB/s.
 type simulatedDisk struct {
@@ -25,8 +39,12 @@ func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
 	disk.logLatency.Store(int64(logLatency))
 	pacer := New(func() float64 { return float64(disk.pressurePercent.Load()) / 100 })
 	go func() {
+		random := rand.New(rand.NewPCG(1, 2))
 		for ctx.Err() == nil {
 			latency := time.Duration(disk.logLatency.Load())
+			if latency == busyMachineWrite {
+				latency = drawBusyMachineLatency(random)
+			}
 			time.Sleep(latency)
 			pacer.RecordLogWrite(latency, 4096)
 		}
@@ -69,6 +87,10 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 			{"suspended", slowWrite, 30, maxCongestionTime + time.Second, 249, 251},
 			{"recovered", fastWrite, 30, recoveryDivisor * maxCongestionTime, 249, 251},
 			{"paced again", slowWrite, 30, time.Second, 3, 5},
+		},
+		"busy machine": {
+			{"occasional slow writes", busyMachineWrite, 30, 10 * time.Second, 200, 251},
+			{"slightly slow disk", 4 * time.Millisecond, 30, time.Second, 3, 5},
 		},
 		"disk that is always slow": {{"from the start", slowWrite, 30, time.Second, 249, 251}},
 	} {
