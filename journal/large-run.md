@@ -17,3 +17,73 @@ p50 of 68 ms and a p99 of 174 ms, and the worst a p99 of 619 ms. The final verif
 The worst seconds came every 10 s, when the hot set moves, and I took them for cold accounts. They were the generator's:
 it computed the weights of 2.8 million accounts at the first draw of each phase, and stopped for 300 ms. It now computes them a phase
 ahead, with the same draws. 4d6bfe6's figures include that stall.
+
+## Second step: tiers, capped caches and aged compactions
+
+With [partitioned tiers](partitioned-tiers.md), `budgets.cache = "270MB"`, direct reads, and the aging benchmark beside each node. There
+was no miss in 50 s. The median second had a p50 of 71 ms and a p99 of 201 ms, against 35 and 79 ms at scale 1.
+
+| Finding | Change | Its own effect |
+|---|---|---|
+| Writing tables through the page cache took 4.7 ms of CPU per MB, for pages that direct reads never use | Direct writes | The aging benchmark's system time fell from 4.2 and 4.4 s to 2.7 and 3.1 s |
+| A lookup took 10 ms at the median and 157 ms at the p99. The read queue's timer was polled late, and a counter took a round per operand. | Both fixed in the lookup path | 4.4 and 37 ms in the next run, with all other changes |
+| The sorted load was compacted once, and left 1 to 4.6 GB of debt | Ascending loads start partitions | 0.1 GB compacted instead of 10 |
+| With all nodes near 80% busy, one node shed 78 leaderships in 130 s | A hold-down | At most one per node in the later run with a kill |
+| The load was refused at 75% of the deltas' budget, which is where checkpoints began to hurry | The interval shrinks gradually from 50% | Not timed by itself. The load took 245 s before and 220 s in the end. |
+
+After a kill, one generator fell to a fifth of its rate for good. That was a quadratic scan of waiting reads in the client.
+
+## Third step: verified runs
+
+Commit 6acf045. The figures are in [the sizing guide](../docs/sizing.md#the-large-run): 150,007 a second without a miss at a p50 of 45 ms
+and a p99 of 158 ms. That is 1.4 and 1.8 times scale 1, where the target is 1.3. Each configuration ran once, not three times, and neither
+4d6bfe6 nor b3ff392 ran on these machines.
+
+Mean times of the stages show where the 13 ms are. One lookup is about half, and the rest is that everything waits longer for a core.
+
+| Stage, ms | Scale 1, on the second step's machines | Large |
+|---|---|---|
+| Lookup, and its count per commit | 1.8, 0.05 | 6.7, 0.93 |
+| Quorum | 10.0 | 12.0 |
+| Epoch fetch | 7.8 | 10.9 |
+| A worker's batch | 0.9 | 1.4 |
+
+The disk answers in 0.1 ms. A lookup takes 6.7 because it passes a job, the read queue and the worker's mailbox, each of which waits for a processor.
+Starting reads from the worker's own loop would remove two of those waits, and was not built.
+
+The run with a kill had the slowest machines, whose p50 was 65 to 72 ms before the kill. The five survivors kept up for 50 s at 85 to 100 ms. Then
+two of them refused requests as overloaded, and 67,192 transactions missed. I took no profile there.
+
+One aging process wrote only 60 to 90 MB/s on the busy nodes, estimated from its rounds. The instructions now use three.
+
+## A refill that the disk pacer throttled
+
+A replaced node copied 150 MB/s for 15 s, and 30 MB/s once its first replicas wrote a log. Its disk was healthy: log writes took 0.55 ms on
+average and 2.5 ms at the p99. But the [pacer](disk-priority.md) halved its rate for a single write of 5 ms. A simulation with the measured
+latencies gave 5 MiB/s. With a margin of 2 ms and a quarter of the interval, it gives over 200, and still reacts to a disk that always takes 4 ms.
+The refill was not run again.
+
+The pacer's lowest rate now also rises gradually with the deltas' fullness, where it jumped to full speed at 90% or after 12 s. That has only a unit test:
+no later run met a slow phase of the disk.
+
+## Bytes per commit on one machine
+
+The target needs well under 3,000 B with compactions, and 4d6bfe6 wrote 4,044 B. The one run of 5 minutes wrote 3,507 B and left 118 B of debt per commit.
+Its CPUs waited 1,727 s for their host, so it reached only 100,574 commits/s with a third missed, and says nothing about latency. The rate at which debt stays flat was not measured.
+
+| Part, all four copies | Bytes | What was tried |
+|---|---|---|
+| Logs | 1,622 | See below |
+| Checkpoints, with outcomes and key lists | About 1,350 | Packed outcomes take 21 B instead of 32, which saves about 80 B. Key lists are about 70 B. |
+| Compactions | About 500 | The tiers; about 1,200 before |
+
+One copy of a commit's records has 697 B, of which about 210 B are random bytes of values. Recompressing a real log:
+
+| Compression | Bytes per commit and copy |
+|---|---|
+| Each entry by itself, as today | 361 |
+| Each entry with a dictionary of 4, 16 or 60 KiB of earlier entries | 359, 353, 351, at 50% more CPU |
+| The whole log as one stream, which bounds what compressing a frame could give | 313 |
+
+I had expected a dictionary to save a quarter. Compressed frames would save at most 150 B in all, and a catch-up would decompress every shard's entries to
+read one shard's, so neither was built. The logs and checkpoints alone are nearly 3,000 B. Only [writing each value once](value-log.md) gets well below that.

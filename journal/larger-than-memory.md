@@ -85,8 +85,8 @@ shard has 28 tables in L0, and that shard goes first.
 
 ## On machines with little memory
 
-With the changes above, 2-core machines with 4 GB kept 49% of the `freight` rate and 80% of the `freight-heavy` rate
-([sizing](../docs/sizing.md#data-larger-than-memory)). I had expected disk reads to bind. They were 1,600 per second and node, at
+With the changes above, 2-core machines with 4 GB kept 49% of the `freight` rate and 80% of the `freight-heavy` rate.
+I had expected disk reads to bind. They were 1,600 per second and node, at
 1% I/O wait. Of 81 CPU seconds, compactions took 27 and loads 21, 6 of them in the Bloom filters of up to 36 runs.
 
 I concluded, wrongly, that the initial load had left that backlog. It arrives in key order, but every table ended with the marker row, so each overlapped
