@@ -48,7 +48,7 @@ Mean times of the stages show where the 13 ms are. One lookup is about half, and
 | Epoch fetch | 7.8 | 10.9 |
 | A worker's batch | 0.9 | 1.4 |
 
-The disk answers in 0.1 ms. A lookup takes 6.7 because it passes a job, the read queue and the worker's mailbox, each of which waits for a processor.
+An idle disk answers in 0.1 ms. By my reading of the code, a lookup takes 6.7 because it passes a job, the read queue and the worker's mailbox, each of which waits for a processor.
 Starting reads from the worker's own loop would remove two of those waits, and was not built.
 
 The run with a kill had the slowest machines, whose p50 was 65 to 72 ms before the kill. The five survivors kept up for 50 s at 85 to 100 ms. Then
@@ -74,7 +74,7 @@ Its CPUs waited 1,727 s for their host, so it reached only 100,574 commits/s wit
 | Part, all four copies | Bytes | What was tried |
 |---|---|---|
 | Logs | 1,622 | See below |
-| Checkpoints, with outcomes and key lists | About 1,350 | Packed outcomes take 21 B instead of 32, which saves about 80 B. Key lists are about 70 B. |
+| Checkpoints, with outcomes and key lists | About 1,400 | Packed outcomes take 21 B instead of 32, which saves about 80 B. Key lists are about 70 B. |
 | Compactions | About 500 | The tiers; about 1,200 before |
 
 One copy of a commit's records has 697 B, of which about 210 B are random bytes of values. Recompressing a real log:
@@ -86,4 +86,4 @@ One copy of a commit's records has 697 B, of which about 210 B are random bytes 
 | The whole log as one stream, which bounds what compressing a frame could give | 313 |
 
 I had expected a dictionary to save a quarter. Compressed frames would save at most 150 B in all, and a catch-up would decompress every shard's entries to
-read one shard's, so neither was built. The logs and checkpoints alone are nearly 3,000 B. Only [writing each value once](value-log.md) gets well below that.
+read one shard's, so neither was built. The logs and checkpoints alone are 3,000 B. Only [writing each value once](value-log.md) gets well below that.
