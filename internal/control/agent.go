@@ -94,6 +94,8 @@ type Agent struct {
 	isStarted     bool
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
 	isStateConfirmed bool
+	// isProcessChecked is the opposite of wire.SiteProgress.IsProcessUnchecked.
+	isProcessChecked bool
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -173,7 +175,7 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.ControlSnapshotRequest:
 		a.sendSnapshot(from)
 	case *wire.ControlSnapshot:
-		a.installSnapshot(message)
+		a.installSnapshot(from, message)
 	case *wire.MergeProgress:
 		if a.leader != nil {
 			a.leader.mergeProgress = message
@@ -289,6 +291,7 @@ func (a *Agent) logStateChange(previous *wire.SiteState) {
 
 // adoptProgress raises the node's progress to update. It returns false if that changes nothing.
 func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
+	a.updateProcessCheck()
 	current := a.progress
 	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
@@ -296,14 +299,14 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
 		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
-		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause {
+		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked != a.isProcessChecked {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
-		RefillPacing: update.RefillPacing, LagCause: update.LagCause,
+		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: !a.isProcessChecked,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

@@ -72,6 +72,8 @@ type peer struct {
 	// last is nil before the first heartbeat.
 	last  *wire.Heartbeat
 	timer roundTripTimer
+	// processSeenAt is the actor's time at the first heartbeat of the peer's current process.
+	processSeenAt time.Duration
 	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
 	// last reached all nodes that this one reaches.
 	partitionRole wire.PartitionRole
@@ -162,6 +164,9 @@ func (d *detector) tick() bool {
 func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	wasSilent := d.clock >= p.heardUntil
 	p.timer.recordHeartbeat(heartbeat, d.env.Now())
+	if heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
+		p.processSeenAt = d.env.Now()
+	}
 	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
 	if heartbeat.HearsReceiver {
 		p.aliveUntil = p.heardUntil
@@ -267,7 +272,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
-		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock),
+		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p),
 	})
 }
 

@@ -1,6 +1,9 @@
 package control
 
 import (
+	"slices"
+	"time"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -26,6 +29,35 @@ func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
 	if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
 		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
 		progress.Backlogs = remote.Backlogs
+	}
+}
+
+// hasCommonHistorySince reports whether, after start, the standby was reachable and every shard has accepted its history.
+func (l *leader) hasCommonHistorySince(start time.Duration) bool {
+	isUnchecked := func(entry shardEntry) bool { return entry.acceptedAt <= start }
+	return l.link.heardAt > start && len(l.shards.Histories.DivergedShards) == 0 && !slices.ContainsFunc(l.table, isUnchecked)
+}
+
+// getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
+func (a *Agent) getCheckedProcessID(p *peer) uint64 {
+	if a.leader == nil || !a.leader.hasCommonHistorySince(p.processSeenAt) {
+		return 0
+	}
+	return p.last.GetSettings().GetProcessId()
+}
+
+// updateProcessCheck lets a started node ship. Its shards may have been rolled back while other
+// nodes kept running, and the cut that those remember proves nothing about them.
+func (a *Agent) updateProcessCheck() {
+	switch {
+	case a.isProcessChecked || isStandby(a.state):
+		a.isProcessChecked = true
+	case a.leader != nil:
+		a.isProcessChecked = a.leader.hasCommonHistorySince(0)
+	default:
+		// The first release sends no settings, and checks nothing.
+		p := a.detector.findPeer(a.view.leader)
+		a.isProcessChecked = p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
 	}
 }
 

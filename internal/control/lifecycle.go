@@ -72,11 +72,11 @@ func (a *Agent) sendSnapshot(to kv.NodeID) {
 	a.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut})
 }
 
-func (a *Agent) installSnapshot(snapshot *wire.ControlSnapshot) {
+func (a *Agent) installSnapshot(from kv.NodeID, snapshot *wire.ControlSnapshot) {
 	if a.group == nil || snapshot.State.GetSite() != a.state.Site || snapshot.Position.GetIndex() <= a.group.replica.AppliedPosition().Index {
 		return
 	}
-	if _, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded {
+	if _, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded && a.group.replica.MayInstallSnapshot(from, snapshot.Position) {
 		a.replaceSnapshot(snapshot.CloneVT())
 		a.host.WaitForWrites(a.reopenGroup)
 	}

@@ -27,6 +27,8 @@ type shardEntry struct {
 	// localReport.ShardReport is nil before the first report.
 	localReport
 	leader kv.NodeID
+	// acceptedAt is when a report last accepted the standby's history.
+	acceptedAt time.Duration
 }
 
 func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now time.Duration) {
@@ -42,6 +44,9 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= reorderWindow {
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
+		if check := report.HistoryCheck; check == wire.HistoryCheck_HISTORY_PROVEN || check == wire.HistoryCheck_HISTORY_ASSUMED {
+			entry.acceptedAt = now
+		}
 	}
 }
 

@@ -111,7 +111,7 @@ func TestReportOfLostReplicaDoesNotPreventElection(t *testing.T) {
 	g.propose(1, "lost")
 	g.startNode(2, g.nodes[2].log)
 	g.nodes[2].Tick()
-	report := leader.replica.recovery.BuildLogReport(new(leader.replica.getView()))
+	report := leader.replica.recovery.BuildLogReport(new(leader.replica.getView()), nil)
 	report.Nonce = actortest.Take[*wire.LogQuery](g.nodes[2].env)[0].Message.Nonce
 	g.nodes[2].Receive(1, report)
 

@@ -131,7 +131,7 @@ func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 
 func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
-		r.applied.Index, r.applied.Term = entry.GetIndex(), entry.GetTerm()
+		recovery.AdvancePosition(r.applied, recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()})
 		switch {
 		case entry.GetType() == raftpb.EntryConfChange:
 			r.applyMembershipChange(entry)

@@ -40,7 +40,7 @@ func (r *Replica) getView() recovery.View {
 	return recovery.View{
 		Site: &r.host.site.Site, Now: r.host.env.Now(), Group: r.group, ID: r.id, Term: r.Term(),
 		Last: r.last, Log: r.log, LastDurableIndex: r.log.last, HasPendingWrites: len(r.writes) > 0,
-		Applied: r.applied, HasAdvanced: r.applied.Index > r.initialLastIndex,
+		CommitIndex: r.loggedState.Commit, Applied: r.applied, HasAdvanced: r.applied.Index > r.initialLastIndex,
 		Placement: r.members.placement, IsRaftLeader: r.isRaftLeader(), IsLeading: r.IsLeading(),
 	}
 }
@@ -71,7 +71,7 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 func (r *Replica) MayAnswer() bool { return r.recovery.MayAnswer() }
 
 func (r *Replica) answerLogQuery(query *wire.LogQuery) {
-	report := r.recovery.BuildLogReport(new(r.getView()))
+	report := r.recovery.BuildLogReport(new(r.getView()), query)
 	if report.Nonce = query.Nonce; report.IsLeader {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == query.From {

@@ -195,7 +195,7 @@ func (r *Replica) isRaftLeader() bool { return r.status.RaftState == raft.StateL
 // AppliedPosition returns the position of the last applied entry. During
 // StateMachine.Apply, that is the entry being applied.
 func (r *Replica) AppliedPosition() *wire.LogPosition {
-	return &wire.LogPosition{Index: r.applied.Index, Term: r.applied.Term, Voters: r.applied.Voters, Learners: r.applied.Learners}
+	return &wire.LogPosition{Index: r.applied.Index, Term: r.applied.Term, Voters: r.applied.Voters, Learners: r.applied.Learners, TermEnds: r.applied.TermEnds}
 }
 
 // UnappliedCount returns the number of log entries that are not applied yet.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -26,6 +27,8 @@ const (
 type truncationNotice struct {
 	node   kv.NodeID
 	expiry time.Duration
+	// mayReplaceHistory means that the leader does not count this replica as a voter, or is of the first release.
+	mayReplaceHistory bool
 }
 
 // logHold keeps the entries above index for the follower on node.
@@ -89,7 +92,11 @@ func (r *Replica) superviseLaggingFollowers() {
 			r.holds.removeHold(node)
 		case r.host.IsDead(node):
 		case progress.Next < r.log.first:
-			r.host.env.Send(node, &wire.LogTruncated{Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first})
+			notice := &wire.LogTruncated{Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first}
+			if r.members.isVoter(id) {
+				notice.Applied = r.AppliedPosition()
+			}
+			r.host.env.Send(node, notice)
 		case progress.State == tracker.StateReplicate:
 			r.holds.advanceHold(node, progress.Match, r.host.env.Now())
 		}
@@ -100,11 +107,11 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 {
 		return
 	}
-	if r.applied.Index+1 < notice.FirstIndex {
-		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + truncationNoticeExpiry}
+	if r.applied.Index+1 < notice.FirstIndex && !recovery.AreDivergent(r.applied, notice.Applied) {
+		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + truncationNoticeExpiry, notice.Applied == nil}
 		return
 	}
-	// A snapshot has been installed.
+	// Either a snapshot has been installed, or this shows the leader that the two have diverged.
 	r.sendRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &r.id, To: &notice.From, Term: &notice.Term, Index: &r.applied.Index})
 }
 
@@ -113,6 +120,12 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 // call WaitForWrites, and open the replica at the snapshot's position.
 func (r *Replica) GetSnapshotSource() (kv.NodeID, bool) {
 	return r.truncation.node, r.host.env.Now() < r.truncation.expiry
+}
+
+// MayInstallSnapshot is false if the snapshot of source at position would replace entries that this voter has committed.
+func (r *Replica) MayInstallSnapshot(source kv.NodeID, position *wire.LogPosition) bool {
+	leader, isNeeded := r.GetSnapshotSource()
+	return isNeeded && source == leader && r.truncation.mayReplaceHistory || !recovery.AreDivergent(r.applied, position)
 }
 
 // GetInitialPosition returns the position of the group's state before any snapshot.

@@ -194,7 +194,7 @@ func (r *replica) finishCatchUp(source kv.NodeID, err error) {
 		if r.state.IsStale() {
 			minIndex = r.repair.staleIndex
 		}
-		metadata, err = r.catchUp.checkMetadata(minIndex)
+		metadata, err = r.checkDiffMetadata(source, minIndex)
 	}
 	if err != nil {
 		r.cancelCatchUp(err)
@@ -234,8 +234,9 @@ func (r *replica) installDiff(metadata []storage.Meta) {
 	}
 }
 
-// checkMetadata returns the metadata to install with the staged rows.
-func (c *catchUp) checkMetadata(minIndex uint64) ([]storage.Meta, error) {
+// checkDiffMetadata returns the metadata to install with the staged rows.
+func (r *replica) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]storage.Meta, error) {
+	c := r.catchUp
 	metadata := c.target.Meta()
 	checkpoint, err := shardstate.DecodeCheckpoint(metadata)
 	if err != nil {
@@ -247,6 +248,9 @@ func (c *catchUp) checkMetadata(minIndex uint64) ([]storage.Meta, error) {
 	}
 	if checkpoint.Position.GetIndex() < minIndex {
 		return nil, errors.New("the source's checkpoint is not ahead of this replica")
+	}
+	if !r.raft.MayInstallSnapshot(source, checkpoint.Position) {
+		return nil, errors.New("the source's log has diverged from this replica's")
 	}
 	_, isKnown := wire.ListDescendants(c.timelines, checkpoint.Mode.GetTimeline())
 	if !isKnown && checkpoint.Mode.GetVersion() > 0 && !c.target.GetProgress().UsesDigests {

@@ -47,9 +47,13 @@ func (w *Worker) findProvenTimestamp(target, source *wire.History) kv.Timestamp 
 	return incarnation.FindCommonTimestamp(target, source)
 }
 
-// isShippingHeld is true until every shard of a starting primary has checked its standby.
+// isShippingHeld is true until every shard has checked its standby since this node started, and after a loss of history.
 // Otherwise the standby's cut could combine shards of two histories (H3).
 func (r *replica) isShippingHeld() bool {
+	return r.isSiteUnchecked() || r.getProgress().IsProcessUnchecked || r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY
+}
+
+func (r *replica) isSiteUnchecked() bool {
 	progress := r.getProgress()
 	return progress == nil || progress.AwaitsHistoryCheck
 }
@@ -62,7 +66,7 @@ func (l *primaryLeader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamA
 	}
 	primary := changestream.Primary{
 		History: r.state.GetHistory(), ForkTimestamp: kv.Timestamp(r.state.Mode().ForkTimestamp),
-		RequiresProof: r.worker.requiresHistoryProof(), IsShippingHeld: r.isShippingHeld(),
+		RequiresProof: r.worker.requiresHistoryProof(), IsShippingHeld: r.isSiteUnchecked(),
 	}
 	switch verdict := l.historyChecker.CheckAck(ack, primary); {
 	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:

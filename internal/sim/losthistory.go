@@ -27,6 +27,9 @@ type historyLoss struct {
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
+	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
+	thirdNode  *machine
+	endAbsence func()
 }
 
 // historyLossKind replaces the disks of the primary, whose nodes are down, and starts enough of them.
@@ -38,6 +41,7 @@ type historyLossKind struct {
 
 const (
 	recoveryKindName = "recovery from a minority"
+	majorityKindName = "rolled-back majority"
 	// stoppedCopySuffix marks the kinds in which both histories have an election right after the copy.
 	stoppedCopySuffix = " from a stopped copy"
 )
@@ -48,8 +52,8 @@ var historyLossKinds = []historyLossKind{
 	{"rolled-back site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
 		startFromBackups(machines, diskRolledBack, backups)
 	}},
-	{"rolled-back majority", (*simulation).rollBackMajority},
-	{"rolled-back majority" + stoppedCopySuffix, (*simulation).rollBackMajority},
+	{majorityKindName, (*simulation).rollBackMajority},
+	{majorityKindName + stoppedCopySuffix, (*simulation).rollBackMajority},
 	{"reinitialized site", (*simulation).reinitializeSite},
 	{recoveryKindName, (*simulation).recoverFromMinority},
 }
@@ -89,7 +93,7 @@ func (s *simulation) copyDisks(p *process, machines []*machine, stopsMachines bo
 	return backups
 }
 
-// rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is down.
+// rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is absent.
 func (s *simulation) rollBackMajority(_ *process, machines []*machine, backups []*disk) {
 	replicas := s.monitor.siteStates[east].Shards[0].Nodes
 	for index, m := range machines {
@@ -138,13 +142,16 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
-	loss := s.stopPrimary(p)
+	loss := s.stopPrimary(p, strings.HasPrefix(kind.name, majorityKindName))
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
 	if s.drawChance(0.6) {
 		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
 		s.runWithCheckpoints(p)
+		if s.drawChance(0.4) {
+			s.returnThirdNode(p)
+		}
 	}
 	if loss.survivor == west && s.drawChance(0.4) {
 		s.promoteSurvivor(p)
@@ -153,9 +160,7 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 		healLink()
 		s.requireFence(p)
 	}
-	for _, m := range machines {
-		m.start()
-	}
+	s.returnThirdNode(p)
 	s.repairHistory(p)
 }
 
@@ -173,10 +178,7 @@ func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
 func (s *simulation) repairHistory(p *process) {
 	loss := s.faults.historyLoss
 	if site := getOtherSite(loss.survivor); s.drawChance(0.4) && s.checkReplicas(site) == nil && len(s.listMachines(site)) >= safeReplicaCount {
-		absent := s.drawMachine(site)
-		reconnect := s.network.addRule(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
-			return from != to && (from == absent || to == absent)
-		}})
+		reconnect := s.isolateMachine(s.drawMachine(site))
 		defer reconnect()
 	}
 	s.scenario.faultTime += s.now
@@ -199,13 +201,18 @@ func (s *simulation) runWithCheckpoints(p *process) {
 	}
 }
 
-// stopPrimary crashes the primary, and records what the standby has then.
-func (s *simulation) stopPrimary(p *process) *historyLoss {
+// stopPrimary crashes the primary, and records what the standby has then. With sparesThirdNode, one node may keep its process.
+func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss {
+	loss := &historyLoss{earlier: map[*transaction]bool{}, survivor: drawElement(s, east, west)}
 	for _, m := range s.listMachines(east) {
-		m.crash(true)
+		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
+			loss.thirdNode, loss.endAbsence = m, s.startAbsence(m)
+		} else {
+			m.crash(true)
+		}
 	}
 	p.sleep(4 * clientTimeout)
-	loss := &historyLoss{earlier: map[*transaction]bool{}, cut: s.monitor.timelineOrder[0].cut, survivor: drawElement(s, east, west)}
+	loss.cut = s.monitor.timelineOrder[0].cut
 	for _, t := range s.history.transactionOrder {
 		loss.earlier[t], t.isFinal = true, true
 	}

@@ -329,9 +329,11 @@ type Heartbeat struct {
 	// The sender's usual round trip to its neighbors. Zero means unknown.
 	RoundTripNs int64 `protobuf:"varint,52,opt,name=round_trip_ns,json=roundTripNs,proto3" json:"round_trip_ns,omitempty"`
 	// The sender drains because that is much longer than its peers'.
-	SlowNetwork   bool `protobuf:"varint,53,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SlowNetwork bool `protobuf:"varint,53,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
+	// From the control leader: the receiver's process_id, once every shard has accepted its standby's history since that process started.
+	CheckedProcessId uint64 `protobuf:"fixed64,100,opt,name=checked_process_id,json=checkedProcessId,proto3" json:"checked_process_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -516,6 +518,13 @@ func (x *Heartbeat) GetSlowNetwork() bool {
 		return x.SlowNetwork
 	}
 	return false
+}
+
+func (x *Heartbeat) GetCheckedProcessId() uint64 {
+	if x != nil {
+		return x.CheckedProcessId
+	}
+	return 0
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -1548,7 +1557,7 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x89\a\n" +
+	"\x16ControlSnapshotRequest\"\xb7\a\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1575,7 +1584,8 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\fecho_time_ns\x183 \x01(\x03R\n" +
 	"echoTimeNs\x12\"\n" +
 	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
-	"\fslow_network\x185 \x01(\bR\vslowNetworkJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
+	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12,\n" +
+	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessIdJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +

@@ -107,6 +107,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.EchoTimeNs = m.EchoTimeNs
 	r.RoundTripNs = m.RoundTripNs
 	r.SlowNetwork = m.SlowNetwork
+	r.CheckedProcessId = m.CheckedProcessId
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -688,6 +689,14 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckedProcessId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedProcessId))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa1
 	}
 	if m.SlowNetwork {
 		i--
@@ -1979,6 +1988,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.SlowNetwork {
 		n += 3
+	}
+	if m.CheckedProcessId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3376,6 +3388,16 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SlowNetwork = bool(v != 0)
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedProcessId", wireType)
+			}
+			m.CheckedProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6580,6 +6602,16 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.SlowNetwork = bool(v != 0)
+		case 100:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedProcessId", wireType)
+			}
+			m.CheckedProcessId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedProcessId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

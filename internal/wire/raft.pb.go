@@ -392,11 +392,13 @@ func (x *TermConfirmation) GetRound() uint64 {
 
 // LogPosition is an applied log index with the membership as of that index.
 type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Voters        []uint64               `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners      []uint64               `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Term     uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Voters   []uint64               `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64               `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	// The last entry of each earlier term, ascending and without gaps. The oldest may be missing.
+	TermEnds      []*TermEnd `protobuf:"bytes,5,rep,name=term_ends,json=termEnds,proto3" json:"term_ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,19 +461,81 @@ func (x *LogPosition) GetLearners() []uint64 {
 	return nil
 }
 
-// LogQuery is sent by a replica that has just started, before it votes or answers.
-type LogQuery struct {
+func (x *LogPosition) GetTermEnds() []*TermEnd {
+	if x != nil {
+		return x.TermEnds
+	}
+	return nil
+}
+
+type TermEnd struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
-	Nonce         uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *TermEnd) Reset() {
+	*x = TermEnd{}
+	mi := &file_internal_wire_raft_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermEnd) ProtoMessage() {}
+
+func (x *TermEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_wire_raft_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermEnd.ProtoReflect.Descriptor instead.
+func (*TermEnd) Descriptor() ([]byte, []int) {
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TermEnd) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+// LogQuery is sent by a replica that has just started, before it votes or answers.
+type LogQuery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From  uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	Nonce uint64                 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender's last committed entry.
+	CommittedTerm  uint64 `protobuf:"varint,4,opt,name=committed_term,json=committedTerm,proto3" json:"committed_term,omitempty"`
+	CommittedIndex uint64 `protobuf:"varint,5,opt,name=committed_index,json=committedIndex,proto3" json:"committed_index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *LogQuery) Reset() {
 	*x = LogQuery{}
-	mi := &file_internal_wire_raft_proto_msgTypes[5]
+	mi := &file_internal_wire_raft_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +547,7 @@ func (x *LogQuery) String() string {
 func (*LogQuery) ProtoMessage() {}
 
 func (x *LogQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[5]
+	mi := &file_internal_wire_raft_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +560,7 @@ func (x *LogQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogQuery.ProtoReflect.Descriptor instead.
 func (*LogQuery) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{5}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogQuery) GetShard() uint32 {
@@ -520,6 +584,20 @@ func (x *LogQuery) GetNonce() uint64 {
 	return 0
 }
 
+func (x *LogQuery) GetCommittedTerm() uint64 {
+	if x != nil {
+		return x.CommittedTerm
+	}
+	return 0
+}
+
+func (x *LogQuery) GetCommittedIndex() uint64 {
+	if x != nil {
+		return x.CommittedIndex
+	}
+	return 0
+}
+
 // LogReport answers a LogQuery. A node without a replica sets only shard and nonce.
 type LogReport struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -536,14 +614,16 @@ type LogReport struct {
 	// The replica's disk is suspect, and it has not caught up since.
 	IsSuspect bool `protobuf:"varint,10,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	// The replica has applied an entry that it lacked when it was opened.
-	HasAdvanced   bool `protobuf:"varint,20,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
+	HasAdvanced bool `protobuf:"varint,20,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
+	// The replica's applied entries exclude the committed entry of the query.
+	IsDivergent   bool `protobuf:"varint,21,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogReport) Reset() {
 	*x = LogReport{}
-	mi := &file_internal_wire_raft_proto_msgTypes[6]
+	mi := &file_internal_wire_raft_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -555,7 +635,7 @@ func (x *LogReport) String() string {
 func (*LogReport) ProtoMessage() {}
 
 func (x *LogReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[6]
+	mi := &file_internal_wire_raft_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -568,7 +648,7 @@ func (x *LogReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogReport.ProtoReflect.Descriptor instead.
 func (*LogReport) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{6}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LogReport) GetShard() uint32 {
@@ -648,6 +728,13 @@ func (x *LogReport) GetHasAdvanced() bool {
 	return false
 }
 
+func (x *LogReport) GetIsDivergent() bool {
+	if x != nil {
+		return x.IsDivergent
+	}
+	return false
+}
+
 // JoinRequest is sent by a replica that hears from no leader. The leader adds it
 // as a learner if the placement lists its node, and otherwise sends a Removal.
 type JoinRequest struct {
@@ -663,7 +750,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_wire_raft_proto_msgTypes[7]
+	mi := &file_internal_wire_raft_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -675,7 +762,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[7]
+	mi := &file_internal_wire_raft_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -688,7 +775,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{7}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *JoinRequest) GetShard() uint32 {
@@ -740,7 +827,7 @@ type Removal struct {
 
 func (x *Removal) Reset() {
 	*x = Removal{}
-	mi := &file_internal_wire_raft_proto_msgTypes[8]
+	mi := &file_internal_wire_raft_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -752,7 +839,7 @@ func (x *Removal) String() string {
 func (*Removal) ProtoMessage() {}
 
 func (x *Removal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[8]
+	mi := &file_internal_wire_raft_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -765,7 +852,7 @@ func (x *Removal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Removal.ProtoReflect.Descriptor instead.
 func (*Removal) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{8}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Removal) GetShard() uint32 {
@@ -827,19 +914,21 @@ func (x *Removal) GetRivalTerm() uint64 {
 // LogTruncated tells a follower that the leader's log starts at first_index,
 // after the entry that the follower needs next.
 type LogTruncated struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
-	From          uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
-	To            uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
-	Term          uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	FirstIndex    uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	From       uint64                 `protobuf:"fixed64,2,opt,name=from,proto3" json:"from,omitempty"`
+	To         uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
+	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	FirstIndex uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	// For a voter: the leader's applied position. A voter with another history fetches no snapshot.
+	Applied       *LogPosition `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LogTruncated) Reset() {
 	*x = LogTruncated{}
-	mi := &file_internal_wire_raft_proto_msgTypes[9]
+	mi := &file_internal_wire_raft_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +940,7 @@ func (x *LogTruncated) String() string {
 func (*LogTruncated) ProtoMessage() {}
 
 func (x *LogTruncated) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[9]
+	mi := &file_internal_wire_raft_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +953,7 @@ func (x *LogTruncated) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogTruncated.ProtoReflect.Descriptor instead.
 func (*LogTruncated) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{9}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogTruncated) GetShard() uint32 {
@@ -902,6 +991,13 @@ func (x *LogTruncated) GetFirstIndex() uint64 {
 	return 0
 }
 
+func (x *LogTruncated) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 // ReformGroups is an operator's order to a node's actors: for a limited time,
 // re-form each group that has no majority outside lost_nodes from its best survivor.
 type ReformGroups struct {
@@ -913,7 +1009,7 @@ type ReformGroups struct {
 
 func (x *ReformGroups) Reset() {
 	*x = ReformGroups{}
-	mi := &file_internal_wire_raft_proto_msgTypes[10]
+	mi := &file_internal_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +1021,7 @@ func (x *ReformGroups) String() string {
 func (*ReformGroups) ProtoMessage() {}
 
 func (x *ReformGroups) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[10]
+	mi := &file_internal_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1034,7 @@ func (x *ReformGroups) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroups.ProtoReflect.Descriptor instead.
 func (*ReformGroups) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{10}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReformGroups) GetLostNodes() []uint32 {
@@ -959,7 +1055,7 @@ type ReformTermRequest struct {
 
 func (x *ReformTermRequest) Reset() {
 	*x = ReformTermRequest{}
-	mi := &file_internal_wire_raft_proto_msgTypes[11]
+	mi := &file_internal_wire_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1067,7 @@ func (x *ReformTermRequest) String() string {
 func (*ReformTermRequest) ProtoMessage() {}
 
 func (x *ReformTermRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[11]
+	mi := &file_internal_wire_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1080,7 @@ func (x *ReformTermRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformTermRequest.ProtoReflect.Descriptor instead.
 func (*ReformTermRequest) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{11}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReformTermRequest) GetShard() uint32 {
@@ -1013,7 +1109,7 @@ type ReformTerm struct {
 
 func (x *ReformTerm) Reset() {
 	*x = ReformTerm{}
-	mi := &file_internal_wire_raft_proto_msgTypes[12]
+	mi := &file_internal_wire_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1121,7 @@ func (x *ReformTerm) String() string {
 func (*ReformTerm) ProtoMessage() {}
 
 func (x *ReformTerm) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_wire_raft_proto_msgTypes[12]
+	mi := &file_internal_wire_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1134,7 @@ func (x *ReformTerm) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformTerm.ProtoReflect.Descriptor instead.
 func (*ReformTerm) Descriptor() ([]byte, []int) {
-	return file_internal_wire_raft_proto_rawDescGZIP(), []int{12}
+	return file_internal_wire_raft_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReformTerm) GetShard() uint32 {
@@ -1099,16 +1195,22 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05round\x18\x04 \x01(\x04R\x05round\"k\n" +
+	"\x05round\x18\x04 \x01(\x04R\x05round\"\xa0\x01\n" +
 	"\vLogPosition\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\blearners\x18\x04 \x03(\x06R\blearners\"J\n" +
+	"\blearners\x18\x04 \x03(\x06R\blearners\x123\n" +
+	"\tterm_ends\x18\x05 \x03(\v2\x16.plimsoll.wire.TermEndR\btermEnds\"3\n" +
+	"\aTermEnd\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\x9a\x01\n" +
 	"\bLogQuery\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
-	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\"\xdf\x02\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12%\n" +
+	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12'\n" +
+	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\"\x82\x03\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1123,7 +1225,8 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"is_suspect\x18\n" +
 	" \x01(\bR\tisSuspect\x12!\n" +
-	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\"\x7f\n" +
+	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\x12!\n" +
+	"\fis_divergent\x18\x15 \x01(\bR\visDivergent\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
@@ -1139,14 +1242,15 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x12contradicted_index\x18\x06 \x01(\x04R\x11contradictedIndex\x12+\n" +
 	"\x11contradicted_term\x18\a \x01(\x04R\x10contradictedTerm\x12\x1d\n" +
 	"\n" +
-	"rival_term\x18\b \x01(\x04R\trivalTerm\"}\n" +
+	"rival_term\x18\b \x01(\x04R\trivalTerm\"\xb3\x01\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x06R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
-	"firstIndex\"-\n" +
+	"firstIndex\x124\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"-\n" +
 	"\fReformGroups\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"?\n" +
@@ -1171,30 +1275,33 @@ func file_internal_wire_raft_proto_rawDescGZIP() []byte {
 	return file_internal_wire_raft_proto_rawDescData
 }
 
-var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_raft_proto_goTypes = []any{
 	(*Raft)(nil),              // 0: plimsoll.wire.Raft
 	(*RaftEntry)(nil),         // 1: plimsoll.wire.RaftEntry
 	(*TermQuery)(nil),         // 2: plimsoll.wire.TermQuery
 	(*TermConfirmation)(nil),  // 3: plimsoll.wire.TermConfirmation
 	(*LogPosition)(nil),       // 4: plimsoll.wire.LogPosition
-	(*LogQuery)(nil),          // 5: plimsoll.wire.LogQuery
-	(*LogReport)(nil),         // 6: plimsoll.wire.LogReport
-	(*JoinRequest)(nil),       // 7: plimsoll.wire.JoinRequest
-	(*Removal)(nil),           // 8: plimsoll.wire.Removal
-	(*LogTruncated)(nil),      // 9: plimsoll.wire.LogTruncated
-	(*ReformGroups)(nil),      // 10: plimsoll.wire.ReformGroups
-	(*ReformTermRequest)(nil), // 11: plimsoll.wire.ReformTermRequest
-	(*ReformTerm)(nil),        // 12: plimsoll.wire.ReformTerm
+	(*TermEnd)(nil),           // 5: plimsoll.wire.TermEnd
+	(*LogQuery)(nil),          // 6: plimsoll.wire.LogQuery
+	(*LogReport)(nil),         // 7: plimsoll.wire.LogReport
+	(*JoinRequest)(nil),       // 8: plimsoll.wire.JoinRequest
+	(*Removal)(nil),           // 9: plimsoll.wire.Removal
+	(*LogTruncated)(nil),      // 10: plimsoll.wire.LogTruncated
+	(*ReformGroups)(nil),      // 11: plimsoll.wire.ReformGroups
+	(*ReformTermRequest)(nil), // 12: plimsoll.wire.ReformTermRequest
+	(*ReformTerm)(nil),        // 13: plimsoll.wire.ReformTerm
 }
 var file_internal_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry
-	4, // 1: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	5, // 1: plimsoll.wire.LogPosition.term_ends:type_name -> plimsoll.wire.TermEnd
+	4, // 2: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 3: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_wire_raft_proto_init() }
@@ -1208,7 +1315,7 @@ func file_internal_wire_raft_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_wire_raft_proto_rawDesc), len(file_internal_wire_raft_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

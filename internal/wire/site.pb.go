@@ -1355,6 +1355,8 @@ type SiteProgress struct {
 	AwaitsHistoryCheck bool `protobuf:"varint,100,opt,name=awaits_history_check,json=awaitsHistoryCheck,proto3" json:"awaits_history_check,omitempty"`
 	// In a primary's beacon: the shards in which the standby has commits that the primary lacks.
 	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
+	// Within a primary's node: not every shard has accepted that history since the process started, so the node does not ship.
+	IsProcessUnchecked bool `protobuf:"varint,102,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
 	// On a standby, while shards fetch row diffs.
 	RefillPacing *RefillPacing `protobuf:"bytes,60,opt,name=refill_pacing,json=refillPacing,proto3" json:"refill_pacing,omitempty"`
 	// On a primary whose lag is high: why, and at which node.
@@ -1461,6 +1463,13 @@ func (x *SiteProgress) GetDivergedShards() []uint32 {
 		return x.DivergedShards
 	}
 	return nil
+}
+
+func (x *SiteProgress) GetIsProcessUnchecked() bool {
+	if x != nil {
+		return x.IsProcessUnchecked
+	}
+	return false
 }
 
 func (x *SiteProgress) GetRefillPacing() *RefillPacing {
@@ -2421,7 +2430,7 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
-	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xec\x03\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\x9e\x04\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2433,7 +2442,8 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x0erefills_staged\x18\x1e \x01(\bR\rrefillsStaged\x12)\n" +
 	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\x14awaits_history_check\x18d \x01(\bR\x12awaitsHistoryCheck\x12'\n" +
-	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\x12@\n" +
+	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\x120\n" +
+	"\x14is_process_unchecked\x18f \x01(\bR\x12isProcessUnchecked\x12@\n" +
 	"\rrefill_pacing\x18< \x01(\v2\x1b.plimsoll.wire.RefillPacingR\frefillPacing\x12\x1b\n" +
 	"\tlag_cause\x18= \x01(\tR\blagCause\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +

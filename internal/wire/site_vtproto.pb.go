@@ -352,6 +352,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.RefillsStaged = m.RefillsStaged
 	r.RefillTimestamp = m.RefillTimestamp
 	r.AwaitsHistoryCheck = m.AwaitsHistoryCheck
+	r.IsProcessUnchecked = m.IsProcessUnchecked
 	r.RefillPacing = m.RefillPacing.CloneVT()
 	r.LagCause = m.LagCause
 	if rhs := m.Backlogs; rhs != nil {
@@ -1678,6 +1679,18 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsProcessUnchecked {
+		i--
+		if m.IsProcessUnchecked {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb0
+	}
 	if len(m.DivergedShards) > 0 {
 		var pksize2 int
 		for _, num := range m.DivergedShards {
@@ -2969,6 +2982,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.IsProcessUnchecked {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6233,6 +6249,26 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedShards", wireType)
 			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProcessUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProcessUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11000,6 +11036,26 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DivergedShards", wireType)
 			}
+		case 102:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsProcessUnchecked", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsProcessUnchecked = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

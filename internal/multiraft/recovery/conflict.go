@@ -2,45 +2,76 @@ package recovery
 
 import (
 	"slices"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// conflictTimeout is how long a leader waits for the other live voters to show their logs.
-const conflictTimeout = 2 * time.Second
-
-// logConflict lists the voters that have committed entries which the leader of one term lacks.
+// logConflict decides who is rebuilt when voters have committed entries that the leader of one term lacks.
 //
-// A replica from before the rollback of a majority can have the higher term, and then wins
-// an election. Rebuilding that majority would end the group, so the leader yields instead.
+// A replica from before the rollback of a majority can have the higher term, and then wins an
+// election, or still leads after a pause. Rebuilding that majority would lose its commits, so the
+// leader yields instead. No timeout decides this: a silent voter counts against the leader.
 type logConflict struct {
-	term      uint64
-	startedAt time.Duration
-	voters    []uint64
+	term, nonce uint64
+	// divergentVoters have such entries.
+	divergentVoters []uint64
+	// clearedVoters have reported an entry of term since the conflict began, or no longer exist.
+	clearedVoters []uint64
 }
 
-func (c *logConflict) addVoter(v *View, voter uint64) {
-	c.voters = slices.DeleteFunc(c.voters, func(known uint64) bool { return !slices.Contains(v.Applied.Voters, known) })
-	if c.term != v.Term || len(c.voters) == 0 {
-		*c = logConflict{term: v.Term, startedAt: v.Now}
+// resolveConflict handles the proof that voter has diverged, and reports whether it may be rebuilt.
+func (m *Machine) resolveConflict(v *View, voter uint64, effects *Effects) bool {
+	c := &m.conflict
+	if c.term != v.Term || !slices.ContainsFunc(c.divergentVoters, v.isVoter) {
+		*c = logConflict{term: v.Term, nonce: m.random()}
 	}
-	if !slices.Contains(c.voters, voter) {
-		c.voters = append(c.voters, voter)
+	if m.addDivergentVoter(v, voter, effects); m.hasDiverged {
+		return false
+	}
+	undecided := c.listUndecidedVoters(v)
+	if !v.isMajority(slices.Concat(c.divergentVoters, undecided)) {
+		return true
+	}
+	for _, other := range undecided {
+		effects.addMessage(v.newLogQuery(c.nonce), kv.NodeOfReplica(other))
+	}
+	return false
+}
+
+func (m *Machine) addDivergentVoter(v *View, voter uint64, effects *Effects) {
+	c := &m.conflict
+	if !slices.Contains(c.divergentVoters, voter) {
+		c.divergentVoters = append(c.divergentVoters, voter)
+	}
+	if v.isMajority(c.divergentVoters) {
+		m.yieldToMajority(effects)
 	}
 }
 
-// mayBecomeMajority reports whether the voters that have not answered yet could complete a majority.
-func (c *logConflict) mayBecomeMajority(v *View) bool {
-	count := 0
-	for _, voter := range v.Applied.Voters {
-		node := uint32(kv.NodeOfReplica(voter))
-		mayReturn := v.IsOnDeadNode(voter) && !slices.Contains(v.LeavingNodes, node) && !slices.Contains(v.LostNodes, node)
-		if voter != v.ID && (slices.Contains(c.voters, voter) || mayReturn || v.Now-c.startedAt < conflictTimeout) {
-			count++
+func (m *Machine) recordConflictReport(v *View, from kv.NodeID, report *wire.LogReport, effects *Effects) {
+	c := &m.conflict
+	if c.term != v.Term || report.Nonce != c.nonce {
+		return
+	}
+	for _, voter := range c.listUndecidedVoters(v) {
+		switch {
+		case kv.NodeOfReplica(voter) != from:
+		case report.From != voter || report.LastTerm == v.Term:
+			c.clearedVoters = append(c.clearedVoters, voter)
+		case v.isDivergentFrom(report):
+			m.addDivergentVoter(v, voter, effects)
 		}
 	}
-	return count > len(v.Applied.Voters)/2
+}
+
+// listUndecidedVoters omits the dead voters that an operator has given up.
+func (c *logConflict) listUndecidedVoters(v *View) []uint64 {
+	return slices.DeleteFunc(slices.Clone(v.Applied.Voters), func(voter uint64) bool {
+		node := uint32(kv.NodeOfReplica(voter))
+		isLost := v.IsOnDeadNode(voter) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
+		return voter == v.ID || isLost || slices.Contains(c.divergentVoters, voter) || slices.Contains(c.clearedVoters, voter)
+	})
 }
 
 func (m *Machine) yieldToMajority(effects *Effects) {

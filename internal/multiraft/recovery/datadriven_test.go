@@ -132,6 +132,13 @@ func (s *script) applySetting(setting datadriven.CmdArg) {
 	case "applied":
 		v.Applied.Index = numbers[0]
 		v.Applied.Term, _ = v.Log.Term(numbers[0])
+	case "applied-terms":
+		v.Applied.Index = 0
+		for offset, term := range numbers {
+			AdvancePosition(v.Applied, EntryID{term, uint64(offset + 1)})
+		}
+	case "commit":
+		v.CommitIndex = numbers[0]
 	case "voters":
 		v.Applied.Voters = numbers
 	case "learners":

@@ -43,13 +43,17 @@ func orderRebuild(v *View, order *wire.Removal, effects *Effects) {
 	effects.addMessage(order, kv.NodeOfReplica(order.To))
 }
 
+func orderRebuildForEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) {
+	orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
+}
+
 // verifyEntry orders a rebuild of replicaID and returns false if this leader lacks
 // entry.
 func verifyEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) bool {
 	if v.hasEntry(entry) {
 		return true
 	}
-	orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
+	orderRebuildForEntry(v, replicaID, entry, effects)
 	return false
 }
 
@@ -90,16 +94,16 @@ func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Ef
 		return false
 	}
 	entry := EntryID{response.LogTerm, response.Index}
-	if !v.hasEntry(entry) && slices.Contains(v.Applied.Voters, response.From) {
-		m.conflict.addVoter(v, response.From)
-		if v.isMajority(m.conflict.voters) {
-			m.yieldToMajority(effects)
-		}
-		if m.hasDiverged || m.conflict.mayBecomeMajority(v) {
-			return false
-		}
+	if !v.isVoter(response.From) {
+		return verifyEntry(v, response.From, entry, effects)
 	}
-	return verifyEntry(v, response.From, entry, effects)
+	if v.hasEntry(entry) && !excludesEntry(v.Applied, entry) {
+		return true
+	}
+	if m.resolveConflict(v, response.From, effects) {
+		orderRebuildForEntry(v, response.From, entry, effects)
+	}
+	return false
 }
 
 // outranksRival detects a node that has returned with the disk it had before quorum

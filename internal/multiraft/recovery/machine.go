@@ -5,7 +5,8 @@
 //   - Quorum recovery (quorum.go) restarts a group that has lost its majority from its
 //     best survivor, in a term that the other site grants (termgrant.go).
 //   - Divergence detection (divergence.go) finds the replicas that have committed
-//     entries which their group has lost since.
+//     entries which their group has lost since, even in compacted logs (termhistory.go).
+//     The history of most voters is kept (conflict.go, rollbackclaim.go).
 //
 // Machine is a pure state machine: it does no I/O, reads no clock and never calls the
 // Raft library. Each method takes a View of the replica and an event, and returns
@@ -27,9 +28,11 @@ type Machine struct {
 	// acknowledged has the term and commit index of the latest heartbeat. That
 	// term's leader counts the entries up to the index as acknowledged.
 	acknowledged EntryID
-	survey       survey
-	conflict     logConflict
-	hasDiverged  bool
+	// claim is nil unless the replica awaits a leader's report.
+	claim       *rollbackClaim
+	survey      survey
+	conflict    logConflict
+	hasDiverged bool
 }
 
 // Effects is what the replica must do after an event, in the order of the fields.
@@ -64,7 +67,7 @@ func NewMachine(v *View, isSuspect bool, random func() uint64) *Machine {
 }
 
 // MayAnswer reports whether the replica may vouch for its term.
-func (m *Machine) MayAnswer() bool { return m.check == nil || m.check.hasReports }
+func (m *Machine) MayAnswer() bool { return m.claim == nil && (m.check == nil || m.check.hasReports) }
 
 // IsSuspect reports whether the disk is marked as suspect and the replica has not caught up since.
 func (m *Machine) IsSuspect() bool { return m.check != nil && m.check.isSuspect }
@@ -73,7 +76,7 @@ func (m *Machine) IsSuspect() bool { return m.check != nil && m.check.isSuspect 
 func (m *Machine) MayCampaign(v *View, term uint64) bool { return m.mayVoteFor(v, term, v.Last) }
 
 func (m *Machine) mayVoteFor(v *View, term uint64, last EntryID) bool {
-	return m.check == nil || m.check.hasReports && term > m.check.term && m.check.isCurrent(v, last)
+	return m.MayAnswer() && (m.check == nil || term > m.check.term && m.check.isCurrent(v, last))
 }
 
 // FilterIncoming reports whether the Raft library may see message. It may clear the commit index of a heartbeat.
@@ -90,7 +93,7 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 		m.inspectHeartbeat(v, message, &effects)
 	case raftpb.MsgApp:
 		if m.MayAnswer() && m.contradictsAcknowledgment(v, message) {
-			m.suspectDisk(v, m.acknowledged, &effects)
+			m.recordClaim(v, message.From, m.acknowledged, &effects)
 		}
 	case raftpb.MsgAppResp:
 		isAdmitted = m.MayAnswer() && m.verifyAcknowledgment(v, message, &effects)
@@ -100,11 +103,13 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 	return m.MayAnswer(), effects
 }
 
-// BuildLogReport returns the replica's answer to a wire.LogQuery, without the fields that depend on the sender.
-func (m *Machine) BuildLogReport(v *View) *wire.LogReport {
+// BuildLogReport returns the replica's answer to query, which may be nil, without AcknowledgedIndex.
+func (m *Machine) BuildLogReport(v *View, query *wire.LogQuery) *wire.LogReport {
 	return &wire.LogReport{
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
-		Applied: v.Applied.CloneVT(), IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect(), HasAdvanced: v.HasAdvanced,
+		Applied:  &wire.LogPosition{Index: v.Applied.Index, Term: v.Applied.Term, Voters: v.Applied.Voters, Learners: v.Applied.Learners},
+		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced,
+		IsDivergent: excludesEntry(v.Applied, EntryID{query.GetCommittedTerm(), query.GetCommittedIndex()}),
 	}
 }
 
@@ -114,6 +119,8 @@ func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogRepo
 		m.recordStartupReport(v, from, report, &effects)
 		m.maybeAcceptReports(v, &effects)
 	}
+	m.recordClaimantReport(v, report, &effects)
+	m.recordConflictReport(v, from, report, &effects)
 	// A new term ends this replica's leadership.
 	if effects.Term == 0 && outranksRival(v, report) {
 		orderRebuild(v, &wire.Removal{To: report.From, RivalTerm: report.Term}, &effects)

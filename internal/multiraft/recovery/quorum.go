@@ -62,7 +62,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 		return hasLeft || isOrdered && slices.Contains(v.LostNodes, uint32(node))
 	}
 	majority := majorityIntact
-	reports, isComplete := m.survey.listReports(v, m.BuildLogReport(v), isLost)
+	reports, isComplete := m.survey.listReports(v, m.BuildLogReport(v, nil), isLost)
 	if isComplete && isBestSurvivor(v, reports) && (hasRemoteCopy || len(v.Applied.Voters) > 0) {
 		majority = assessMajority(v, reports)
 	}

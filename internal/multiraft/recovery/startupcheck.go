@@ -69,6 +69,7 @@ func newStartupCheck(v *View, nonce uint64, isSuspect bool) *startupCheck {
 
 // Tick advances the startup check.
 func (m *Machine) Tick(v *View) (effects Effects) {
+	m.maybeQueryClaimant(v, &effects)
 	check := m.check
 	if check == nil {
 		return effects
@@ -104,12 +105,11 @@ func (m *Machine) suspectDisk(v *View, acknowledged EntryID, effects *Effects) {
 
 func (m *Machine) inspectHeartbeat(v *View, heartbeat *wire.Raft, effects *Effects) {
 	// A heartbeat's commit index is at most what this replica acknowledged.
-	acknowledged := EntryID{heartbeat.Term, heartbeat.Commit}
-	if m.MayAnswer() && heartbeat.Term >= v.Term && heartbeat.Commit > v.Last.Index {
-		m.suspectDisk(v, acknowledged, effects)
-	}
 	if heartbeat.Term >= m.acknowledged.Term {
-		m.acknowledged = acknowledged
+		m.acknowledged = EntryID{heartbeat.Term, heartbeat.Commit}
+	}
+	if m.MayAnswer() && heartbeat.Term >= v.Term && heartbeat.Commit > v.Last.Index {
+		m.recordClaim(v, heartbeat.From, EntryID{heartbeat.Term, heartbeat.Commit}, effects)
 	}
 	// A rolled-back disk may hold entries that this leader has overwritten. Only
 	// an entry of the leader's own term proves that the log is a prefix of its log.
@@ -153,7 +153,7 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 	// An old log can be longer than the leader's, which sends no append to a follower that has acknowledged all of it.
 	lacksAcknowledgedEnd := report.IsLeader && report.AcknowledgedIndex == report.LastIndex && v.Last.IsBefore(last)
 	if (report.AcknowledgedIndex > v.Last.Index || lacksAcknowledgedEnd) && report.Term >= v.Term {
-		if !check.isSuspect {
+		if !check.isSuspect && !v.isDivergentFrom(report) {
 			m.suspectDisk(v, EntryID{report.Term, report.AcknowledgedIndex}, effects)
 		}
 		// A leader never lowers its record of a follower, so its term has to end.

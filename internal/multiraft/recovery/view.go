@@ -62,6 +62,7 @@ type View struct {
 	Log              Log
 	LastDurableIndex uint64
 	HasPendingWrites bool
+	CommitIndex      uint64
 	Applied          *wire.LogPosition
 	// HasAdvanced means that the replica has applied an entry that it lacked when it was opened.
 	HasAdvanced bool
@@ -92,6 +93,8 @@ func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
 	return slices.Equal(membership.GetVoters(), []uint64{v.ID})
 }
 
+func (v *View) isVoter(replicaID uint64) bool { return slices.Contains(v.Applied.Voters, replicaID) }
+
 // isMajority reports whether replicas include most of the applied voters.
 func (v *View) isMajority(replicas []uint64) bool {
 	count := 0
@@ -114,6 +117,17 @@ func (v *View) hasOtherEntry(entry EntryID) bool {
 	return err == nil && term != entry.Term
 }
 
+// getLastCommitted returns the last durable entry that is known to be committed. A starting replica has not applied it yet.
+func (v *View) getLastCommitted() EntryID {
+	index := min(v.CommitIndex, v.LastDurableIndex)
+	// A pending write may replace the durable entry at index.
+	if term, err := v.Log.Term(index); err == nil && index > v.Applied.Index && !v.HasPendingWrites {
+		return EntryID{term, index}
+	}
+	return getEntryID(v.Applied)
+}
+
 func (v *View) newLogQuery(nonce uint64) *wire.LogQuery {
-	return &wire.LogQuery{Shard: uint32(v.Group), From: v.ID, Nonce: nonce}
+	committed := v.getLastCommitted()
+	return &wire.LogQuery{Shard: uint32(v.Group), From: v.ID, Nonce: nonce, CommittedTerm: committed.Term, CommittedIndex: committed.Index}
 }

@@ -1,0 +1,46 @@
+package recovery
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
+)
+
+// rollbackClaim is a leader's claim that this replica has acknowledged an entry which it lacks.
+//
+// The disk is then suspect, and must catch up with that leader, unless a rolled-back majority has
+// committed another history since. Only the leader's report tells the two apart, and the
+// replica neither votes nor answers until it has that report.
+type rollbackClaim struct {
+	leader       uint64
+	acknowledged EntryID
+	nonce        uint64
+	nextQuery    time.Duration
+}
+
+func (m *Machine) recordClaim(v *View, leader uint64, acknowledged EntryID, effects *Effects) {
+	m.claim = &rollbackClaim{leader: leader, acknowledged: acknowledged, nonce: m.random()}
+	m.maybeQueryClaimant(v, effects)
+}
+
+func (m *Machine) maybeQueryClaimant(v *View, effects *Effects) {
+	if claim := m.claim; claim != nil && v.Now >= claim.nextQuery {
+		claim.nextQuery = v.Now + logQueryInterval
+		effects.addMessage(v.newLogQuery(claim.nonce), kv.NodeOfReplica(claim.leader))
+	}
+}
+
+func (m *Machine) recordClaimantReport(v *View, report *wire.LogReport, effects *Effects) {
+	claim := m.claim
+	if claim == nil || report.Nonce != claim.nonce {
+		return
+	}
+	m.claim = nil
+	if report.From == claim.leader && !v.isDivergentFrom(report) {
+		m.suspectDisk(v, claim.acknowledged, effects)
+	} else if v.Term <= claim.acknowledged.Term {
+		// A leader never lowers its record of a follower, so its term has to end.
+		effects.Term = claim.acknowledged.Term + 1
+	}
+}
