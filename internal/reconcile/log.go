@@ -24,6 +24,8 @@ type Log struct {
 	Call func(context.Context, *pb.Request) (*pb.Response, error)
 	// GetTimelines returns the site's history.
 	GetTimelines func(context.Context) ([]*wire.Timeline, error)
+	// Scheduler, unless it is nil, replaces goroutines and the real clock.
+	Scheduler Scheduler
 }
 
 // InvalidRequestError reports a request that is malformed or too large.

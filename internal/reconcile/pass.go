@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"google.golang.org/grpc/status"
 
@@ -32,7 +31,7 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	if err != nil {
 		return nil, err
 	}
-	pass := &settlePass{log: log, request: request, blockers: Blockers{}, runningKeys: map[string]bool{}}
+	pass := &settlePass{log: log, request: request, blockers: Blockers{}, batchKeys: map[string]bool{}}
 	if pass.timelines, err = log.GetTimelines(ctx); err != nil {
 		return nil, err
 	}
@@ -63,10 +62,10 @@ type settlePass struct {
 	resultIndexes map[string]int
 	blockers      Blockers
 
-	running []*pb.LostTransaction
-	// runningKeys has the keys that running writes, and whether those writes commute.
-	runningKeys map[string]bool
-	commits     sync.WaitGroup
+	// batch has the entries that are settled next, concurrently.
+	batch []*pb.LostTransaction
+	// batchKeys has the keys that batch writes, and whether those writes commute.
+	batchKeys map[string]bool
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
@@ -87,7 +86,7 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 }
 
 func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
-	defer p.waitForRunningEntries()
+	defer p.settleBatch(ctx)
 	for {
 		entries, hasMore, err := p.log.readEntries(ctx, keys, defaultPageSize)
 		if err != nil {
@@ -95,7 +94,7 @@ func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
 		}
 		for _, entry := range entries {
 			if index, isSelected := p.resultIndexes[entry.Id]; isSelected {
-				p.startEntry(ctx, entry, &p.results[index])
+				p.addEntry(ctx, entry, &p.results[index])
 			} else {
 				p.skipEntry(entry)
 			}
@@ -117,9 +116,9 @@ func (p *settlePass) skipEntry(entry *pb.LostTransaction) {
 	}
 }
 
-func (p *settlePass) startEntry(ctx context.Context, entry *pb.LostTransaction, result *error) {
-	if len(p.running) == settleConcurrency || p.isApplying() && p.dependsOnRunningEntry(entry) {
-		p.waitForRunningEntries()
+func (p *settlePass) addEntry(ctx context.Context, entry *pb.LostTransaction, result *error) {
+	if len(p.batch) == settleConcurrency || p.isApplying() && p.dependsOnBatch(entry) {
+		p.settleBatch(ctx)
 	}
 	if *result = checkEntry(entry, p.request.State); *result == nil {
 		*result = p.blockers.Check(entry)
@@ -128,17 +127,16 @@ func (p *settlePass) startEntry(ctx context.Context, entry *pb.LostTransaction, 
 		p.skipEntry(entry)
 		return
 	}
-	p.running = append(p.running, entry)
+	p.batch = append(p.batch, entry)
 	for _, mutation := range entry.Mutations {
-		p.runningKeys[string(mutation.Key)] = p.isCommutative(entry, mutation)
+		p.batchKeys[string(mutation.Key)] = p.isCommutative(entry, mutation)
 	}
-	p.commits.Go(func() { *result = p.log.settleEntry(ctx, entry, p.request) })
 }
 
-func (p *settlePass) dependsOnRunningEntry(entry *pb.LostTransaction) bool {
+func (p *settlePass) dependsOnBatch(entry *pb.LostTransaction) bool {
 	return slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
-		isCommutative, isRunning := p.runningKeys[string(mutation.Key)]
-		return isRunning && (!isCommutative || !p.isCommutative(entry, mutation))
+		isCommutative, isInBatch := p.batchKeys[string(mutation.Key)]
+		return isInBatch && (!isCommutative || !p.isCommutative(entry, mutation))
 	})
 }
 
@@ -148,13 +146,19 @@ func (p *settlePass) isCommutative(entry *pb.LostTransaction, mutation *pb.Mutat
 		failover.HasTombstonesSince(p.timelines, kv.Timestamp(entry.ForkTimestamp))
 }
 
-func (p *settlePass) waitForRunningEntries() {
-	p.commits.Wait()
-	for _, entry := range p.running {
+func (p *settlePass) settleBatch(ctx context.Context) {
+	tasks := make([]func(context.Context), len(p.batch))
+	for index, entry := range p.batch {
+		tasks[index] = func(ctx context.Context) {
+			p.results[p.resultIndexes[entry.Id]] = p.log.settleEntry(ctx, entry, p.request)
+		}
+	}
+	p.log.getScheduler().RunAll(ctx, tasks)
+	for _, entry := range p.batch {
 		if err := p.results[p.resultIndexes[entry.Id]]; err != nil && !errors.Is(err, errSettledConcurrently) {
 			p.skipEntry(entry)
 		}
 	}
-	p.running = nil
-	clear(p.runningKeys)
+	p.batch = nil
+	clear(p.batchKeys)
 }

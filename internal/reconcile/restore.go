@@ -19,7 +19,7 @@ func (log Log) Restore(ctx context.Context, rows []*pb.Row) error {
 		}
 		mutations[index] = &pb.Mutation{Kind: pb.Mutation_PUT, Key: row.Key, Value: value}
 	}
-	return retryCommit(func() error { return log.commit(ctx, &pb.CommitRequest{Mutations: mutations}) })
+	return log.retryCommit(ctx, func() error { return log.commit(ctx, &pb.CommitRequest{Mutations: mutations}) })
 }
 
 // convertRestoredRow returns the value to store for row. Versions are not

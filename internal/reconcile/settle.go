@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -35,7 +34,7 @@ func checkEntry(entry *pb.LostTransaction, state pb.LostTransaction_State) error
 
 func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, request *pb.SettleLostTransactionsRequest) error {
 	for attempt := 1; ; attempt++ {
-		err := retryCommit(func() error { return log.commitSettlement(ctx, entry, request) })
+		err := log.retryCommit(ctx, func() error { return log.commitSettlement(ctx, entry, request) })
 		switch failure := getFailure(err); {
 		case failure.GetCode() == pb.Error_OUTCOME_UNKNOWN:
 			return fmt.Errorf("%s; repeating the request is safe", failure.Message)
@@ -50,13 +49,14 @@ func (log Log) settleEntry(ctx context.Context, entry *pb.LostTransaction, reque
 }
 
 // retryCommit repeats commit after a conflict or throttling, which write nothing.
-func retryCommit(commit func() error) error {
+func (log Log) retryCommit(ctx context.Context, commit func() error) error {
 	for attempt := 1; ; attempt++ {
 		err := commit()
 		if code := getFailure(err).GetCode(); attempt == maxCommitAttempts || code != pb.Error_CONFLICT && code != pb.Error_THROTTLED {
 			return err
 		}
-		time.Sleep(rand.N(time.Millisecond << attempt))
+		scheduler := log.getScheduler()
+		scheduler.Sleep(ctx, time.Duration(scheduler.Random()%uint64(time.Millisecond<<attempt)))
 	}
 }
 
@@ -98,7 +98,7 @@ func (log Log) commit(ctx context.Context, request *pb.CommitRequest) error {
 		return err
 	}
 	point := begin.Begin.ReadPoint
-	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), rand.Uint64())
+	request.TransactionId = newTransactionID(kv.Timestamp(point.Timestamp).Epoch(), log.getScheduler().Random())
 	request.ReadPoint = &pb.ReadPoint{Timeline: point.Timeline}
 	_, err = log.Call(ctx, &pb.Request{Commit: request})
 	return err

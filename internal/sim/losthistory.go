@@ -10,7 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/node"
-	"github.com/jinhai-freight/plimsoll/internal/reconcile"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -282,12 +281,8 @@ func (s *simulation) checkHistoryLoss(final finalState) {
 
 // indexExportedKeys returns the keys in the reconciliation log. No exported transaction may have a live marker.
 func (s *simulation) indexExportedKeys(final finalState, isLive map[string]bool) map[string]bool {
-	entries, err := reconcile.DecodeEntries(final.reconciliationRows)
-	if err != nil {
-		s.fail("P8 export", "the reconciliation log does not decode: %v", err)
-	}
 	isExported := map[string]bool{}
-	for _, entry := range entries {
+	for _, entry := range s.decodeEntries(final) {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)
 		isRow := s.history.requestCounts[id] == 0
 		if s.counts["exported entry"]++; isRow {

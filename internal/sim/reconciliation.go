@@ -19,12 +19,17 @@ type exportedMarker struct {
 	isRow bool
 }
 
-// indexExportedMarkers returns the markers in the reconciliation log by key.
-func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedMarker {
+func (s *simulation) decodeEntries(final finalState) []*pb.LostTransaction {
 	entries, err := reconcile.DecodeEntries(final.reconciliationRows)
 	if err != nil {
 		s.fail("P8 export", "the reconciliation log does not decode: %v", err)
 	}
+	return entries
+}
+
+// indexExportedMarkers returns the markers in the reconciliation log by key.
+func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedMarker {
+	entries := s.decodeEntries(final)
 	markers := map[string]exportedMarker{}
 	for _, entry := range entries {
 		id, _ := kv.DecodeTxnID(entry.TransactionId)

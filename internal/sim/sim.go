@@ -28,6 +28,8 @@ type Options struct {
 	rereplicationDelay time.Duration
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
 	initialBinaryVersion version.Deployment
+	// appliesEntries adds a phase of `reconcile apply` after the checks.
+	appliesEntries bool
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
 	Log io.Writer
 	// LogsMessages adds every message between actors to Log.
@@ -117,10 +119,14 @@ func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *proce
 	for _, client := range clients {
 		client.process.stop()
 	}
-	if final := s.readFinalState(p); s.faults.historyLoss == nil {
+	final := s.readFinalState(p)
+	if s.faults.historyLoss == nil {
 		s.checkHistory(final)
 	} else {
 		s.checkHistoryLoss(final)
+	}
+	if s.options.appliesEntries {
+		s.applyEntries(p, final)
 	}
 	for _, m := range s.machines {
 		if m.instance != nil {
