@@ -31,6 +31,10 @@ const (
 	peakDecay             = 0.01
 	// minCallLimit keeps a site with slow disks, and no queue, from being throttled.
 	minCallLimit = 512
+	// A gateway that completes nothing admits stalledIntervalCount periods of work, or minStalledCallLimit
+	// calls. More would exceed the timeouts of prepares afterwards, whose queries prolong the backlog.
+	stalledIntervalCount = 3
+	minStalledCallLimit  = 4 * minCallLimit
 	// Calls of up to maxSmallCallBytes have twice the byte limit, so that larger ones are refused first.
 	maxSmallCallBytes = 16 << 10
 	// maxQueueDelay bounds the time that new work may have waited before Submit.
@@ -51,6 +55,8 @@ type overloadLimiter struct {
 	intervalStart                          time.Duration
 	completedCount, sampleCount, slowCount int
 	slowIntervalCount                      int
+	// hadCalls means that the interval began with calls in flight, and isStalled that the previous one completed none of those.
+	hadCalls, isStalled bool
 	// averageCompletions and peakCompletions are per overloadInterval.
 	averageCompletions, peakCompletions float64
 }
@@ -83,8 +89,8 @@ func (l *overloadLimiter) recordLatency(latency time.Duration) {
 func (l *overloadLimiter) adjustLimit(now time.Duration) {
 	elapsed := now - l.intervalStart
 	// A long queue is answered in bursts, and the silence between them is no sign of recovery.
-	isSilent := l.sampleCount == 0 && l.slowIntervalCount > 0 && l.callCount > 0
-	if elapsed < overloadInterval || isSilent && elapsed < maxSampleDuration {
+	isSilent := l.sampleCount == 0 && l.slowIntervalCount > 0 || l.completedCount == 0 && l.isStalled
+	if elapsed < overloadInterval || isSilent && l.callCount > 0 && elapsed < maxSampleDuration {
 		return
 	}
 	if 2*l.slowCount > l.sampleCount {
@@ -95,7 +101,11 @@ func (l *overloadLimiter) adjustLimit(now time.Duration) {
 	completions := float64(l.completedCount) * float64(overloadInterval) / float64(elapsed)
 	l.averageCompletions += (completions - l.averageCompletions) / averagedIntervalCount
 	l.peakCompletions = max(l.averageCompletions, l.peakCompletions*(1-peakDecay))
+	wasStalled := l.isStalled
+	l.isStalled, l.hadCalls = l.hadCalls && l.completedCount == 0, l.callCount > 0
 	switch {
+	case l.isStalled && !wasStalled:
+		l.callLimit = min(l.callLimit, max(int(stalledIntervalCount*l.peakCompletions), l.callCount+minCallLimit, minStalledCallLimit))
 	case l.slowIntervalCount >= slowIntervalLimit:
 		// Halving at most keeps one interval with few completions from refusing almost everything.
 		// If slow disks cause the latency, a lower limit lowers the completions, which without

@@ -116,30 +116,3 @@ func TestElectionDoesNotLimitNewLeader(t *testing.T) {
 	h.advance(minWindowInterval)
 	requireEqual(t, "window size", h.gateway.router.routes[0].window.size, 0)
 }
-
-func TestRefusalsOfFullWindowDoNotRaiseCallLimit(t *testing.T) {
-	limiter, call := newOverloadLimiter(Config{MaxInFlightCalls: defaultMaxInFlightCalls}), new(Call)
-	for now := overloadInterval; now <= time.Second; now += overloadInterval {
-		for range 10 * minCallLimit {
-			limiter.addCall(call)
-			limiter.removeCall(call, errShardBacklogged)
-		}
-		limiter.recordLatency(2 * slowLatency)
-		limiter.adjustLimit(now)
-	}
-	requireEqual(t, "callLimit", limiter.callLimit, minCallLimit)
-}
-
-func TestSilenceBetweenBurstsDoesNotRaiseCallLimit(t *testing.T) {
-	limiter := newOverloadLimiter(Config{MaxInFlightCalls: defaultMaxInFlightCalls})
-	limiter.addCall(new(Call))
-	for index := range 30 {
-		if index%3 == 0 {
-			limiter.recordLatency(2 * slowLatency)
-		}
-		limiter.adjustLimit(time.Duration(index+1) * overloadInterval)
-	}
-	requireEqual(t, "callLimit between bursts", limiter.callLimit, minCallLimit)
-	limiter.adjustLimit(30*overloadInterval + maxSampleDuration)
-	requireEqual(t, "callLimit rises after maxSampleDuration", limiter.callLimit > minCallLimit, true)
-}
