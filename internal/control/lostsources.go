@@ -28,7 +28,7 @@ func (l *leader) sendLostSources() {
 		return
 	}
 	l.nextLostSources = l.env.Now() + lostSourcesInterval
-	assignment := &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: l.listLostSources()}
+	assignment := &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: l.listLostSources(), ControlTerm: l.term}
 	if l.isReconciliationLogComplete() {
 		assignment.Tombstones = l.state.GetTombstoneState()
 	}

@@ -138,7 +138,7 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 		known[s.ID()] = s
 	}
 	progress := &wire.MergeProgress{Timeline: assignment.Timeline, FinishedTombstones: c.assignSweep(assignment.Tombstones)}
-	progress.PendingCount = c.assignCount(len(assignment.Sources) > 0)
+	progress.PendingCount = c.assignCount(assignment)
 	c.sources, c.assignedAt = nil, c.env.Now()
 	for _, assigned := range assignment.Sources {
 		s := known[assigned.ID()]

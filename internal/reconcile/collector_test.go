@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"testing"
+	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
@@ -77,5 +78,21 @@ func TestSweeperFindsPendingEntryAtAnyPageBoundary(t *testing.T) {
 					pendingIndex, boundary, isSettled, s.remaining.Start)
 			}
 		}
+	}
+}
+
+func TestEmptyLogIsCountedOncePerControlTerm(t *testing.T) {
+	collector, now := &Collector{}, time.Duration(0)
+	var scannedTerms []uint64
+	for _, term := range []uint64{1, 1, 3, 3} {
+		now += minCountInterval
+		collector.assignCount(&wire.LostSources{ControlTerm: term})
+		if collector.counter.getNextScan(now) != nil {
+			scannedTerms = append(scannedTerms, term)
+			collector.counter.handleScan(&pb.ScanResponse{}, now)
+		}
+	}
+	if expected := []uint64{1, 3}; !slices.Equal(scannedTerms, expected) {
+		t.Errorf("the log was scanned in the terms %v, expected %v", scannedTerms, expected)
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
@@ -17,6 +18,7 @@ const (
 // per control leader, and again only while the log may change, so a healthy site runs no scans.
 type pendingCounter struct {
 	task
+	controlTerm uint64
 	// count is the result of the last pass. isCurrent is false if the log may have changed since that pass began.
 	count     uint64
 	isCurrent bool
@@ -71,12 +73,13 @@ func (c *pendingCounter) handleScan(page *pb.ScanResponse, now time.Duration) {
 // RequestRecount reports that entries were written by other means than merging. Any goroutine may call it.
 func (c *Collector) RequestRecount() { c.isRecountRequested.Store(true) }
 
-// assignCount returns the latest count. isMerging means that the log may grow.
-func (c *Collector) assignCount(isMerging bool) uint64 {
-	if c.counter == nil {
-		c.counter = &pendingCounter{}
+// assignCount returns the latest count.
+func (c *Collector) assignCount(assignment *wire.LostSources) uint64 {
+	// Another node may have merged entries between two terms of this one.
+	if c.counter == nil || c.counter.controlTerm != assignment.ControlTerm {
+		c.counter = &pendingCounter{controlTerm: assignment.ControlTerm}
 	}
-	if c.isRecountRequested.Swap(false) || isMerging {
+	if c.isRecountRequested.Swap(false) || len(assignment.Sources) > 0 {
 		c.counter.isCurrent = false
 	}
 	return c.counter.count

@@ -1190,7 +1190,9 @@ type LostSources struct {
 	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	Sources  []*LostSource          `protobuf:"bytes,2,rep,name=sources,proto3" json:"sources,omitempty"`
 	// Set while neither site can add an entry to the reconciliation log.
-	Tombstones    Timeline_TombstoneState `protobuf:"varint,3,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
+	Tombstones Timeline_TombstoneState `protobuf:"varint,3,opt,name=tombstones,proto3,enum=plimsoll.wire.Timeline_TombstoneState" json:"tombstones,omitempty"`
+	// The Raft term in which the sender leads the control group.
+	ControlTerm   uint64 `protobuf:"varint,4,opt,name=control_term,json=controlTerm,proto3" json:"control_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1244,6 +1246,13 @@ func (x *LostSources) GetTombstones() Timeline_TombstoneState {
 		return x.Tombstones
 	}
 	return Timeline_NONE
+}
+
+func (x *LostSources) GetControlTerm() uint64 {
+	if x != nil {
+		return x.ControlTerm
+	}
+	return 0
 }
 
 // MergeProgress answers LostSources. Each batch_count is the number of the
@@ -1644,13 +1653,14 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"batchCount\x12\x16\n" +
 	"\x06remote\x18\x04 \x01(\bR\x06remote\x12\x1d\n" +
 	"\n" +
-	"base_stale\x18\x05 \x01(\bR\tbaseStale\"\xa6\x01\n" +
+	"base_stale\x18\x05 \x01(\bR\tbaseStale\"\xc9\x01\n" +
 	"\vLostSources\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12F\n" +
 	"\n" +
 	"tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\n" +
-	"tombstones\"\xde\x01\n" +
+	"tombstones\x12!\n" +
+	"\fcontrol_term\x18\x04 \x01(\x04R\vcontrolTerm\"\xde\x01\n" +
 	"\rMergeProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +

@@ -354,6 +354,7 @@ func (m *LostSources) CloneVT() *LostSources {
 	r := new(LostSources)
 	r.Timeline = m.Timeline
 	r.Tombstones = m.Tombstones
+	r.ControlTerm = m.ControlTerm
 	if rhs := m.Sources; rhs != nil {
 		tmpContainer := make([]*LostSource, len(rhs))
 		for k, v := range rhs {
@@ -1530,6 +1531,11 @@ func (m *LostSources) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ControlTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlTerm))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Tombstones != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Tombstones))
 		i--
@@ -2242,6 +2248,9 @@ func (m *LostSources) SizeVT() (n int) {
 	}
 	if m.Tombstones != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Tombstones))
+	}
+	if m.ControlTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4944,6 +4953,25 @@ func (m *LostSources) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tombstones |= Timeline_TombstoneState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlTerm", wireType)
+			}
+			m.ControlTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8163,6 +8191,25 @@ func (m *LostSources) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Tombstones |= Timeline_TombstoneState(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlTerm", wireType)
+			}
+			m.ControlTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ControlTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
