@@ -27,7 +27,7 @@ func TestAPI(t *testing.T) {
 		"unary calls": testUnaryCalls, "health and reflection": testHealthAndReflection,
 		"half-closed stream": testHalfClosedStream, "slow reader": testSlowReader,
 		"decoding limits": testDecodingLimits, "reservations": testReservationsAreReleased, "anonymous limits": testAnonymousLimits,
-		"JSON": testJSON, "raw keys": testRawKeys, "closed by default": testClosedByDefault,
+		"JSON": testJSON, "raw keys": testRawKeys, "closed by default": testClosedByDefault, "oversized upload": testOversizedUpload,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, connect(t, cluster, "")) })
 	}

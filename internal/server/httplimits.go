@@ -15,6 +15,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
+// maxDiscardedBodyBytes bounds what is read of a refused body. It exceeds every limit, because closing a socket with unread data resets it.
+const maxDiscardedBodyBytes = 2 * kv.MaxMessageBytes
+
 // httpExchange is one HTTP request's use of the request budget.
 type httpExchange struct {
 	requests    *requestBudget
@@ -39,7 +42,7 @@ func readBody(writer http.ResponseWriter, request *http.Request, maxBytes int64)
 	exchange, length := getExchange(request), request.ContentLength
 	// A client whose upload is cut short reports a broken connection instead of the refusal.
 	refuse := func(cause error) ([]byte, error) {
-		_, _ = io.CopyN(io.Discard, request.Body, maxBytes)
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardedBodyBytes)
 		return nil, cause
 	}
 	if length > maxBytes {

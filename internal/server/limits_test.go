@@ -1,6 +1,8 @@
 package server_test
 
 import (
+	"bufio"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -61,4 +63,20 @@ func testAnonymousLimits(t *testing.T, node *endpoint) {
 		}
 	}
 	t.Error("one connection opened 100 health watches")
+}
+
+// Many clients read no response until they have sent the whole body.
+func testOversizedUpload(t *testing.T, node *endpoint) {
+	request, err := http.NewRequest(http.MethodPut, node.baseURL+"/v1/keys/oversized", strings.NewReader(strings.Repeat("v", kv.MaxMessageBytes)))
+	requireSuccess(t, err)
+	socket, err := net.Dial("tcp", request.URL.Host)
+	requireSuccess(t, err)
+	defer socket.Close()
+	requireSuccess(t, request.Write(socket))
+	response, err := http.ReadResponse(bufio.NewReader(socket), request)
+	requireSuccess(t, err)
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusBadRequest {
+		t.Errorf("the status is %d, expected %d", response.StatusCode, http.StatusBadRequest)
+	}
 }
