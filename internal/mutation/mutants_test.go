@@ -23,7 +23,7 @@ var mutants = []mutant{
 		replacement: `> 0`,
 	},
 	{
-		name: "T1 a late prepare has an old epoch", test: "TestSeeds",
+		name: "T1 a late prepare has an old epoch", test: "TestOnlyLatePreparesWaitForFreshEpoch",
 		original:    `prepare.StartTimestamp = uint64(epoch.Timestamp())`,
 		replacement: ``,
 	},
@@ -41,12 +41,12 @@ var mutants = []mutant{
 		replacement: `count > 0`,
 	},
 	{
-		name: "T6 writes pass the barrier of a direct read", test: "TestSeeds",
+		name: "T6 writes pass the barrier of a direct read", test: "TestWriteVotesAboveEpochOfDirectReadAndIsNotStarved",
 		original:    `if len(barriers) == 0 {`,
 		replacement: `if true {`,
 	},
 	{
-		name: "T6 a commit does not wait for its read's epoch", test: "TestSeeds",
+		name: "T6 a commit does not wait for its read's epoch", test: "TestCommitOfOtherKeyVotesAboveEpochOfItsDirectRead",
 		original:    `&& !isOwnFetchPending {`,
 		replacement: `&& (isOwnFetchPending || true) {`,
 	},
@@ -111,7 +111,7 @@ var mutants = []mutant{
 		replacement: `return false`,
 	},
 	{
-		name: "H4 the earlier branch counts as restored", test: "TestLostHistory",
+		name: "H4 the earlier branch counts as restored", test: "TestRollbackFindsTheRestoredSiteAfterAnElectionInBothHistories",
 		original:    `primary.first != nil && primary.first.Site == standbySite`,
 		replacement: `false`,
 	},
@@ -131,7 +131,7 @@ var mutants = []mutant{
 		replacement: `round, l.maxTimestamp`,
 	},
 	{
-		name: "T2 decisions do not raise max_ts", test: "TestSeeds",
+		name: "T2 decisions do not raise max_ts", test: "TestVoteIsAboveDecisionThatIsNotYetApplied",
 		original:    `max(l.maxTimestamp, commitTimestamp)`,
 		replacement: `l.maxTimestamp`,
 	},
@@ -186,17 +186,17 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "C4 the horizon passes the watermark", test: "TestSeeds",
+		name: "C4 the horizon passes the watermark", test: "TestOutcomeIsKeptWhileAnotherShardHoldsBackTheWatermark",
 		original:    `max(kv.Timestamp(limit), 1)-1`,
 		replacement: `kv.Timestamp(limit)|kv.MaxTimestamp`,
 	},
 	{
-		name: "S1 a checkpoint passes the confirmed cut", test: "TestSeeds",
+		name: "S1 a checkpoint passes the confirmed cut", test: "TestCheckpointDoesNotPassTheConfirmedCut",
 		original:    `kv.Timestamp(progress.GetCut())`,
 		replacement: `kv.Timestamp(progress.GetWatermark())`,
 	},
 	{
-		name: "S1 a read below the checkpoint succeeds", test: "TestSeeds",
+		name: "S1 a read below the checkpoint succeeds", test: "TestOutcomesOutliveRestartUntilTheHorizon",
 		original:    `if at < s.checkpointTimestamp { return nil, 0, Expired }`,
 		replacement: `at = max(at, s.checkpointTimestamp)`,
 	},

@@ -8,7 +8,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-	"sync"
 	"testing"
 )
 
@@ -61,20 +60,17 @@ func TestMutantsAreCaught(t *testing.T) {
 	code, tests := loadModule(t)
 	simulatorDirectory := tests.findTestDirectory(t, "TestSeeds")
 	simulator := buildTestBinary(t, simulatorDirectory, nil)
-	// The builds run in parallel. A sweep of seeds uses all cores by itself.
-	var sweepMutex sync.Mutex
 	for _, m := range mutants {
 		t.Run(m.name, func(t *testing.T) {
 			t.Parallel()
 			path, directory := code.findOnlyMatch(t, m.original), tests.findTestDirectory(t, m.test)
 			mutated := buildTestBinary(t, directory, sourceFiles{path: m.applyTo(code[path])})
-			original, flags := simulator, []string{"-max-failures", "1", "-seeds", fmt.Sprint(*seedCount)}
+			// With -test.cpu 1 a sweep runs its seeds in order, so it ends at the same seed on every machine.
+			original, flags := simulator, []string{"-test.cpu", "1", "-test.failfast", "-max-failures", "1", "-seeds", fmt.Sprint(*seedCount)}
 			if directory != simulatorDirectory {
 				original, flags = buildTestBinary(t, directory, nil), nil
 			}
-			sweepMutex.Lock()
 			output, err := mutated.runTest(t, m.test, flags...)
-			sweepMutex.Unlock()
 			if !strings.Contains(output, "--- FAIL: "+m.test) {
 				t.Fatalf("%s %v did not catch the mutant (error %v):\n%s", m.test, flags, err, output)
 			}

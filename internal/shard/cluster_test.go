@@ -55,6 +55,8 @@ type testCluster struct {
 	epoch kv.Epoch
 	// isSequencerDown leaves epoch requests unanswered; isCutFrozen stops the cut.
 	isSequencerDown, isCutFrozen bool
+	// isWatermarkFrozen stops the primary's watermark, as an undecided prepare of another shard does.
+	isWatermarkFrozen bool
 	// isBelowFloor stops the visible cut, as a refill of another shard does.
 	isBelowFloor bool
 	// isRefillHeld and refillTimestamp play a round of refills with other shards.
@@ -258,7 +260,7 @@ func (c *testCluster) publishProgress() {
 		}
 	}
 	standby.RefillsStaged, standby.RefillTimestamp = !c.isRefillHeld, uint64(c.refillTimestamp)
-	if n := c.findLeader(c.primary); n != nil && n.report.Timeline == primary.Timeline {
+	if n := c.findLeader(c.primary); n != nil && n.report.Timeline == primary.Timeline && !c.isWatermarkFrozen {
 		primary.Watermark = max(primary.Watermark, n.report.CompleteTimestamp)
 	}
 	if primary.Timeline == standby.Timeline {

@@ -64,3 +64,18 @@ func TestReadDoesNotWaitForReplicationOfDecision(t *testing.T) {
 		t.Fatalf("the read returned {%v}, expected the decided value as a committed one", result)
 	}
 }
+
+func TestCommitOfOtherKeyVotesAboveEpochOfItsDirectRead(t *testing.T) {
+	c, leader := startWithRow(t)
+	c.sendDirectRead(leader, 1)
+	result, write := take[*wire.ReadResult](c), c.newPrepare(newPut("other", "1"))
+	write.StartTimestamp, write.LeaderToken, write.PendingFetch = result.Timestamp, result.LeaderToken, 1
+	write.ReadKeys = [][]byte{[]byte("key")}
+	if vote := c.requestVote(write); vote != nil {
+		t.Fatalf("got the vote {%v} before the read's epoch", vote)
+	}
+	readTimestamp := c.finishFetch(leader, 1)
+	if vote := c.requireVote(take[*wire.Vote](c), committed, noFailure); vote <= readTimestamp {
+		t.Fatalf("the vote %v is not above the read's timestamp %v", vote, readTimestamp)
+	}
+}

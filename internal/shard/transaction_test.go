@@ -258,3 +258,34 @@ func TestUndecidedPrepareHoldsBackCutAndHorizon(t *testing.T) {
 	c.decide(request, vote)
 	c.requireEqualReplicas(2, 1, 2, 3, 4)
 }
+
+func TestVoteIsAboveDecisionThatIsNotYetApplied(t *testing.T) {
+	c, _ := startWithRow(t)
+	decided, next := c.newCrossShardPrepare(newPut("key", "1")), c.newPrepare(newPut("other", "1"))
+	c.requireVote(c.requestVote(decided), prepared, noFailure)
+	c.dropReplication()
+	commitTimestamp := c.issueTimestamp()
+	c.decide(decided, commitTimestamp)
+	if vote := c.requestVote(next); vote != nil {
+		t.Fatalf("got the vote {%v} without replication", vote)
+	}
+	c.drops = nil
+	c.advance(time.Second)
+	if vote := c.requireVote(c.requestVote(next), committed, noFailure); vote <= commitTimestamp {
+		t.Fatalf("the vote %v is not above the decision's timestamp %v", vote, commitTimestamp)
+	}
+}
+
+// The other participant may still ask for the outcome (C4).
+func TestOutcomeIsKeptWhileAnotherShardHoldsBackTheWatermark(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isWatermarkFrozen = true
+	request := c.newCrossShardPrepare(newPut("key", "1"))
+	c.decide(request, c.requireVote(c.requestVote(request), prepared, noFailure))
+	c.commit(newPut("other", "1"))
+	c.advance(70 * time.Second)
+	c.requireVote(c.requestVote(newQuery(request)), committed, noFailure)
+	c.isWatermarkFrozen = false
+	c.advance(70 * time.Second)
+	c.requireVote(c.requestVote(newQuery(request)), forgotten, noFailure)
+}
