@@ -85,7 +85,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	if !r.IsLeading() || r.applied.HasMember(request.From) || len(r.members.placement) == 0 {
 		return
 	}
-	isValid, effects := recovery.VerifyJoinRequest(new(r.getView()), request)
+	isValid, effects := r.recovery.VerifyJoinRequest(new(r.getView()), request)
 	r.applyEffects(effects)
 	switch {
 	case !isValid:

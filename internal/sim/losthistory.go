@@ -23,6 +23,8 @@ type historyLoss struct {
 	earlier map[*transaction]bool
 	// cut is the standby's at the loss.
 	cut kv.Timestamp
+	// sequencerTerm is the last that issued epochs before the loss.
+	sequencerTerm uint64
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
@@ -139,9 +141,13 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	resumeStream := s.maybeStopLastStream(p)
 	machines := s.listMachines(east)
 	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
+	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
+	if hasThirdNode && s.drawChance(0.3) {
+		s.replaceReplicaIDs(p)
+	}
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
-	loss := s.stopPrimary(p, strings.HasPrefix(kind.name, majorityKindName))
+	loss := s.stopPrimary(p, hasThirdNode)
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
@@ -211,7 +217,7 @@ func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss 
 		}
 	}
 	p.sleep(4 * clientTimeout)
-	loss.cut = s.monitor.timelineOrder[0].cut
+	loss.cut, loss.sequencerTerm = s.monitor.timelineOrder[0].cut, s.monitor.timelineOrder[0].sequencerTerm
 	for _, t := range s.history.transactionOrder {
 		loss.earlier[t], t.isFinal = true, true
 	}

@@ -36,6 +36,8 @@ type timeline struct {
 	lossWindow *pb.LossWindow
 	// epochs are the issued epochs in ascending order.
 	epochs []issuedEpoch
+	// sequencerTerm is the highest term that has issued one.
+	sequencerTerm uint64
 	// cut and visibleCut are the highest that a standby has published.
 	cut, visibleCut kv.Timestamp
 	// completed is the highest timestamp of a finished commit or fresh read.
@@ -165,9 +167,11 @@ func (s *simulation) addTimeline(state *wire.SiteState) {
 // observeEpoch also sees the epochs of deposed leaders, which may be out of order but never repeat.
 func (s *simulation) observeEpoch(response *wire.EpochResponse) {
 	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
-	if epoch == 0 {
+	// A leader that was paused during the rollback of its majority continues the epochs of the lost history.
+	if loss := s.faults.historyLoss; epoch == 0 || loss != nil && loss.isThirdNodeTerm(response) {
 		return
 	}
+	t.sequencerTerm = max(t.sequencerTerm, response.Term)
 	count := t.countEpochsUpTo(epoch)
 	if count > 0 && t.epochs[count-1].epoch == epoch {
 		s.fail("repeated epoch", "epoch %d of timeline %x was issued twice", epoch, t.getID())

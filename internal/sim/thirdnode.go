@@ -4,14 +4,29 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
+
+// isThirdNodeTerm reports whether the third node has sent response in its term from before the loss.
+func (loss *historyLoss) isThirdNodeTerm(response *wire.EpochResponse) bool {
+	return loss.thirdNode != nil && kv.NodeOfReplica(response.ReplicaId) == loss.thirdNode.settings.ID && response.Term == loss.sequencerTerm
+}
 
 // isolateMachine drops all messages between m and other nodes.
 func (s *simulation) isolateMachine(m *machine) (reconnect func()) {
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
 		return from != to && (from == m || to == m)
 	}})
+}
+
+// replaceReplicaIDs wipes a node of the primary, and waits until it has new replicas.
+func (s *simulation) replaceReplicaIDs(p *process) {
+	m := drawElement(s, s.listMembers(east)...)
+	m.crash(true)
+	startFromBackups([]*machine{m}, diskWiped, []*disk{nil})
+	p.sleep(time.Second)
+	s.waitUntil(p, "progress of replicas", func() error { return s.checkReplicas(east) })
 }
 
 // startAbsence crashes, pauses or isolates m.

@@ -14,19 +14,28 @@ import (
 // leader yields instead. No timeout decides this: a silent voter counts against the leader.
 type logConflict struct {
 	term, nonce uint64
+	// voters is the membership at the start of the conflict. A rebuild changes it.
+	voters []uint64
 	// divergentVoters have such entries.
 	divergentVoters []uint64
 	// clearedVoters have reported an entry of term since the conflict began, or no longer exist.
 	clearedVoters []uint64
 }
 
-// resolveConflict handles the proof that voter has diverged, and reports whether it may be rebuilt.
-func (m *Machine) resolveConflict(v *View, voter uint64, effects *Effects) bool {
-	c := &m.conflict
-	if c.term != v.Term || !slices.ContainsFunc(c.divergentVoters, v.isVoter) {
-		*c = logConflict{term: v.Term, nonce: m.random()}
+// resolveConflict handles the proof that replicaID has diverged, and reports whether it may be rebuilt.
+func (m *Machine) resolveConflict(v *View, replicaID uint64, effects *Effects) bool {
+	// A disk from before a voter was created has another replica ID, and speaks for that voter in its report.
+	if !slices.ContainsFunc(v.Applied.Voters, func(voter uint64) bool { return kv.NodeOfReplica(voter) == kv.NodeOfReplica(replicaID) }) {
+		return true
 	}
-	if m.addDivergentVoter(v, voter, effects); m.hasDiverged {
+	c := &m.conflict
+	if c.term != v.Term || !slices.Equal(c.voters, v.Applied.Voters) {
+		*c = logConflict{term: v.Term, nonce: m.random(), voters: v.Applied.Voters}
+	}
+	if v.isVoter(replicaID) {
+		m.addDivergentVoter(v, replicaID, effects)
+	}
+	if m.hasDiverged {
 		return false
 	}
 	undecided := c.listUndecidedVoters(v)
@@ -54,13 +63,14 @@ func (m *Machine) recordConflictReport(v *View, from kv.NodeID, report *wire.Log
 	if c.term != v.Term || report.Nonce != c.nonce {
 		return
 	}
+	precedesRecovery := report.Applied.GetTerm()+orderedTermGap <= v.Term
 	for _, voter := range c.listUndecidedVoters(v) {
 		switch {
 		case kv.NodeOfReplica(voter) != from:
+		case v.isDivergentFrom(report) && (report.From == voter || !report.IsSuspect && !precedesRecovery):
+			m.addDivergentVoter(v, voter, effects)
 		case report.From != voter || report.LastTerm == v.Term:
 			c.clearedVoters = append(c.clearedVoters, voter)
-		case v.isDivergentFrom(report):
-			m.addDivergentVoter(v, voter, effects)
 		}
 	}
 }

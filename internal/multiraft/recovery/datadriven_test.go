@@ -233,7 +233,7 @@ func (s *script) passMessage(command, line string) {
 	case "join":
 		request := &wire.JoinRequest{}
 		s.parseMessage(line, request)
-		isValid, effects := VerifyJoinRequest(v, request)
+		isValid, effects := s.machine.VerifyJoinRequest(v, request)
 		s.addVerdict(isValid)
 		s.applyEffects(effects)
 	case "order":

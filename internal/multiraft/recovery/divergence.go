@@ -43,23 +43,21 @@ func orderRebuild(v *View, order *wire.Removal, effects *Effects) {
 	effects.addMessage(order, kv.NodeOfReplica(order.To))
 }
 
-func orderRebuildForEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) {
-	orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
-}
-
-// verifyEntry orders a rebuild of replicaID and returns false if this leader lacks
-// entry.
-func verifyEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) bool {
-	if v.hasEntry(entry) {
+// verifyEntry returns false if this leader lacks entry. It then orders a rebuild of replicaID, unless it may have to yield.
+func (m *Machine) verifyEntry(v *View, replicaID uint64, entry EntryID, effects *Effects) bool {
+	// A row diff repairs a replica without a vote that has diverged before the start of the log.
+	if v.hasEntry(entry) && (!v.isVoter(replicaID) || !excludesEntry(v.Applied, entry)) {
 		return true
 	}
-	orderRebuildForEntry(v, replicaID, entry, effects)
+	if m.resolveConflict(v, replicaID, effects) {
+		orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
+	}
 	return false
 }
 
 // VerifyJoinRequest reports whether a leading replica may act on the request of a replica that is no member.
-func VerifyJoinRequest(v *View, request *wire.JoinRequest) (isValid bool, effects Effects) {
-	isValid = request.AppliedTerm >= v.Term || verifyEntry(v, request.From, EntryID{request.AppliedTerm, request.AppliedIndex}, &effects)
+func (m *Machine) VerifyJoinRequest(v *View, request *wire.JoinRequest) (isValid bool, effects Effects) {
+	isValid = request.AppliedTerm >= v.Term || m.verifyEntry(v, request.From, EntryID{request.AppliedTerm, request.AppliedIndex}, &effects)
 	return isValid, effects
 }
 
@@ -93,17 +91,7 @@ func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Ef
 	if v.hasOtherEntry(EntryID{v.Term, v.LastDurableIndex}) {
 		return false
 	}
-	entry := EntryID{response.LogTerm, response.Index}
-	if !v.isVoter(response.From) {
-		return verifyEntry(v, response.From, entry, effects)
-	}
-	if v.hasEntry(entry) && !excludesEntry(v.Applied, entry) {
-		return true
-	}
-	if m.resolveConflict(v, response.From, effects) {
-		orderRebuildForEntry(v, response.From, entry, effects)
-	}
-	return false
+	return m.verifyEntry(v, response.From, EntryID{response.LogTerm, response.Index}, effects)
 }
 
 // outranksRival detects a node that has returned with the disk it had before quorum
