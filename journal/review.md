@@ -26,7 +26,7 @@ chose the list of inherited commits that change batches omit. And the random ski
 | Also: the check of a row diff's source | Those two pass |
 
 Comparing the voters' last entries instead of their terms was rejected: two restored disks that are catching up would outvote the only intact one.
-Still open, and in `docs/guarantees.md`: a replica that was only paused, or that returns while one of the others is down or restarting. In 1 of 150 further
+Solved [later](rolled-back-majority.md): a replica that was only paused, or that returns while one of the others is down or restarting. In 1 of 150 further
 seeds it took over the control group, whose state was then older than the nodes', and no procedure started.
 
 Another of those seeds exported a live commit as an incomplete entry, which cannot be applied. The copy had a close record that the

@@ -117,8 +117,23 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a returning replica overrides a rolled-back majority", test: "TestLostHistory",
-		original:    `v.isMajority(check.earlierTermVoters)`,
+		original:    `if !v.isMajority(slices.Concat(c.divergentVoters, undecided)) {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "P10 compacted logs are not compared", test: "TestLostHistory",
+		original:    `next.Term != position.Term && position.Index != 0`,
 		replacement: `false`,
+	},
+	{
+		name: "P8 an entry is applied twice", test: "TestReconciliationApply",
+		original:    `Conditions: []*pb.Condition{{Kind: pb.Condition_ABSENT, Key: mark}},`,
+		replacement: ``,
+	},
+	{
+		name: "P8 an earlier apply counts as a change", test: "TestReconciliationApply",
+		original:    `&& lastWrite != state.receipt`,
+		replacement: ``,
 	},
 	{
 		name: "P1 the encoder is trusted", test: "TestSeeds",

@@ -1,0 +1,42 @@
+# The third replica of a rolled-back majority
+
+**Problem.** Two of three disks are rolled back without a trace, and commit a second history. The third replica then returns with the first,
+and with the higher term about every second time. If it wins, the majority's commits are replaced without an export. The rules so far were guesses from
+terms and a 2 s timeout. Once the simulator also paused or isolated that node, and crashed and started nodes around its return, 15 of 60 seeds failed.
+On processes, the test with a paused node and a stopped one had not finished after 150 s.
+
+## Options
+
+1. **Let the first history win,** and export the second inside the site. Rejected: the control group may have fenced or promoted by then, and the export
+   would need a second implementation.
+2. **Compare incarnations.** The control group has none, and Raft would have to ask the state machine.
+3. **Refuse the vote.** Every vote request would carry a history, and a paused leader needs no vote.
+4. **Keep the last entry of each term in the log position.** Chosen. Checkpoints and snapshots already carry the position, and terms are unique,
+   so two compacted logs can be compared exactly. It costs one comparison per applied entry. The third replica may still be elected, but cannot commit or delete anything.
+
+## What the sweeps found, in order
+
+| Change | Failed seeds | Cause of the rest |
+|---|---|---|
+| Term ends; no snapshot of another history; a silent voter counts against the leader; a leader's claim of forgotten entries waits for its report | 4 of 160 | Two: a starting replica compared its *applied* entry, which was still common, so it marked its disk as suspect and waited for a replica that then yielded. Two: a torn transaction, below. |
+| Queries name the committed entry; a started node ships only after a new check of all shards, and no node under a `LOST_HISTORY` fence | 0 of 400 | |
+| The simulator also wipes a node within the lost history | 12 of 500 | Eight: that node's old disk has another replica ID, and a join request had it rebuilt unasked. Four: the monitor saw the paused sequencer repeat an epoch, as the lost history does anyway. It now ignores that one term. |
+| Every rebuild on a voter's node waits for the other voters | 0 of 500 | |
+
+The torn transaction was older than this work. "The primary has just started" was inferred from a cut of zero, so any node that kept running
+passed on its cut and released all streams. A standby shard with a prefix of both histories then followed the new one.
+
+I first meant to mark the disk at once and withdraw the mark later. A crash in between would have blocked the group for good.
+
+## What remains
+
+- A copy that is more than 1,024 leader changes old cannot be compared. Refusing its snapshot would block every replica that was merely away for that long while another is down.
+  The earlier guess from terms still covers the plain case.
+- If the lost history has moved the shard to other nodes, there are two disjoint majorities, and no voter has evidence against either.
+- Both histories can draw the same term, with a chance of 1 in 16,384 per pair of elections.
+- A paused leader that resumes within the round trip between a healed link and the fence can report an outdated check. No seed has shown it.
+
+## Jobs and `reconcile apply` in the simulator
+
+`apply` needed only its goroutines, sleeps and random IDs behind an interface, and now runs there. Jobs do not. They run in the CLI on the Go client, with its
+gRPC streams, goroutines and timers, and a copy of their logic would test nothing. The acceptance test interrupts `import` and `restore` with a promotion.
