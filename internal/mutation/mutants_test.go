@@ -87,8 +87,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a starting primary ships at once", test: "TestLostHistory",
-		original:    `return progress == nil || progress.AwaitsHistoryCheck`,
-		replacement: `return progress == nil`,
+		original:    `r.isSiteUnchecked() || r.getProgress().IsProcessUnchecked || r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
+		replacement: `r.getProgress() == nil`,
 	},
 	{
 		name: "H4 a row diff trusts timestamps", test: "TestLostHistory",
