@@ -2,7 +2,7 @@
 
 ## Problem
 
-Pebble's levels write a byte of a 94 GB shard about 11 times, which is 2.5 cores and 270 MB/s on a node with 32 replicas.
+Pebble's levels write a byte of a 94 GB shard about 11 times, which is about 2.5 cores and 300 MB/s on a node with 32 replicas.
 [Tuning them](larger-than-memory.md#compactions-at-94-gb) had gained 13% at best. The targets were a write amplification of at most 6
 and a space amplification of at most 1.2, with 0.5 B of memory per key.
 
@@ -18,11 +18,24 @@ memory, since blocks and read-ahead keep their size. All figures are single runs
 
 ## Designs
 
-@@DESIGNS@@
+Write amplification, by period. `-format 1` selects the levels. Their tables are 14% larger for the same rows.
+
+| Size | Levels, model | Tiers, model | Tiers, full size | Space amplification of the tiers |
+|---|---|---|---|---|
+| 6 GB | 6.9-7.9 | 4.6-4.8 | 4.4 | 1.13 |
+| 20 GB | 7.2-8.8 | | 4.8-5.7 | 1.10 |
+| 50 GB | 9.0-11.6 | | Not reached | |
+| 94 GB | 10.8-11.1 | 5.2-5.5 | | 1.11 |
+
+At 94 GB (`-from 64 -to 100 -periods 3 -divisor 25`), the tiers write 1,690 to 1,800 B per transaction of the shard, and the levels 3,970 to 4,110 B. The tiers hardly depend on the size,
+because the budget fixes the cost of the last merge. Their merges took 13 to 14 µs per transaction and read 1,440 to 1,730 B at 20 GB, which is one core for 32 replicas.
+
+The run for 50 GB, on an idle machine and with compression spread over several cores, got from 43 to 47 GB in its eight minutes. Its upper runs had not reached their budget,
+so its 2.6 is no steady state. It was slower than I expected. I suspect the load's 300 or more partitions, for each of which a checkpoint reads a block to measure its run.
 
 **Building tables on one replica** (commit `c6c6192`, reverted by the next) streams each compaction's output over TLS to a follower, which checks and writes it.
 At 1.4 to 1.8 GB, the follower took 1.5 to 2.1 µs per commit, and the builder 7.6 to 8.7 with the sending. So three replicas would save about half of their
-compaction CPU, or a third of a core per node at 94 GB. It saves no disk write, which was the target. It would add 70 MB/s to each node's traffic, and replicas would have to
+compaction CPU, or a third of a core per node at 94 GB. It saves no disk write, which was the target. It would add about 70 MB/s to each node's traffic, and replicas would have to
 checkpoint at the same timestamps. Not kept, but full copies use the idea.
 
 **Tiers inside Pebble** were not built. Its levels hold one run each, it cannot be told which L0 tables to merge, `IngestAndExcise` changes open snapshots, and lookups would still
