@@ -17,18 +17,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// TickInterval is the nominal time between calls to Actor.Tick.
-	TickInterval = 10 * time.Millisecond
-)
-
 // Actor is a state machine driven by an event loop. The loop delivers a batch
 // of events (messages, ticks and posted functions), calls Flush, and then sends
 // the messages that the batch produced.
 type Actor interface {
 	// Receive handles a message. The actor may retain it but not modify it.
 	Receive(from kv.NodeID, message wire.Message)
-	// Tick is called about every TickInterval. Ticks may be skipped.
+	// Tick is called about every timing.TickInterval. Ticks may be skipped.
 	Tick()
 	// Flush starts the work that was accumulated for batching.
 	Flush()

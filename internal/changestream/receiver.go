@@ -5,30 +5,15 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	ackInterval = 50 * time.Millisecond
-	// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
-	maxWindowBytes = 4 << 20
-	// searchTimeout is the silence after which acknowledgments go to every node
-	// of the primary, to find a new leader. An idle shard sends more often.
-	searchTimeout  = 200 * time.Millisecond
-	searchInterval = 100 * time.Millisecond
-	// searchTimePerNode stretches both, so that a large primary that has stalled
-	// does not get an acknowledgment per shard and node ten times a second.
-	searchTimePerNode = 10 * time.Millisecond
-	// restartTimeout is the silence after which the batches in flight are taken as lost, if the
-	// sender may be of version.V1. A later one sends probes, because on a slow link batches are only late.
-	restartTimeout = 2 * time.Second
-	// gapTimeout is how long a missing batch may be late. A stream that moves to another
-	// connection overtakes its own batches, and a restart would send its whole window again.
-	gapTimeout = 300 * time.Millisecond
-)
+// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
+const maxWindowBytes = 4 << 20
 
 // Receiver is the standby's end of a stream, within one timeline.
 type Receiver struct {
@@ -149,8 +134,8 @@ type Log interface {
 // Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
 func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	now := r.env.Now()
-	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= restartTimeout
-	if isSilent || len(r.early) > 0 && now-r.gapSince >= gapTimeout {
+	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= timing.StreamRestartTimeout
+	if isSilent || len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
 		r.restart()
 	}
 	if now < r.nextAck {
@@ -160,15 +145,15 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.Complete()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
 	}
-	searchTime := time.Duration(len(primaryNodes)) * searchTimePerNode
-	if r.source != 0 && now-r.lastBatch < max(searchTimeout, searchTime) {
+	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
+	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {
 		r.env.Send(r.source, ack)
 		// All shards of a node acknowledge in the same tick, and share one socket write.
-		r.nextAck = now.Truncate(ackInterval) + ackInterval
+		r.nextAck = now.Truncate(timing.StreamAckInterval) + timing.StreamAckInterval
 		return
 	}
 	for _, node := range primaryNodes {
 		r.env.Send(node, ack)
 	}
-	r.nextAck = now + max(searchInterval, searchTime)
+	r.nextAck = now + max(timing.SourceSearchInterval, searchTime)
 }

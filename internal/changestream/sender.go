@@ -14,21 +14,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// maxBatchBytes ends a batch at the next change of timestamp.
-	maxBatchBytes = 256 << 10
-	// ackTimeout pauses a stream whose receiver has gone silent. A link that is cut delivers
-	// the batches when it returns, and after a failover they are of no use.
-	ackTimeout = time.Second
-	// subscriptionTimeout is the silence after which no commits are retained for a receiver.
-	subscriptionTimeout = 3 * time.Second
-	// lossProbeInterval is the pause after which an empty batch is sent. If the batches before it were lost, the receiver sees a gap.
-	lossProbeInterval = time.Second
-)
+// maxBatchBytes ends a batch at the next change of timestamp.
+const maxBatchBytes = 256 << 10
 
 // Source is the primary replica's state.
 type Source interface {
@@ -102,12 +94,12 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 
 // GetPosition returns the end of the last batch sent, or false without a live subscriber.
 func (s *Sender) GetPosition() (kv.Timestamp, bool) {
-	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < subscriptionTimeout
+	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < timing.SubscriptionTimeout
 }
 
 // Tick sends the newly resolved commits that fit the window.
 func (s *Sender) Tick() {
-	if s.subscriber == 0 || s.env.Now()-s.lastAck >= ackTimeout {
+	if s.subscriber == 0 || s.env.Now()-s.lastAck >= timing.StreamAckTimeout {
 		return
 	}
 	defer s.maybeSendLossProbe()
@@ -137,7 +129,7 @@ func (s *Sender) sendEmptyBatch() {
 }
 
 func (s *Sender) maybeSendLossProbe() {
-	if s.env.Now()-s.lastSend >= lossProbeInterval {
+	if s.env.Now()-s.lastSend >= timing.LossProbeInterval {
 		s.sendEmptyBatch()
 	}
 }

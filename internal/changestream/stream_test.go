@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -118,13 +118,13 @@ func (s *stream) injectFaults(random *rand.Rand) {
 }
 
 func TestStreamHasNoGapDespiteFaults(t *testing.T) {
-	const faultyTickCount, healedTickCount = 300, int(2 * restartTimeout / actor.TickInterval)
+	const faultyTickCount, healedTickCount = 300, int(2 * timing.StreamRestartTimeout / timing.TickInterval)
 	for index := range uint64(40) {
 		seed, deployment := index/2, version.V1+version.Deployment(index%2)
 		s, random := newStream(seed), rand.New(rand.NewPCG(seed, 1))
 		var logged []kv.Commit
 		for tick := range faultyTickCount + healedTickCount {
-			s.env.Clock += actor.TickInterval
+			s.env.Clock += timing.TickInterval
 			s.sender.Tick()
 			s.receiver.SetVersion(deployment)
 			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
@@ -164,15 +164,15 @@ func TestOnlyALastingGapRestartsTheStream(t *testing.T) {
 	streamID := getStreamIDAfter(time.Second)
 	deliverBatch(2)
 	deliverBatch(1)
-	if getStreamIDAfter(gapTimeout/2) != streamID || len(deliverBatch(0)) != 3 || getStreamIDAfter(gapTimeout) != streamID {
+	if getStreamIDAfter(timing.StreamGapTimeout/2) != streamID || len(deliverBatch(0)) != 3 || getStreamIDAfter(timing.StreamGapTimeout) != streamID {
 		t.Fatalf("batches in reverse order were accepted up to %d, expected 3 and no restart", s.receiver.GetAccepted())
 	}
-	if deliverBatch(4); getStreamIDAfter(gapTimeout) == streamID {
-		t.Error("the stream did not restart after a gap of gapTimeout")
+	if deliverBatch(4); getStreamIDAfter(timing.StreamGapTimeout) == streamID {
+		t.Error("the stream did not restart after a gap of timing.StreamGapTimeout")
 	}
 }
 
-// The link delivers a batch with commits every 2*restartTimeout, and may lose the first.
+// The link delivers a batch with commits every 2*timing.StreamRestartTimeout, and may lose the first.
 func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
 	const batchCount = 5
 	for lostCount := range 2 {
@@ -184,14 +184,14 @@ func TestSlowLinkRepeatsBatchesOnlyAfterLoss(t *testing.T) {
 		var queue []actortest.Envelope[*wire.ChangeBatch]
 		carriedCount := 0
 		for s.receiver.GetAccepted() < batchCount && s.env.Clock < time.Hour {
-			s.env.Clock += ackInterval
+			s.env.Clock += timing.StreamAckInterval
 			s.receiver.Tick(&fakeSource{resolved: s.receiver.GetAccepted()}, maxWindowBytes, []kv.NodeID{primaryNode})
 			for _, ack := range actortest.Take[*wire.StreamAck](s.env) {
 				s.sender.ReceiveAck(standbyNode, ack.Message)
 			}
 			s.sender.Tick()
 			for queue = append(queue, actortest.Take[*wire.ChangeBatch](s.env)...); len(queue) > 0; queue = queue[1:] {
-				if s.env.Clock < time.Duration(carriedCount+1)*2*restartTimeout {
+				if s.env.Clock < time.Duration(carriedCount+1)*2*timing.StreamRestartTimeout {
 					break
 				}
 				if carriedCount += min(len(queue[0].Message.Commits), 1); carriedCount > lostCount {
@@ -240,10 +240,10 @@ func TestSenderPausesWithoutAcknowledgments(t *testing.T) {
 	s := newStream(1)
 	s.source.resolveNext(1, 10)
 	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
-	s.env.Clock += ackTimeout - actor.TickInterval
+	s.env.Clock += timing.StreamAckTimeout - timing.TickInterval
 	s.requireBatchEnds(t, 1)
 	s.source.resolveNext(1, 10)
-	s.env.Clock = ackTimeout
+	s.env.Clock = timing.StreamAckTimeout
 	s.requireBatchEnds(t)
 	if position, isSubscribed := s.sender.GetPosition(); position != 1 || !isSubscribed {
 		t.Errorf("the paused stream has position %d and subscription %t, expected 1 and true", position, isSubscribed)
@@ -282,9 +282,9 @@ func TestNewLeaderResumesFromRecentCopy(t *testing.T) {
 	leader.Record(standbyNode, newAck(0, maxWindowBytes), 0)
 	follower.Record(primaryNode, leader.TakeCopy(0), 0)
 
-	follower.Resume(s.sender.ReceiveAck, subscriptionTimeout)
+	follower.Resume(s.sender.ReceiveAck, timing.SubscriptionTimeout)
 	s.requireBatchEnds(t)
-	follower.Resume(s.sender.ReceiveAck, subscriptionTimeout-1)
+	follower.Resume(s.sender.ReceiveAck, timing.SubscriptionTimeout-1)
 	s.requireBatchEnds(t, 1)
 }
 

@@ -5,20 +5,17 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// copyInterval adds to what a new leader sends a second time.
-	copyInterval = 200 * time.Millisecond
-	// probeInterval bounds how long a follower may lack a connection to the subscriber.
-	probeInterval = 10 * time.Second
-)
+// probeInterval bounds how long a follower may lack a connection to the subscriber.
+const probeInterval = 10 * time.Second
 
 // Subscription is the last acknowledgment that a primary replica has seen, from
 // the standby or as a copy from its leader. With it a new leader resumes the stream
-// at once. Waiting for the receiver to find it would add searchTimeout and a round
+// at once. Waiting for the receiver to find it would add timing.SourceSearchTimeout and a round
 // trip to the lag of the whole site. The zero value is empty.
 type Subscription struct {
 	subscriber                      kv.NodeID
@@ -37,7 +34,7 @@ func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
 		return nil
 	}
 	copied := s.ack.CloneVT()
-	copied.Subscriber, s.nextCopy = uint32(s.subscriber), now+copyInterval
+	copied.Subscriber, s.nextCopy = uint32(s.subscriber), now+timing.SubscriptionCopyInterval
 	return copied
 }
 
@@ -52,7 +49,7 @@ func (s *Subscription) MaybeSendProbe(env actor.Env) {
 
 // Resume passes the recorded acknowledgment to receiveAck, if it is recent.
 func (s *Subscription) Resume(receiveAck func(kv.NodeID, *wire.StreamAck), now time.Duration) {
-	if s.ack != nil && now-s.receivedAt < subscriptionTimeout {
+	if s.ack != nil && now-s.receivedAt < timing.SubscriptionTimeout {
 		receiveAck(s.subscriber, s.ack)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -206,7 +207,7 @@ func TestStatusNamesWhatPinsTheCut(t *testing.T) {
 		if standby.PinningShard != 3 || standby.PinningNode != 4 || !strings.Contains(standby.PinningCause, test.expectedCause) {
 			t.Errorf("got %v, expected shard 3, node 4 and %q", standby, test.expectedCause)
 		}
-		s.advance(2 * failover.LinkTimeout)
+		s.advance(2 * timing.LinkTimeout)
 		if cause := s.nodes[1].agent.GetStatus().Standby.PinningCause; !strings.Contains(cause, "silent") {
 			t.Errorf("the cause is %q, expected a silent link", cause)
 		}

@@ -5,29 +5,14 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	heartbeatInterval = 100 * time.Millisecond
-	silenceTimeout    = 400 * time.Millisecond
-	// Heartbeats between nodes that are not neighbors are this much further apart for
-	// each node of the site, so that a node's total does not grow with the site.
-	distantIntervalPerNode = 5 * time.Millisecond
-	maxDistantInterval     = 500 * time.Millisecond
-	// unheardTimeout is the time that a peer gets to hear this node again, after
-	// it has said that it does not. It covers a restart or a pause of this node.
-	unheardTimeout = 200 * time.Millisecond
-	// firstContactTimeout is the time that a new peer gets to connect.
-	firstContactTimeout = time.Second
-	// failureTimeout is how long a peer must be dead or draining until a promotion stops waiting for
-	// its replicas. It outlasts a restart, and the verdict on a disk that a copy has slowed for a moment.
-	failureTimeout = 5 * time.Second
-	// maxTickDelay bounds how far beyond its interval one tick advances the detector's clock.
-	maxTickDelay = 2 * actor.TickInterval
-)
+// maxTickDelay bounds how far beyond its interval one tick advances the detector's clock.
+const maxTickDelay = 2 * timing.TickInterval
 
 // detector decides which nodes of the site are dead or draining.
 //
@@ -93,7 +78,7 @@ func (d *detector) setPeers(nodes []kv.NodeID) {
 		if known := d.findPeer(node); known != nil {
 			peers = append(peers, known)
 		} else if node != d.self {
-			peers = append(peers, &peer{node: node, workingAt: d.clock, heardUntil: d.clock + firstContactTimeout, aliveUntil: d.clock + firstContactTimeout})
+			peers = append(peers, &peer{node: node, workingAt: d.clock, heardUntil: d.clock + timing.FirstContactTimeout, aliveUntil: d.clock + timing.FirstContactTimeout})
 		}
 	}
 	d.peers = peers
@@ -110,12 +95,12 @@ func (d *detector) markNeighbors(state *wire.SiteState) {
 	}
 }
 
-// getExtraInterval returns how much later than heartbeatInterval p gets its next heartbeat.
+// getExtraInterval returns how much later than timing.NodeHeartbeatInterval p gets its next heartbeat.
 func (d *detector) getExtraInterval(p *peer) time.Duration {
 	if p.isNeighbor || d.clock >= p.aliveUntil {
 		return 0
 	}
-	return min(time.Duration(len(d.peers))*distantIntervalPerNode, maxDistantInterval-heartbeatInterval).Truncate(heartbeatInterval)
+	return min(time.Duration(len(d.peers))*timing.DistantHeartbeatIntervalPerNode, timing.MaxDistantHeartbeatInterval-timing.NodeHeartbeatInterval).Truncate(timing.NodeHeartbeatInterval)
 }
 
 func (d *detector) findPeer(node kv.NodeID) *peer {
@@ -138,15 +123,15 @@ func (d *detector) listLiveNeighbors(yield func(*peer) bool) {
 // tick advances the clock, and reports whether heartbeats are due.
 func (d *detector) tick() bool {
 	now := d.env.Now()
-	d.clock += min(now-d.lastTick, actor.TickInterval+maxTickDelay)
-	d.network.recordPause(now - d.lastTick - actor.TickInterval)
+	d.clock += min(now-d.lastTick, timing.TickInterval+maxTickDelay)
+	d.network.recordPause(now - d.lastTick - timing.TickInterval)
 	d.lastTick = now
 	stats := d.log.GetStats()
 	d.disk.recordSample(stats)
 	if now < d.nextHeartbeat {
 		return false
 	}
-	d.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
+	d.nextHeartbeat = now.Truncate(timing.NodeHeartbeatInterval) + timing.NodeHeartbeatInterval
 	for _, p := range d.peers {
 		if d.canLead(p.node) {
 			p.workingAt = d.clock
@@ -167,11 +152,11 @@ func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	if heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
 		p.processSeenAt = d.env.Now()
 	}
-	p.last, p.heardUntil = heartbeat, d.clock+silenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
+	p.last, p.heardUntil = heartbeat, d.clock+timing.NodeSilenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
 	if heartbeat.HearsReceiver {
 		p.aliveUntil = p.heardUntil
 	} else {
-		p.aliveUntil = min(p.aliveUntil, d.clock+unheardTimeout)
+		p.aliveUntil = min(p.aliveUntil, d.clock+timing.UnheardTimeout)
 	}
 	return wasSilent
 }
@@ -221,10 +206,10 @@ func (d *detector) canLead(node kv.NodeID) bool {
 	return !d.isDead(node) && !slices.Contains(d.liveness.DrainingPeers, uint32(node))
 }
 
-// hasFailed reports whether node is a peer that has been dead or draining for failureTimeout.
+// hasFailed reports whether node is a peer that has been dead or draining for timing.NodeFailureTimeout.
 func (d *detector) hasFailed(node kv.NodeID) bool {
 	p := d.findPeer(node)
-	return p != nil && d.clock-p.workingAt >= failureTimeout
+	return p != nil && d.clock-p.workingAt >= timing.NodeFailureTimeout
 }
 
 func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
@@ -262,7 +247,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 	d := a.detector
 	extraInterval := d.getExtraInterval(p)
 	// Multiples of the interval put a node's heartbeats into few ticks.
-	interval := heartbeatInterval + extraInterval
+	interval := timing.NodeHeartbeatInterval + extraInterval
 	p.nextHeartbeat = a.env.Now().Truncate(interval) + interval
 	a.env.Send(p.node, &wire.Heartbeat{
 		ExtraIntervalMs: uint32(extraInterval.Milliseconds()), Settings: a.settings, Build: a.config.Build, ChangedMember: a.changedMember,

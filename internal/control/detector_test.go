@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -16,7 +16,7 @@ func TestConnectionLossCountsAtOnce(t *testing.T) {
 	s.route(1, 1, &wire.ConnectionLost{Node: 3})
 	s.settle()
 	s.requireDead(s.nodes[0], 3)
-	s.advance(heartbeatInterval)
+	s.advance(timing.NodeHeartbeatInterval)
 	s.requireDead(s.nodes[0])
 }
 
@@ -24,9 +24,9 @@ func TestPausedNodeIsSuspectedButSuspectsNobody(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	paused := s.nodes[2]
 	paused.isPaused, paused.received = true, nil
-	s.advance(silenceTimeout - heartbeatInterval - maxTickDelay - actor.TickInterval)
+	s.advance(timing.NodeSilenceTimeout - timing.NodeHeartbeatInterval - maxTickDelay - timing.TickInterval)
 	s.requireDead(s.nodes[0])
-	s.advance(heartbeatInterval + maxTickDelay + actor.TickInterval)
+	s.advance(timing.NodeHeartbeatInterval + maxTickDelay + timing.TickInterval)
 	s.requireDead(s.nodes[0], 3)
 	s.advance(5 * time.Second)
 	// The first tick comes before the queued heartbeats, which say that the node is not heard.
@@ -75,12 +75,12 @@ func TestOneEndOfPartialPartitionWithdraws(t *testing.T) {
 func TestOneWayPartitionIsDetectedAtBothEnds(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	s.drops = func(from, to kv.NodeID) bool { return from == 1 && to == 2 }
-	s.advance(silenceTimeout + heartbeatInterval + unheardTimeout)
+	s.advance(timing.NodeSilenceTimeout + timing.NodeHeartbeatInterval + timing.UnheardTimeout)
 	s.requireDead(s.nodes[0], 2)
 	s.requireDead(s.nodes[1], 1)
 	s.requireDead(s.nodes[2])
 	s.drops = nil
-	s.advance(2 * heartbeatInterval)
+	s.advance(2 * timing.NodeHeartbeatInterval)
 	s.requireDead(s.nodes[0])
 	s.requireDead(s.nodes[1])
 }
@@ -102,9 +102,9 @@ func TestLargeSiteSendsFewerHeartbeatsBetweenDistantNodes(t *testing.T) {
 	}
 	s.requireDead(s.nodes[distant-1])
 	s.nodes[paused-1].isPaused = true
-	s.advance(silenceTimeout)
+	s.advance(timing.NodeSilenceTimeout)
 	s.requireDead(s.nodes[neighbor-1], paused)
-	s.advance(maxDistantInterval - heartbeatInterval)
+	s.advance(timing.MaxDistantHeartbeatInterval - timing.NodeHeartbeatInterval)
 	s.requireDead(s.nodes[distant-1], paused)
 }
 

@@ -4,17 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 )
 
-const (
-	// latencySampleCount is the number of heartbeat intervals whose median is the write latency.
-	latencySampleCount = 10
-	// stallThreshold is the duration at which a single write makes a disk slow at once.
-	stallThreshold = 500 * time.Millisecond
-	// minStallReportTime is how long a stall is reported after its end, beyond its own duration.
-	minStallReportTime = 400 * time.Millisecond
-)
+// latencySampleCount is the number of heartbeat intervals whose median is the write latency.
+const latencySampleCount = 10
 
 // diskHealth decides whether the node's log is so much slower than its peers'
 // that the node should not lead. A leader waits for its own disk, and a group
@@ -68,7 +63,7 @@ func (h *diskHealth) updateVerdict(peerLatencies []time.Duration, now time.Durat
 func (h *diskHealth) getReportedLatency() time.Duration {
 	latency := h.latency
 	for index, peak := range h.recentPeaks {
-		if age := time.Duration(index) * heartbeatInterval; peak >= stallThreshold/slowRatio && age < minStallReportTime+peak {
+		if age := time.Duration(index) * timing.NodeHeartbeatInterval; peak >= timing.DiskStallThreshold/slowRatio && age < timing.MinStallReportTime+peak {
 			latency = max(latency, peak)
 		}
 	}

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -15,14 +15,14 @@ import (
 // consecutive writes of writeTimes[i]. It returns how often each node began to drain.
 func (s *testSite) advanceWithWriteTimes(duration time.Duration, writeTimes ...time.Duration) []int {
 	drainCounts := make([]int, len(s.nodes))
-	for elapsed := time.Duration(0); elapsed < duration; elapsed += actor.TickInterval {
+	for elapsed := time.Duration(0); elapsed < duration; elapsed += timing.TickInterval {
 		var wasDraining []bool
 		for index, n := range s.nodes {
 			// The nodes' writes are out of phase.
 			n.log.Stats.SyncStall = (elapsed+time.Duration(index)*70*time.Millisecond)%writeTimes[index] + 1
 			wasDraining = append(wasDraining, isDraining(n))
 		}
-		s.advance(actor.TickInterval)
+		s.advance(timing.TickInterval)
 		for index, n := range s.nodes {
 			if isDraining(n) && !wasDraining[index] {
 				drainCounts[index]++
@@ -65,7 +65,7 @@ func TestDiskDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
 					t.Errorf("node 3 reports {%v}", node)
 				}
 			}
-			counts := s.advanceWithWriteTimes(minSlowHoldTime+5*time.Second, slices.Repeat([]time.Duration{fastWrite}, len(s.nodes))...)
+			counts := s.advanceWithWriteTimes(timing.MinSlowHoldTime+5*time.Second, slices.Repeat([]time.Duration{fastWrite}, len(s.nodes))...)
 			if slices.Max(counts) > 0 || slices.ContainsFunc(s.nodes, isDraining) || s.getLeader().id != 1 {
 				t.Fatalf("after the recovery, the nodes began to drain %v times and node %d leads", counts, s.getLeader().id)
 			}
@@ -81,7 +81,7 @@ func TestStallDrainsAtOnceAndBurstDoesNot(t *testing.T) {
 		}
 		s.advanceWithWriteTimes(2*time.Second, fastWrite, fastWrite, fastWrite)
 	}
-	s.advanceWithWriteTimes(stallThreshold+2*heartbeatInterval, time.Hour, fastWrite, fastWrite)
+	s.advanceWithWriteTimes(timing.DiskStallThreshold+2*timing.NodeHeartbeatInterval, time.Hour, fastWrite, fastWrite)
 	if peers := getLast[*wire.Liveness](s.nodes[1]).DrainingPeers; !slices.Equal(peers, []uint32{1}) || s.getLeader().id == 1 {
 		t.Fatalf("draining peers are %v and node %d leads, expected node 1 to hand over", peers, s.getLeader().id)
 	}
@@ -90,7 +90,7 @@ func TestStallDrainsAtOnceAndBurstDoesNot(t *testing.T) {
 func TestVerdictExpiresWithoutWrites(t *testing.T) {
 	var health diskHealth
 	runFor := func(start, duration, stall time.Duration) {
-		for now := start; now < start+duration; now += heartbeatInterval {
+		for now := start; now < start+duration; now += timing.NodeHeartbeatInterval {
 			health.recordSample(wal.Stats{SyncStall: stall})
 			health.endInterval(wal.Stats{})
 			health.updateVerdict([]time.Duration{fastWrite}, now)
@@ -123,7 +123,7 @@ func TestStallIsReportedUntilPeersEqualWriteHasEnded(t *testing.T) {
 	health.recordSample(wal.Stats{SyncStall: stall})
 	for index := range 20 {
 		health.endInterval(wal.Stats{Position: uint64(index + 1)})
-		age, reported := time.Duration(index)*heartbeatInterval, health.getReportedLatency()
+		age, reported := time.Duration(index)*timing.NodeHeartbeatInterval, health.getReportedLatency()
 		if age <= stall && reported != stall || age >= 2*stall && reported != 0 {
 			t.Fatalf("%v after a write of %v, the reported latency is %v", age, stall, reported)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
@@ -86,12 +87,12 @@ func (s *testSite) wipe(n *testNode) {
 }
 
 func (s *testSite) advance(duration time.Duration) {
-	for range duration / actor.TickInterval {
+	for range duration / timing.TickInterval {
 		for _, n := range s.nodes {
 			for index := range n.inbox {
-				n.inbox[index].remainingDelay -= actor.TickInterval
+				n.inbox[index].remainingDelay -= timing.TickInterval
 			}
-			if n.env.Clock += actor.TickInterval; !n.isPaused {
+			if n.env.Clock += timing.TickInterval; !n.isPaused {
 				n.agent.Tick()
 			}
 		}

@@ -4,12 +4,12 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const outageNoticeInterval = failover.LinkTimeout / 4
+const outageNoticeInterval = timing.LinkTimeout / 4
 
 // outageNotices tell the primary why a standby without a control leader sends no beacons.
 type outageNotices struct {
@@ -33,7 +33,7 @@ func (a *Agent) maybeSendOutageNotice() {
 // findOutagePin returns nil unless the standby has recently said that it lacks a control leader.
 func (a *Agent) findOutagePin() *wire.CutPin {
 	dead := a.outages.last.GetDeadNodes()
-	if len(dead) == 0 || a.env.Now()-a.outages.receivedAt >= failover.LinkTimeout || a.link.getSilence(a.env.Now()) < failover.LinkTimeout {
+	if len(dead) == 0 || a.env.Now()-a.outages.receivedAt >= timing.LinkTimeout || a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
 		return nil
 	}
 	return &wire.CutPin{Node: dead[0], Cause: fmt.Sprintf("the standby has no control leader, because it has lost contact with %d of its nodes", len(dead))}

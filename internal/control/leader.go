@@ -3,6 +3,7 @@ package control
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
@@ -125,7 +126,7 @@ func (l *leader) aggregateShards() {
 
 func (l *leader) maybeProposeCut() {
 	cut, now := uint64(l.shards.Complete), l.env.Now()
-	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= urgentInterval {
+	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
 		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
 		l.lastCut = now
 	}

@@ -7,21 +7,17 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// beaconInterval paces a standby's beacons while its cut advances.
-	beaconInterval = 8 * time.Millisecond
 	// detailsInterval paces wire.BeaconDetails.
 	detailsInterval = 200 * time.Millisecond
 	// membersInterval paces the members in the details while the site's state does not change.
 	membersInterval = time.Second
-	// summaryResetTimeout is how long only older summaries must arrive before the
-	// other site counts as re-created, and not its beacons as reordered.
-	summaryResetTimeout = 2 * time.Second
 )
 
 // link is what a node has heard from the other site. Every control replica keeps
@@ -64,9 +60,9 @@ func (k *link) getSilence(now time.Duration) time.Duration {
 func (k *link) describeConflict(state *wire.SiteState, now time.Duration) string {
 	remote := k.beacon.GetSummary()
 	switch {
-	case k.unknownSite != "" && now-k.unknownSiteHeardAt < probeInterval+failover.LinkTimeout:
+	case k.unknownSite != "" && now-k.unknownSiteHeardAt < probeInterval+timing.LinkTimeout:
 		return fmt.Sprintf("a site with sites.name %q is sending to it, and is not attached", k.unknownSite)
-	case k.getSilence(now) < failover.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
+	case k.getSilence(now) < timing.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
 		return fmt.Sprintf("site %q was initialized with the same sites.role", k.beacon.Site)
 	}
 	return ""
@@ -82,7 +78,7 @@ func (k *link) getStandbyProgress(timeline uint64) *wire.SiteProgress {
 
 // getCurrentSummary returns the other site's summary and any members in its last details, unless they may be older than those in state.
 func (k *link) getCurrentSummary(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
-	if k.getSilence(now) >= failover.LinkTimeout || k.beacon.Summary.Version < state.Remote.GetVersion() && !k.isReset {
+	if k.getSilence(now) >= timing.LinkTimeout || k.beacon.Summary.Version < state.Remote.GetVersion() && !k.isReset {
 		return nil, nil
 	}
 	return k.beacon.Summary, k.details.GetMembers()
@@ -112,7 +108,7 @@ func (k *link) record(beacon *wire.Beacon, knownVersion uint64, now time.Duratio
 		if k.olderSince == 0 {
 			k.olderSince = now
 		}
-		if now-k.olderSince < summaryResetTimeout {
+		if now-k.olderSince < timing.SummaryResetTimeout {
 			return
 		}
 	}
@@ -157,14 +153,14 @@ func (a *Agent) receiveBeacon(from kv.NodeID, beacon *wire.Beacon) {
 
 func (l *leader) maybeSendBeacon() {
 	now, schedule := l.env.Now(), &l.beacons
-	if now < schedule.nextBeacon && (!schedule.hasUnsentChanges || now-schedule.lastSend < beaconInterval) {
+	if now < schedule.nextBeacon && (!schedule.hasUnsentChanges || now-schedule.lastSend < timing.BeaconInterval) {
 		return
 	}
-	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now.Truncate(idleInterval)+idleInterval
-	isSilent := l.link.getSilence(now) >= failover.LinkTimeout
+	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextBeacon = false, now, now.Truncate(timing.MaxUpdateInterval)+timing.MaxUpdateInterval
+	isSilent := l.link.getSilence(now) >= timing.LinkTimeout
 	if !isSilent && (isRunning(l.state.SiteProcedure) || l.state.Fence != nil) {
 		// A lost beacon would prolong the pause in writes. A link that is cut would only queue them.
-		schedule.nextBeacon = now + idleInterval/4
+		schedule.nextBeacon = now + timing.MaxUpdateInterval/4
 	}
 	beacon := &wire.Beacon{
 		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.beacon.GetSummary().GetVersion(),

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -34,7 +34,7 @@ func newFencedSite(t *testing.T) (*testSite, *wire.Beacon) {
 		Control: &wire.Placement{Nodes: []uint32{100}},
 	}}
 	s.route(100, s.getLeader().id, successor)
-	s.advance(2 * failover.LinkTimeout)
+	s.advance(2 * timing.LinkTimeout)
 	return s, successor
 }
 
@@ -78,7 +78,7 @@ func TestBeaconWithoutSummaryCountsOnlyIfItsVersionIsKnown(t *testing.T) {
 		{&wire.SiteSummary{Version: 6}, 40, 30},
 	} {
 		s.route(100, leader.id, &wire.Beacon{Site: "remote", Summary: step.summary, Progress: &wire.SiteProgress{Timeline: timeline, Cut: step.cut}})
-		s.advance(idleInterval)
+		s.advance(timing.MaxUpdateInterval)
 		if cut := getLast[*wire.SiteProgress](leader).Cut; cut != step.expectedCut {
 			t.Fatalf("after the summary {%v} the confirmed cut is %d, expected %d", step.summary, cut, step.expectedCut)
 		}

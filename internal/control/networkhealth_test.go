@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -40,7 +40,7 @@ func TestNetworkDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
 			for _, n := range s.nodes {
 				n.sendDelay = 0
 			}
-			s.advance(minSlowHoldTime + 3*time.Second)
+			s.advance(timing.MinSlowHoldTime + 3*time.Second)
 			if slices.ContainsFunc(s.nodes, isDraining) || s.getLeader().id != 1 {
 				t.Fatalf("after the recovery, a node drains or node %d leads, expected node 1", s.getLeader().id)
 			}
@@ -50,14 +50,14 @@ func TestNetworkDrainsOnlyIfSlowerThanMostPeers(t *testing.T) {
 
 func TestThrottledNodeDrainsWhateverThePhaseOfItsPauses(t *testing.T) {
 	const pause = 60 * time.Millisecond
-	for phase := time.Duration(0); phase < heartbeatInterval; phase += actor.TickInterval {
+	for phase := time.Duration(0); phase < timing.NodeHeartbeatInterval; phase += timing.TickInterval {
 		s := newSite(t, config.Primary, 3)
 		s.advance(phase)
 		for range 30 {
 			s.nodes[0].isPaused = true
 			s.advance(pause)
 			s.nodes[0].isPaused = false
-			s.advance(heartbeatInterval - pause)
+			s.advance(timing.NodeHeartbeatInterval - pause)
 		}
 		if peers := getLast[*wire.Liveness](s.nodes[1]).DrainingPeers; !slices.Equal(peers, []uint32{1}) {
 			t.Errorf("at phase %v, the draining peers are %v, expected node 1", phase, peers)

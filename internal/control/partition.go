@@ -5,19 +5,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// partitionTimeout outlasts the moment in which a returning node has reconnected to only some peers.
-	partitionTimeout = 200 * time.Millisecond
-	// probeInterval paces the beacons to the other site's nodes outside its control group.
-	probeInterval = 300 * time.Millisecond
-	// otherSiteTimeout is the silence after which a node has lost the other site. It
-	// then waits as long again for its peers to lose it too.
-	otherSiteTimeout = time.Second
-)
+// probeInterval paces the beacons to the other site's nodes outside its control group.
+const probeInterval = 300 * time.Millisecond
 
 // assignPartitionRoles settles the partial partitions between this node's live peers.
 //
@@ -31,7 +25,7 @@ func (d *detector) assignPartitionRoles() {
 	for _, p := range d.peers {
 		if p.partitionRole = d.findPartitionRole(p); p.partitionRole == wire.PartitionRole_PARTITION_ROLE_NONE {
 			p.connectedAt = d.clock
-		} else if d.clock-p.connectedAt < partitionTimeout {
+		} else if d.clock-p.connectedAt < timing.PartitionTimeout {
 			p.partitionRole = wire.PartitionRole_PARTITION_ROLE_NONE
 		}
 	}
@@ -64,7 +58,7 @@ type otherSiteContact struct {
 	isLostAlone   bool
 }
 
-func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + otherSiteTimeout }
+func (d *detector) recordOtherSite() { d.otherSite.heardUntil = d.clock + timing.OtherSiteTimeout }
 
 func (d *detector) hearsOtherSite() bool { return d.clock < d.otherSite.heardUntil }
 
@@ -72,5 +66,5 @@ func (d *detector) updateOtherSiteContact() {
 	if d.hearsOtherSite() || !slices.ContainsFunc(d.peers, func(p *peer) bool { return p.isNeighbor && !d.isDead(p.node) && p.last.GetHearsOtherSite() }) {
 		d.otherSite.unsuspectedAt = d.clock
 	}
-	d.otherSite.isLostAlone = d.clock-d.otherSite.unsuspectedAt >= otherSiteTimeout
+	d.otherSite.isLostAlone = d.clock-d.otherSite.unsuspectedAt >= timing.OtherSiteTimeout
 }

@@ -7,20 +7,13 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	callRetryInterval = 20 * time.Millisecond
-	callTimeout       = 5 * time.Second
-	maxPendingCalls   = 64
-	// readinessTimeout is how long a call waits for the end of a failover.TransientError.
-	readinessTimeout = 5 * time.Second
-	// warmUpTime is how long a new leader collects reports and beacons before it refuses a procedure.
-	warmUpTime = 1500 * time.Millisecond
-)
+const maxPendingCalls = 64
 
 // ErrNoControlLeader reports a request that no control leader answered. The
 // procedure may have started; repeat the request with the same ID.
@@ -54,7 +47,7 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 		request = request.CloneVT()
 		request.RequestId = max(a.env.Random(), 1)
 	}
-	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + callTimeout, waitUntil: a.detector.clock + readinessTimeout})
+	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout})
 	a.retryCalls()
 }
 
@@ -66,7 +59,7 @@ func (a *Agent) GetProcedure(started *pb.Procedure) (*pb.Procedure, error) {
 	if isRunning(started) && a.state.Version >= started.Id {
 		procedure = a.findProcedure(started)
 	}
-	if isRunning(procedure) && a.env.Now()-a.view.heardAt >= callTimeout {
+	if isRunning(procedure) && a.env.Now()-a.view.heardAt >= timing.ProcedureCallTimeout {
 		return nil, ErrNoControlLeader
 	}
 	return procedure, nil
@@ -94,7 +87,7 @@ func (a *Agent) retryCalls() {
 	})
 	for _, call := range a.calls {
 		if leader := a.getControlLeader(); leader != 0 && now >= call.nextSend {
-			call.nextSend = now + callRetryInterval
+			call.nextSend = now + timing.ProcedureCallRetryInterval
 			a.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: a.state.Mode.Version, MayWait: a.detector.clock < call.waitUntil})
 		}
 	}
@@ -107,7 +100,7 @@ func (a *Agent) completeCall(reply *wire.ProcedureReply) {
 	}
 	call := a.calls[index]
 	if reply.Procedure == nil {
-		call.deadline = a.env.Now() + callTimeout
+		call.deadline = a.env.Now() + timing.ProcedureCallTimeout
 		return
 	}
 	a.calls = slices.Delete(a.calls, index, index+1)
@@ -124,7 +117,7 @@ func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
 	switch _, isTransient := errors.AsType[failover.TransientError](err); {
 	case isTransient && call.MayWait:
 		// The reply has no procedure.
-	case err != nil && l.env.Now()-l.startedAt < warmUpTime:
+	case err != nil && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
 		return
 	case err != nil:
 		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}

@@ -2,7 +2,7 @@ package control
 
 import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/failover"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -22,7 +22,7 @@ func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 		return current
 	}
 	primary := l.link.beacon.GetProgress()
-	isPrimaryKnown := l.link.getSilence(l.env.Now()) < failover.LinkTimeout &&
+	isPrimaryKnown := l.link.getSilence(l.env.Now()) < timing.LinkTimeout &&
 		l.link.beacon.Summary.Role.IsPrimary() && primary.GetTimeline() == l.state.Mode.Timeline
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
 	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.Complete {

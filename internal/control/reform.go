@@ -3,22 +3,17 @@ package control
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
-	reformEpochGap = 256 * epochRangeSize
-	// emptySiteDelay is how long a site with empty disks waits for a node that still has its state.
-	emptySiteDelay       = 2 * time.Second
-	grantRequestInterval = 500 * time.Millisecond
-)
+// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
+const reformEpochGap = 256 * epochRangeSize
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
 // and, unless this is a dry run, lets the node's replicas re-form them.
@@ -44,7 +39,7 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
-		a.lifecycle.orderExpiry = a.env.Now() + multiraft.ReformOrderLifetime
+		a.lifecycle.orderExpiry = a.env.Now() + timing.ReformOrderLifetime
 		a.env.Send(a.config.Self, &wire.ReformGroups{LostNodes: request.LostNodes})
 		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
 			a.createGroup()
@@ -95,7 +90,7 @@ func (l *leader) maybeRaiseStateVersion() {
 		l.isProposingState = l.group.propose(&wire.ControlRecord{State: l.state.CloneSuccessor(), MinStateVersion: l.versionGrant.Term})
 		l.versionGrant = multiraft.TermGrant{}
 	case now >= l.nextGrantRequest:
-		l.nextGrantRequest = now + grantRequestInterval
+		l.nextGrantRequest = now + timing.TermGrantRequestInterval
 		l.versionGrant.Request(l.env, kv.ControlGroup, l.state.ListRemoteNodes()...)
 	}
 }
@@ -115,7 +110,7 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, beacon *wire.Beacon) {
 	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
 	timelines := beacon.Summary.GetTimelines()
 	if beacon.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || beacon.Details == nil || beacon.Site == a.state.Site ||
-		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < emptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
+		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < timing.EmptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
 		return
 	}
 	// The lost state versions are unknown. Each was close to a term that the primary had granted, or to zero.

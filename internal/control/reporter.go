@@ -3,17 +3,9 @@ package control
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	// urgentInterval paces whatever the standby's lag or a procedure waits for.
-	urgentInterval = 4 * time.Millisecond
-	// watermarkInterval paces the reports of a working primary, on which no request waits.
-	watermarkInterval = 50 * time.Millisecond
-	// reportTimeout is the age at which a report no longer shows that its shard has a leader.
-	reportTimeout = 2 * time.Second
 )
 
 // reporter coalesces the local workers' shard reports for the control leader.
@@ -47,23 +39,23 @@ func (r *reporter) markUnsent(shard kv.ShardID) {
 }
 
 func (r *localReport) isRecent(now time.Duration) bool {
-	return r.ShardReport != nil && now-r.receivedAt < reportTimeout
+	return r.ShardReport != nil && now-r.receivedAt < timing.ShardReportTimeout
 }
 
 // forwardReports sends new reports to the control leader, and all recent ones to a new leader.
 func (a *Agent) forwardReports() {
 	r, now := &a.reporter, a.env.Now()
 	if a.view.leader != r.recipient || a.view.term != r.recipientTerm {
-		r.recipient, r.recipientTerm, r.lastSend = a.view.leader, a.view.term, now-watermarkInterval
+		r.recipient, r.recipientTerm, r.lastSend = a.view.leader, a.view.term, now-timing.WatermarkReportInterval
 		for shard := range r.reports {
 			if r.reports[shard].isRecent(now) {
 				r.markUnsent(kv.ShardID(shard))
 			}
 		}
 	}
-	interval := urgentInterval
+	interval := timing.UrgentReportInterval
 	if isSteadyPrimary(a.state) {
-		interval = watermarkInterval
+		interval = timing.WatermarkReportInterval
 	}
 	if len(r.unsent) == 0 || r.recipient == 0 || now-r.lastSend < interval {
 		return

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
@@ -59,7 +60,7 @@ func (a *Agent) listLocalSettings() []*wire.NodeSettings {
 // listSettings returns the settings of the live nodes of both sites.
 func (a *Agent) listSettings() []*wire.NodeSettings {
 	settings := a.listLocalSettings()
-	if a.link.getSilence(a.env.Now()) < failover.LinkTimeout {
+	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
 		settings = append(settings, a.link.settings...)
 	}
 	return settings

@@ -5,20 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// reorderWindow is the time for which a report outranks those that look older.
-	// After it, they show that the shard has lost its disk or was re-formed.
-	reorderWindow = time.Second
-	// backlogAge is how far a shard must be behind the others to count as a backlog.
-	backlogAge = 250 * time.Millisecond
-	// maxBacklogCount bounds the backlogs in a SiteProgress. The worst come first.
-	maxBacklogCount = 256
-)
+// maxBacklogCount bounds the backlogs in a SiteProgress. The worst come first.
+const maxBacklogCount = 256
 
 // shardTable holds the control leader's latest report per shard.
 type shardTable []shardEntry
@@ -42,7 +36,7 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 		cmp.Compare(report.CompleteTimestamp, entry.GetCompleteTimestamp()),
 		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
-	if order >= 0 || isNewlyStale || now-entry.receivedAt >= reorderWindow {
+	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
 		if check := report.HistoryCheck; check == wire.HistoryCheck_HISTORY_PROVEN || check == wire.HistoryCheck_HISTORY_ASSUMED {
 			entry.acceptedAt = now
@@ -116,14 +110,14 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 // frontier is how far a site's fastest shard and its cut were at one time.
 type frontier struct{ complete, cut uint64 }
 
-// frontierHistory provides a frontier that is one to two backlogAge old.
+// frontierHistory provides a frontier that is one to two timing.BacklogAge old.
 type frontierHistory struct {
 	old, recent frontier
 	sampledAt   time.Duration
 }
 
 func (h *frontierHistory) maybeSample(table shardTable, mode *wire.Mode, cut uint64, now time.Duration) {
-	if now-h.sampledAt < backlogAge {
+	if now-h.sampledAt < timing.BacklogAge {
 		return
 	}
 	h.old, h.recent, h.sampledAt = h.recent, frontier{cut: cut}, now

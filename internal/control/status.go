@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/failover"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
@@ -158,7 +159,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 
 func (l *leader) isLinkSilent() bool {
 	return l.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY &&
-		(l.link.beacon == nil || l.link.beacon.LinkSilent || l.link.getSilence(l.env.Now()) >= failover.LinkTimeout)
+		(l.link.beacon == nil || l.link.beacon.LinkSilent || l.link.getSilence(l.env.Now()) >= timing.LinkTimeout)
 }
 
 // findPin returns what holds the cut back, or nil. A cause in the primary
@@ -173,7 +174,7 @@ func (l *leader) findPin() *wire.CutPin {
 	if l.link.beacon == nil {
 		return &wire.CutPin{Cause: "nothing has arrived from the other site"}
 	}
-	if silence := l.link.getSilence(l.env.Now()); silence >= failover.LinkTimeout {
+	if silence := l.link.getSilence(l.env.Now()); silence >= timing.LinkTimeout {
 		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", l.link.beacon.Site, silence.Round(100*time.Millisecond))}
 	}
 	if l.link.beacon.LinkSilent {

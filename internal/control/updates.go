@@ -4,21 +4,16 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// idleInterval is the longest gap between a leader's updates or beacons.
-	idleInterval = 100 * time.Millisecond
-	// primaryUpdateInterval paces a primary's progress, on which no request waits.
-	primaryUpdateInterval = 10 * time.Millisecond
 	// updateCostPerNode stretches the interval between updates in a large site.
 	updateCostPerNode = 400 * time.Microsecond
 	// statusCostPerShard is the time budgeted for sending one shard's status to one node.
 	statusCostPerShard = 10 * time.Microsecond
-	// leaderTimeout is the silence after which a node has no control leader.
-	leaderTimeout = time.Second
 )
 
 // leaderView is what a node has heard from the control leader.
@@ -37,7 +32,7 @@ type updateSchedule struct {
 
 // getControlLeader returns zero unless a live leader has been heard from recently.
 func (a *Agent) getControlLeader() kv.NodeID {
-	if a.env.Now()-a.view.heardAt >= leaderTimeout || a.detector.isDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
+	if a.env.Now()-a.view.heardAt >= timing.ControlLeaderTimeout || a.detector.isDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
 		return 0
 	}
 	return a.view.leader
@@ -107,11 +102,11 @@ func (l *leader) announceState() {
 }
 
 func (l *leader) maybeSendUpdates() {
-	interval := idleInterval
+	interval := timing.MaxUpdateInterval
 	if l.updates.hasUnsentChanges {
-		interval = max(urgentInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
+		interval = max(timing.UrgentReportInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
 		if isSteadyPrimary(l.state) {
-			interval = max(interval, primaryUpdateInterval)
+			interval = max(interval, timing.PrimaryUpdateInterval)
 		}
 	}
 	if l.env.Now()-l.updates.lastSend >= interval {
@@ -124,7 +119,7 @@ func (l *leader) sendStatus() {
 	if l.env.Now() < l.updates.nextStatus {
 		return
 	}
-	interval := max(idleInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
+	interval := max(timing.MaxUpdateInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
 	update := l.newUpdate()
 	update.Status = wire.Marshal(l.buildStatus())
 	l.view.status, l.updates.nextStatus = update, l.env.Now()+interval

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/transport"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -105,7 +106,7 @@ func TestLocalMessagesReachTheirActorsOnceAndInOrder(t *testing.T) {
 func TestBatchDeliversMessagesThenOneTickThenFlush(t *testing.T) {
 	runNode(t, func(t *testing.T, n *testNode) {
 		release := n.blockLoop(actor.Agent)
-		time.Sleep(5*actor.TickInterval + actor.TickInterval/2)
+		time.Sleep(5*timing.TickInterval + timing.TickInterval/2)
 		n.ReportConnectionLost(2)
 		n.ReportConnectionLost(3)
 		release()

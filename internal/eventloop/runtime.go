@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
@@ -45,7 +46,7 @@ type Config struct {
 }
 
 // alignmentPeriod is the interval of a busy shard's close records. It divides those of other periodic work.
-const alignmentPeriod = 2 * actor.TickInterval
+const alignmentPeriod = 2 * timing.TickInterval
 
 // ErrStopped is the cause of a Runtime that Stop ended.
 var ErrStopped = errors.New("the node is stopping")
@@ -109,7 +110,7 @@ func (r *Runtime) sendTicks() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {
-		timer.Reset(actor.TickInterval - r.Now()%actor.TickInterval)
+		timer.Reset(timing.TickInterval - r.Now()%timing.TickInterval)
 		select {
 		case <-timer.C:
 			r.pacing.update(r.Now(), int(r.siteNodeCount.Load()))

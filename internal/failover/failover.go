@@ -30,12 +30,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// LinkTimeout is the silence after which the other site counts as unreachable.
-const LinkTimeout = time.Second
 
 // TransientError is a refusal whose cause can end without an operator.
 type TransientError struct{ error }
@@ -317,8 +315,8 @@ func (t *transition) requirePrimary() error {
 }
 
 func (t *transition) requireLink() error {
-	if t.state.Remote == nil || t.LinkSilence >= LinkTimeout {
-		return fmt.Errorf("site %q has heard nothing from the other site for more than %v", t.state.Site, LinkTimeout)
+	if t.state.Remote == nil || t.LinkSilence >= timing.LinkTimeout {
+		return fmt.Errorf("site %q has heard nothing from the other site for more than %v", t.state.Site, timing.LinkTimeout)
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -62,7 +63,7 @@ func TestSwitchoverResumesWritesIfShippingBreaks(t *testing.T) {
 	west.dropsInbound = true
 	east.runBoth(2 * stepTime)
 	east.start(switchover)
-	east.runBoth(switchoverTimeout + stepTime)
+	east.runBoth(timing.SwitchoverTimeout + stepTime)
 	east.requireRole(primaryRole)
 	east.requireResult(pb.Procedure_FAILED)
 	east.requireRefusal(switchover, "lags by")
@@ -85,7 +86,7 @@ func TestStandbyWithoutRedundancyDeclinesSwitchover(t *testing.T) {
 	east, west := newSites(t)
 	west.deficientGroupCount = 1
 	east.start(switchover)
-	east.runBoth(switchoverTimeout + time.Second)
+	east.runBoth(timing.SwitchoverTimeout + time.Second)
 	east.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)
 	west.requireRole(standbyRole)
@@ -118,7 +119,7 @@ func TestPromotionReportsLossWindow(t *testing.T) {
 			west.start(promote)
 		}
 		confirmedCut := east.cut
-		east.runBoth(fenceTimeout + 4*stepTime)
+		east.runBoth(timing.FenceTimeout + 4*stepTime)
 		west.requireResult(pb.Procedure_SUCCEEDED)
 		west.requireLimit(wire.LimitState_LIMIT_CATCHING_UP)
 		procedure := west.state.SiteProcedure
@@ -134,7 +135,7 @@ func TestPromotionReportsLossWindow(t *testing.T) {
 func TestPromotionStopsWaitingOnceOldPrimaryIsSilent(t *testing.T) {
 	east, west := newSites(t)
 	east.setLinkCut(true)
-	east.runBoth(silenceTimeout - 2*stepTime)
+	east.runBoth(timing.PrimarySilenceTimeout - 2*stepTime)
 	west.start(promote)
 	west.requireRole(standbyRole)
 	east.runBoth(3 * stepTime)
@@ -226,7 +227,7 @@ func TestOnlyOneOfTwoSimultaneousRejoinsRollsBack(t *testing.T) {
 	east.setLinkCut(true)
 	east.start(rejoin)
 	west.start(rejoin)
-	east.runBoth(LinkTimeout / 2)
+	east.runBoth(timing.LinkTimeout / 2)
 	east.setLinkCut(false)
 	east.runBoth(time.Second)
 	// east is the first to hear of the other rejoin, and gives up its own.
@@ -294,9 +295,9 @@ func TestIsInHistory(t *testing.T) {
 func TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable(t *testing.T) {
 	east, west := newSites(t)
 	east.dropsInbound, west.dropsInbound, west.isShardStalled = true, true, true
-	east.runBoth(LinkTimeout)
+	east.runBoth(timing.LinkTimeout)
 	west.start(promote)
-	east.runBoth(roleChangeTimeout - time.Second)
+	east.runBoth(timing.RoleChangeTimeout - time.Second)
 	west.requireRole(wire.Role_ROLE_FENCED_STANDBY)
 	east.runBoth(2 * time.Second)
 	west.requireResult(pb.Procedure_FAILED)

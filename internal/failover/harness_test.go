@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -73,7 +74,7 @@ func (s *testSite) observe() Observation {
 	if s.shardMode.Version != s.state.Mode.Version {
 		observation.Shards = Shards{PendingCount: 1}
 	}
-	if s.silence < LinkTimeout {
+	if s.silence < timing.LinkTimeout {
 		observation.Remote, observation.IsStandbyEmpty = s.remote, s.other.complete == 0 && s.other.lastCommit == 0
 	}
 	return observation

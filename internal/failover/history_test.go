@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -24,7 +25,7 @@ func TestDivergenceDuringSwitchoverPreventsHandover(t *testing.T) {
 	east, _ := newSites(t)
 	east.start(pb.ProcedureKind_SWITCHOVER)
 	east.historyCheck = wire.HistoryCheck_HISTORY_DIVERGED
-	east.runBoth(2 * switchoverTimeout)
+	east.runBoth(2 * timing.SwitchoverTimeout)
 	east.requireResult(pb.Procedure_FAILED)
 	east.requireRole(wire.Role_ROLE_PRIMARY)
 }

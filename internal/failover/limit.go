@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -51,15 +52,12 @@ func (t *transition) advanceLimit() {
 	}
 }
 
-// minCaughtUpLag is above the steady lag of a distant standby, and below half of the lowest lag limit.
-const minCaughtUpLag = 450 * time.Millisecond
-
 func (t *transition) getCaughtUpLag() time.Duration {
-	return max(t.LagLimit/caughtUpDivisor, minCaughtUpLag)
+	return max(t.LagLimit/caughtUpDivisor, timing.MinCaughtUpLag)
 }
 
 func (t *transition) hasStandbyCaughtUp() bool {
-	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < LinkTimeout
+	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < timing.LinkTimeout
 }
 
 func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {

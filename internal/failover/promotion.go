@@ -6,23 +6,14 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// fenceTimeout is how long a promotion waits for the old primary to fence and
-	// ship its last commits.
-	fenceTimeout = 400 * time.Millisecond
-	// silenceTimeout ends that wait early. A live primary sends a beacon every 100 ms.
-	silenceTimeout = 250 * time.Millisecond
-	// wallTimeMargin widens the start of a loss window, because the clocks of
-	// the primary's nodes differ.
-	wallTimeMargin = 250 * time.Millisecond
-	// roleChangeTimeout bounds the wait for a standby shard that may have lost its majority.
-	// Without the primary it cannot re-form, and the fenced standby serves nothing.
-	roleChangeTimeout = 30 * time.Second
-)
+// wallTimeMargin widens the start of a loss window, because the clocks of
+// the primary's nodes differ.
+const wallTimeMargin = 250 * time.Millisecond
 
 func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if t.getRole() == wire.Role_ROLE_PRIMARY {
@@ -43,7 +34,7 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		t.state.Site, t.Shards.Complete, describeLoss(procedure.LossWindow))
 	switch {
 	case t.getRole() != wire.Role_ROLE_STANDBY:
-	case t.LinkSilence >= silenceTimeout:
+	case t.LinkSilence >= timing.PrimarySilenceTimeout:
 		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 	default:
 		procedure.Message = "the old primary is asked to fence itself, which narrows the loss; " + procedure.Message
@@ -86,7 +77,7 @@ func (t *transition) advancePromotion() {
 	switch t.getRole() {
 	case wire.Role_ROLE_STANDBY:
 		fence := t.findRemoteFence()
-		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= fenceTimeout || t.LinkSilence >= silenceTimeout {
+		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= timing.FenceTimeout || t.LinkSilence >= timing.PrimarySilenceTimeout {
 			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
 		}
 	case wire.Role_ROLE_PRIMARY:
@@ -98,9 +89,9 @@ func (t *transition) advancePromotion() {
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
 		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.Complete >= t.Shards.LastCommit) {
 			t.completePromotion()
-		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= roleChangeTimeout {
+		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= timing.RoleChangeTimeout {
 			t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
-				t.Shards.PendingCount, t.state.Site, roleChangeTimeout, t.Shards.FirstPending)
+				t.Shards.PendingCount, t.state.Site, timing.RoleChangeTimeout, t.Shards.FirstPending)
 			t.setRole(wire.Role_ROLE_STANDBY)
 		}
 	}

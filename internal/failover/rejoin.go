@@ -4,16 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// resolutionTimeout ends the wait for a shard whose base is stale, and which therefore resolves nothing.
-const resolutionTimeout = 10 * time.Second
 
 func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, error) {
 	if err := t.requireLink(); err != nil {
@@ -106,7 +103,7 @@ func (t *transition) maySiblingRejoin() bool {
 func (t *transition) awaitsResolvedTimestamp() bool {
 	_, divergence := t.compareWithRemote()
 	return t.getRole().IsPrimary() && len(t.state.DestroyedShards) == 0 &&
-		t.Shards.Complete < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < resolutionTimeout
+		t.Shards.Complete < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < timing.RejoinResolutionTimeout
 }
 
 func (t *transition) advanceRejoin() {

@@ -7,17 +7,9 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	// maxSwitchoverLag is the lag above which a switchover would pause writes for too long.
-	maxSwitchoverLag = time.Second
-	// preferredSwitchoverLag applies while the request may wait, because the lag is part of the pause.
-	preferredSwitchoverLag = 400 * time.Millisecond
-	// switchoverTimeout bounds the primary's drain and, separately, the standby's takeover.
-	switchoverTimeout = 2 * time.Second
 )
 
 // A switchover takes these steps, each a replicated state:
@@ -60,8 +52,8 @@ func (t *transition) requireCurrentStandby() error {
 		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
 	case t.Cut == 0:
 		return errors.New("the standby has not confirmed a cut yet")
-	case t.Lag > maxSwitchoverLag || t.MayWait && t.Lag > preferredSwitchoverLag:
-		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), maxSwitchoverLag)
+	case t.Lag > timing.MaxSwitchoverLag || t.MayWait && t.Lag > timing.PreferredSwitchoverLag:
+		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), timing.MaxSwitchoverLag)
 	case t.RemoteUnreadyCount > 0:
 		return fmt.Errorf("%d groups of the standby have no leader, or replicas that have not caught up", t.RemoteUnreadyCount)
 	default:
@@ -89,16 +81,16 @@ func (t *transition) advanceHandover() {
 	switch {
 	case fence.Cause == wire.Fence_SWITCHOVER && fence.Drained && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) && t.Shards.Histories.IsCommon():
 		t.fence(wire.Fence_HANDOVER)
-	case fence.Cause == wire.Fence_SWITCHOVER && t.ProcedureTime >= switchoverTimeout:
+	case fence.Cause == wire.Fence_SWITCHOVER && t.ProcedureTime >= timing.SwitchoverTimeout:
 		t.finishProcedure(pb.Procedure_FAILED, "the switchover timed out after %v while %s; site %q has resumed writes",
-			switchoverTimeout, t.describeStep(), t.state.Site)
+			timing.SwitchoverTimeout, t.describeStep(), t.state.Site)
 		t.setRole(wire.Role_ROLE_PRIMARY)
 	case t.isHandoverAccepted():
 		if t.isDrained() {
 			t.followRemote()
 		}
 	case fence.Cause == wire.Fence_HANDOVER && t.state.Remote.DeclinedHandover >= fence.Id:
-		t.finishProcedure(pb.Procedure_FAILED, "the standby could not take over within %v; site %q has resumed writes", switchoverTimeout, t.state.Site)
+		t.finishProcedure(pb.Procedure_FAILED, "the standby could not take over within %v; site %q has resumed writes", timing.SwitchoverTimeout, t.state.Site)
 		if fence.PromotionId != 0 {
 			t.fence(wire.Fence_PROMOTION)
 			return
@@ -137,8 +129,8 @@ func (t *transition) advanceTakeover() {
 		t.setRole(wire.Role_ROLE_STANDBY)
 	case t.isDrained() && t.Redundancy.DeficientGroupCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
 		t.startTimeline(true)
-	case t.ProcedureTime >= switchoverTimeout:
-		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", switchoverTimeout, t.describeStep())
+	case t.ProcedureTime >= timing.SwitchoverTimeout:
+		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", timing.SwitchoverTimeout, t.describeStep())
 		t.edit().DeclinedHandover = offer.Id
 		t.setRole(wire.Role_ROLE_STANDBY)
 	}

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -99,7 +99,7 @@ func TestSlowShardIsThrottledAlone(t *testing.T) {
 			cut, backlog = backlog[0], backlog[1:]
 		}
 		h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut, Backlogs: []*wire.ShardBacklog{{Shard: 0, Timestamp: cut}}})
-		h.advance(actor.TickInterval)
+		h.advance(timing.TickInterval)
 		maxLag = max(maxLag, time.Duration(h.gateway.stats.LagNanoseconds.Load()))
 	}
 	t.Logf("admitted %v of %d, maximum lag %v, final lag %v",
@@ -114,7 +114,7 @@ func TestStandbyRestartThrottlesNothing(t *testing.T) {
 		h := newHarness(t, withStandbySite)
 		h.confirmNewestEpoch()
 		backlog := []uint64{uint64(h.epoch.Timestamp())}
-		for elapsed := time.Duration(0); elapsed < 2*outage; elapsed += actor.TickInterval {
+		for elapsed := time.Duration(0); elapsed < 2*outage; elapsed += timing.TickInterval {
 			key, request := h.newCommit(0)
 			result := h.submit(request)
 			h.deliverVote(key, 0, committed, uint64(h.epoch.Timestamp())+1)
@@ -126,7 +126,7 @@ func TestStandbyRestartThrottlesNothing(t *testing.T) {
 			}
 			cut := backlog[0]
 			h.deliver(1, &wire.SiteProgress{Timeline: testTimeline, Cut: cut, VisibleCut: cut, Backlogs: []*wire.ShardBacklog{{Timestamp: cut}}})
-			h.advance(actor.TickInterval)
+			h.advance(timing.TickInterval)
 		}
 	}
 }
@@ -143,7 +143,7 @@ func TestOverloadBoundsQueueAndKeepsGoodput(t *testing.T) {
 			h.submitWithoutEpoch(request)
 		}
 		h.answerEpochFetch()
-		h.advance(actor.TickInterval)
+		h.advance(timing.TickInterval)
 		for _, prepare := range actortest.Take[*wire.Prepare](h.env) {
 			if key := getTransactionKey(prepare.Message); !seen[key] {
 				seen[key], queue = true, append(queue, prepare.Message)
@@ -171,7 +171,7 @@ func TestSlowDisksDoNotCollapseCallLimit(t *testing.T) {
 			h.submitWithoutEpoch(request)
 		}
 		h.answerEpochFetch()
-		h.advance(actor.TickInterval)
+		h.advance(timing.TickInterval)
 		for index, prepare := range actortest.Take[*wire.Prepare](h.env) {
 			dueTick := tick
 			if tick >= healthyTickCount {

@@ -7,18 +7,13 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// prepareTimeout is how long prepares are repeated before queries replace them.
-	prepareTimeout = 2 * time.Second
-	// queryTimeout is how long queries are repeated before the outcome is reported as unknown.
-	queryTimeout = 2 * time.Second
-	// resolutionLatencyFactor covers a shard's backlog for the prepare and for the decision, with a margin.
-	resolutionLatencyFactor = 3
-)
+// resolutionLatencyFactor covers a shard's backlog for the prepare and for the decision, with a margin.
+const resolutionLatencyFactor = 3
 
 // coordinator runs two-phase commit: it collects the votes of transactions and sends
 // their decisions. Its owner takes the outcomes from finished after each event.
@@ -40,8 +35,8 @@ func newCoordinator(env actor.Env, router *router, stats *Stats) *coordinator {
 	return &coordinator{
 		env: env, router: router, stats: stats,
 		transactions: make(map[transactionKey]*transaction),
-		preparing:    timeoutQueue[transaction]{timeout: prepareTimeout},
-		querying:     timeoutQueue[transaction]{timeout: queryTimeout},
+		preparing:    timeoutQueue[transaction]{timeout: timing.PrepareTimeout},
+		querying:     timeoutQueue[transaction]{timeout: timing.QueryTimeout},
 	}
 }
 
@@ -268,7 +263,7 @@ func (c *coordinator) expireTransactions() {
 	for t := c.querying.popExpired(now); t != nil; t = c.querying.popExpired(now) {
 		index := slices.IndexFunc(t.participants, func(p participant) bool { return p.state == wire.TxnState_TXN_STATE_UNKNOWN })
 		c.finishTransaction(t, outcome{err: newError(pb.Error_OUTCOME_UNKNOWN,
-			"shard %d did not report the transaction's state within %v", t.participants[index].shard, queryTimeout)})
+			"shard %d did not report the transaction's state within %v", t.participants[index].shard, timing.QueryTimeout)})
 	}
 }
 

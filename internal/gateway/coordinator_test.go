@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -35,7 +36,7 @@ func TestCoordinatorPhases(t *testing.T) {
 	c.sendLatePrepares(testLateFetch, 8)
 	requireStep(phasePreparing, 1)
 	c.receiveVote(2, newVote(started.transactionKey, 0, prepared, 12))
-	env.Clock += prepareTimeout
+	env.Clock += timing.PrepareTimeout
 	c.expireTransactions()
 	requireStep(phaseQuerying, 1)
 	c.receiveVote(2, newVote(started.transactionKey, 1, prepared, 9))

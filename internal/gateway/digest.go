@@ -5,6 +5,7 @@ import (
 	"context"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -34,7 +35,7 @@ type digestOperation struct {
 // PinSnapshot call on either site, whose pin the caller releases. Once ctx has
 // ended, no further page is requested.
 func (g *Gateway) CollectDigests(ctx context.Context, timestamp kv.Timestamp, done func([]ReplicaDigest)) {
-	digest := &digestOperation{ctx: ctx, pin: pinOperation{pinID: g.env.Random(), ttlMilliseconds: uint64(digestTimeout.Milliseconds())}}
+	digest := &digestOperation{ctx: ctx, pin: pinOperation{pinID: g.env.Random(), ttlMilliseconds: uint64(timing.DigestTimeout.Milliseconds())}}
 	digest.pin.holder = &wire.PinHolder{Label: "verify", IsAdministrator: true}
 	var shards []kv.ShardID
 	for shard := range kv.ShardID(g.config.ShardCount) {

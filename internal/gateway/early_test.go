@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -64,7 +64,7 @@ func TestBlindCommitIsNotEarlyBesideGatewaysOfFirstRelease(t *testing.T) {
 func TestNoEarlyPrepareWhileSequencerIsSilent(t *testing.T) {
 	h := newHarness(t)
 	h.submitWithoutEpoch(newBoundGet())
-	h.env.Advance(h.gateway, 2*actor.TickInterval)
+	h.env.Advance(h.gateway, 2*timing.TickInterval)
 	_, request := h.newCommit(0, 1)
 	h.submitWithoutEpoch(request)
 	takeMessages[*wire.Prepare](h, 0)

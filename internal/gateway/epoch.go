@@ -5,17 +5,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// epochRetransmitInterval bounds the delay after the election of a control leader.
-	epochRetransmitInterval = 20 * time.Millisecond
-	// idleFetchInterval keeps the lag measurement current without traffic. It equals
-	// the interval of idle close records, so that both use one fetch in the same tick.
-	idleFetchInterval = 80 * time.Millisecond
 	// busyCallCount is the number of calls past their fetch from which a gateway is
 	// busy. Their results then start a postponed fetch long before the next tick.
 	busyCallCount = 32
@@ -26,8 +22,6 @@ const (
 	maxHealthyTickCount = 1
 	// maxTimedRequestCount bounds the samples of stagetime.Epoch per fetch.
 	maxTimedRequestCount = 4096
-	// transactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
-	transactionIDLifetime = 10 * time.Second
 )
 
 // epochSample pairs an epoch with a time on this node's clock.
@@ -76,7 +70,7 @@ type epochFetcher struct {
 	newest kv.Epoch
 	// history has about one sample per second, with the time of its receipt.
 	history []epochSample
-	// expired is an epoch that was issued at least transactionIDLifetime ago.
+	// expired is an epoch that was issued at least timing.TransactionIDLifetime ago.
 	expired kv.Epoch
 }
 
@@ -194,7 +188,7 @@ func (f *epochFetcher) recordEpoch(epoch kv.Epoch, now time.Duration) {
 	if len(f.history) == 0 || now-f.history[len(f.history)-1].time >= time.Second {
 		f.history = append(f.history, epochSample{epoch, now})
 	}
-	for now-f.history[0].time >= transactionIDLifetime {
+	for now-f.history[0].time >= timing.TransactionIDLifetime {
 		f.expired, f.history = f.history[0].epoch, f.history[1:]
 	}
 }
@@ -234,10 +228,10 @@ func (f *epochFetcher) tick() {
 	switch now := f.env.Now(); {
 	case f.countInFlight() > 0:
 		f.unansweredTickCount++
-		if now-f.sendTime >= epochRetransmitInterval {
+		if now-f.sendTime >= timing.EpochRetransmitInterval {
 			f.sendRequest()
 		}
-	case now.Truncate(idleFetchInterval) > f.sendTime || f.newest == 0:
+	case now.Truncate(timing.IdleFetchInterval) > f.sendTime || f.newest == 0:
 		f.isIdleFetchDue = true
 	}
 }

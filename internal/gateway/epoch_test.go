@@ -5,8 +5,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -44,7 +44,7 @@ func TestFetchNeedsMajorityWithoutHigherTerm(t *testing.T) {
 	h.deliver(4, &wire.EpochResponse{Sequence: sequence, ReplicaId: 4, Term: 1})
 	h.requirePending(result)
 
-	h.env.Advance(h.gateway, epochRetransmitInterval)
+	h.env.Advance(h.gateway, timing.EpochRetransmitInterval)
 	requireEqual(t, "repeated sequence", takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence, sequence)
 	h.deliver(2, newLeaderResponse(2, 2, 900))
 	requireEqual(t, "epoch", result.Begin.ReadPoint.Timestamp>>16, 900)
@@ -113,7 +113,7 @@ func TestOnlyBusyGatewayPostponesFetch(t *testing.T) {
 	_, commit := h.newCommit(0)
 	h.submitWithoutEpoch(commit)
 	takeMessages[*wire.EpochRequest](h, 0)
-	h.advance(actor.TickInterval)
+	h.advance(timing.TickInterval)
 	takeMessages[*wire.Prepare](h, 1)
 }
 
@@ -124,7 +124,7 @@ func TestOverlappingFetchServesItsOwnAndEarlierCalls(t *testing.T) {
 	for range 3 {
 		results = append(results, h.submitWithoutEpoch(newBegin(nil)))
 		sequences = append(sequences, takeMessages[*wire.EpochRequest](h, 3)[0].Message.Sequence)
-		h.env.Advance(h.gateway, actor.TickInterval)
+		h.env.Advance(h.gateway, timing.TickInterval)
 	}
 	answer := func(sequence, epoch uint64) {
 		h.deliver(1, &wire.EpochResponse{Sequence: sequence, ReplicaId: 1, Term: 1, Epoch: epoch, Voters: []uint64{1}, Timeline: testTimeline})
@@ -149,7 +149,7 @@ func TestNewPrimaryUsesNoEpochUntilStandbyHasAnswered(t *testing.T) {
 	confirmed := h.site.CloneVT()
 	confirmed.LimitState = wire.LimitState_LIMIT_ENFORCED
 	h.deliver(1, confirmed)
-	h.advance(actor.TickInterval)
+	h.advance(timing.TickInterval)
 	takeMessages[*wire.FreshEpoch](h, 1)
 }
 

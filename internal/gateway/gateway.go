@@ -29,6 +29,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -37,12 +38,6 @@ const (
 	defaultLagLimit         = 10 * time.Second
 	defaultMaxInFlightCalls = 100_000
 	defaultMaxInFlightBytes = 256 << 20
-
-	// callTimeout exceeds prepareTimeout plus queryTimeout.
-	callTimeout = 5 * time.Second
-	// pinTimeout covers the wait for a checkpoint at the pinned timestamp.
-	pinTimeout    = time.Minute
-	digestTimeout = 10 * time.Minute
 )
 
 // Config holds a gateway's fixed settings.
@@ -108,9 +103,9 @@ func New(env actor.Env, config Config) *Gateway {
 		router:         &router{env: env, routes: make([]route, config.ShardCount)},
 		overload:       newOverloadLimiter(config),
 		reads:          newReadBudget(config),
-		calls:          timeoutQueue[Call]{timeout: callTimeout},
-		pinCalls:       timeoutQueue[Call]{timeout: pinTimeout},
-		digestCalls:    timeoutQueue[Call]{timeout: digestTimeout},
+		calls:          timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
+		pinCalls:       timeoutQueue[Call]{timeout: timing.PinTimeout},
+		digestCalls:    timeoutQueue[Call]{timeout: timing.DigestTimeout},
 		requests:       make(map[uint64]*shardRequest),
 		woundableCalls: make(map[uint64]*Call),
 		// A random starting value keeps answers to an earlier process from matching.

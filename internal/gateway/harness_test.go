@@ -7,8 +7,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/version"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -49,7 +49,7 @@ func newHarness(t testing.TB, configure ...func(*Config, *wire.SiteState)) *harn
 	h.gateway = New(h.env, config)
 	h.deliver(1, site)
 	h.deliver(2, &wire.Leaders{Shards: []uint32{0, 1, 2, 3}, Terms: []uint64{1, 1, 1, 1}})
-	h.advance(actor.TickInterval)
+	h.advance(timing.TickInterval)
 	return h
 }
 
@@ -65,8 +65,8 @@ func (h *harness) deliver(from kv.NodeID, message wire.Message) {
 
 // advance moves the clock with a working sequencer.
 func (h *harness) advance(duration time.Duration) {
-	for ; duration > 0; duration -= actor.TickInterval {
-		h.env.Advance(h.gateway, actor.TickInterval)
+	for ; duration > 0; duration -= timing.TickInterval {
+		h.env.Advance(h.gateway, timing.TickInterval)
 		h.answerEpochFetch()
 	}
 }

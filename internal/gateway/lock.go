@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -14,9 +15,6 @@ import (
 // of an older owner, or wounds it, the Get yields all of them, queues for that key alone,
 // and after the grant requests all again. It keeps its age, and the oldest owner never
 // yields, so none starves. See locks.Advisory and journal/hot-rows.md.
-
-// lockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
-const lockRenewalAge = 100 * time.Millisecond
 
 const (
 	maxLockRangeCount = 16
@@ -129,7 +127,7 @@ func (get *getOperation) handleGrant(g *Gateway, call *Call, leaderTimestamp kv.
 	case call.pendingCount > 0:
 	case lock.phase == lockPhaseQueued:
 		get.requestLocks(g, call, lockPhaseRequesting)
-	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > lockRenewalAge:
+	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > timing.LockRenewalAge:
 		get.requestLocks(g, call, lockPhaseRenewing)
 	case call.readPoint.GetTimestamp() == 0 && g.epochs.isServed(call.fetch) && lock.grantTimestamp.Epoch() <= g.epochs.newest:
 		// The fetch that ran during the wait satisfies T1 and T4, so the rows are locked for one round trip less.

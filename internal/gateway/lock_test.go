@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -88,7 +89,7 @@ func TestGetRenewsItsLocksOnceAfterLongWait(t *testing.T) {
 	h.submitLockSet()
 	for range 2 {
 		locks := h.requireLocks("request 1, request 3")
-		h.advance(lockRenewalAge + 10*time.Millisecond)
+		h.advance(timing.LockRenewalAge + 10*time.Millisecond)
 		h.grantLocks(locks...)
 	}
 	h.requireLocks("")

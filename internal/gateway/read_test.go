@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -183,7 +184,7 @@ func TestCollectDigestsTimesOutPerPage(t *testing.T) {
 	var digests []ReplicaDigest
 	h.gateway.CollectDigests(t.Context(), 77, func(result []ReplicaDigest) { digests = result })
 	for _, page := range [][2]string{{"", "m"}, {"m", "t"}, {"t", ""}} {
-		h.env.Clock += digestTimeout * 2 / 3
+		h.env.Clock += timing.DigestTimeout * 2 / 3
 		answerDigestPage(h, page[0], page[1])
 		h.gateway.Tick()
 	}
@@ -198,7 +199,7 @@ func TestCollectDigestsTimesOutPerPage(t *testing.T) {
 func TestCollectDigestsFailsIfPagesAreMissing(t *testing.T) {
 	for name, interrupt := range map[string]func(h *harness, cancel func()){
 		"cancellation": func(h *harness, cancel func()) { cancel(); answerDigestPage(h, "m", "t") },
-		"timeout":      func(h *harness, _ func()) { h.env.Clock += digestTimeout; h.gateway.Tick() },
+		"timeout":      func(h *harness, _ func()) { h.env.Clock += timing.DigestTimeout; h.gateway.Tick() },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t)

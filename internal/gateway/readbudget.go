@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -19,8 +20,6 @@ const (
 	largeReadLimitBytes = 16 << 20
 	// maxReadWaiterCount is well below minCallLimit, so that waiters cannot displace other calls.
 	maxReadWaiterCount = 128
-	// readWaitTimeout is well below the age at which a read timestamp expires.
-	readWaitTimeout = 2 * time.Second
 )
 
 var errTooManyReadBytes = newError(pb.Error_THROTTLED, "the node is overloaded: too many large reads are in flight")
@@ -53,7 +52,7 @@ type readWaiter struct {
 
 func newReadBudget(config Config) readBudget {
 	b := readBudget{speculativeLimitBytes: config.MaxInFlightBytes, getUnsentPercent: config.GetUnsentPercent}
-	if b.waiters.timeout = readWaitTimeout; b.getUnsentPercent == nil {
+	if b.waiters.timeout = timing.ReadWaitTimeout; b.getUnsentPercent == nil {
 		b.getUnsentPercent = func() int { return 0 }
 	}
 	return b

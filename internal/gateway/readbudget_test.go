@@ -9,8 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -104,7 +104,7 @@ func TestLargeReadsAreBoundedAndDoNotDelaySmallOnes(t *testing.T) {
 		results = append(results, h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[:1]}}))
 	}
 	small := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[1:]}})
-	h.advance(actor.TickInterval)
+	h.advance(timing.TickInterval)
 	for _, sent := range actortest.Take[*wire.Read](h.env) {
 		result, _ := computeStrictResult(sent.Message, rows)
 		h.deliver(2, result)
@@ -123,6 +123,6 @@ func TestOnlyLargeReadsWaitWhileClientsAreBehind(t *testing.T) {
 	h.submit(&pb.Request{Get: &pb.GetRequest{Keys: keys[1:]}})
 	movedBytes, _ := h.answerStrictly(rows)
 	requireEqual(t, "moved bytes", movedBytes, 100<<10)
-	h.advance(readWaitTimeout)
+	h.advance(timing.ReadWaitTimeout)
 	h.requireError(result, pb.Error_THROTTLED, "large reads")
 }

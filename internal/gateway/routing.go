@@ -6,23 +6,19 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// retransmitTimeout covers lost messages. A leader change does not wait for it.
-	retransmitTimeout = 200 * time.Millisecond
 	// No message is repeated until it is this many times as old as its shard's latency.
 	retransmitLatencyFactor = 2
-	// maxRetransmitBackoff is the longest interval, in multiples of retransmitTimeout.
+	// maxRetransmitBackoff is the longest interval, in multiples of timing.RequestRetransmitTimeout.
 	maxRetransmitBackoff = 8
 	// minLargeTimeoutCount delays the first repeat of an exchange whose message or answer is large.
 	minLargeTimeoutCount = 8
 	minLargePrepareBytes = 512 << 10
-	// announcementLifetime is how long a leader's term excludes lower ones. Terms
-	// start again when a group is re-formed.
-	announcementLifetime = 3 * time.Second
 )
 
 // exchange is a message to a shard that is repeated until it is stopped.
@@ -82,7 +78,7 @@ func (r *router) startExchange(e *exchange, message wire.Message) {
 
 func (r *router) scheduleRetransmission(e *exchange) {
 	r.routes[e.shard].exchanges.pushBack(&e.link, e)
-	e.link.Value.deadline = r.env.Now() + retransmitTimeout
+	e.link.Value.deadline = r.env.Now() + timing.RequestRetransmitTimeout
 }
 
 func (r *router) transmit(e *exchange) {
@@ -129,7 +125,7 @@ func (r *router) retransmitExpired() {
 			e.timeoutCount++
 			isDue := bits.OnesCount(e.timeoutCount) == 1 || e.timeoutCount%maxRetransmitBackoff == 0
 			isDue = isDue && (!e.isLarge || e.timeoutCount >= minLargeTimeoutCount)
-			if isDue && time.Duration(e.timeoutCount)*retransmitTimeout >= minAge {
+			if isDue && time.Duration(e.timeoutCount)*timing.RequestRetransmitTimeout >= minAge {
 				r.transmit(e)
 			}
 			r.scheduleRetransmission(e)
@@ -144,7 +140,7 @@ func (r *router) receiveLeaders(from kv.NodeID, leaders *wire.Leaders) {
 			continue
 		}
 		route, term := &r.routes[shard], leaders.Terms[index]
-		if term < route.term && now-route.announcementTime < announcementLifetime {
+		if term < route.term && now-route.announcementTime < timing.AnnouncementLifetime {
 			continue
 		}
 		isNew := route.leader != from || route.term != term || !route.isActive

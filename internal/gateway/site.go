@@ -92,7 +92,7 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 }
 
 // detectCutOff fails all calls as soon as the sequencer is unreachable, so that
-// their clients move to another node instead of waiting for callTimeout.
+// their clients move to another node instead of waiting for timing.GatewayCallTimeout.
 func (g *Gateway) detectCutOff() {
 	tickCount := g.epochs.unansweredTickCount
 	wasCutOff := g.isCutOff

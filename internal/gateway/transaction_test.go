@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -54,9 +55,9 @@ func TestTimeoutQueriesAndNeverAborts(t *testing.T) {
 	key, request := h.newCommit(0, 1)
 	result := h.submit(request)
 	h.deliverVote(key, 0, prepared, 9)
-	h.advance(prepareTimeout)
+	h.advance(timing.PrepareTimeout)
 	requireEqual(t, "queried shard", takeMessages[*wire.Query](h, 1)[0].Message.Shard, 1)
-	h.advance(queryTimeout)
+	h.advance(timing.QueryTimeout)
 	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "shard 1")
 	requireEqual(t, "permanent", result.Error.Permanent, false)
 	takeMessages[*wire.Decide](h, 0)
@@ -71,7 +72,7 @@ func TestNewLeaderGetsPendingPreparesAtOnce(t *testing.T) {
 	h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{1}})
 	requireEqual(t, "repeated prepare", takeMessages[*wire.Prepare](h, 1)[0], actortest.Envelope[*wire.Prepare]{To: 3, Message: original.Message})
 	requireEqual(t, "leader in topology", h.gateway.GetTopology().ShardLeaders[0], 3)
-	h.advance(retransmitTimeout)
+	h.advance(timing.RequestRetransmitTimeout)
 	takeMessages[*wire.Prepare](h, 1)
 }
 
@@ -87,7 +88,7 @@ func TestCommitWaitsForAllLeadersBeforePreparing(t *testing.T) {
 	h.deliver(3, &wire.Leaders{Shards: []uint32{1}, Terms: []uint64{2}})
 	h.answerEpochFetch()
 	takeMessages[*wire.Prepare](h, 2)
-	h.advance(callTimeout)
+	h.advance(timing.GatewayCallTimeout)
 	h.requireError(withoutLeader, pb.Error_UNAVAILABLE, "leader")
 }
 
@@ -179,7 +180,7 @@ func TestOldIDIsResolvedInsteadOfPrepared(t *testing.T) {
 	h := newHarness(t)
 	repeatedKey, repeated := h.newCommit(0)
 	unusedKey, unused := h.newCommit(0)
-	h.advance(transactionIDLifetime + 2*time.Second)
+	h.advance(timing.TransactionIDLifetime + 2*time.Second)
 	repeatedResult, unusedResult := h.submit(repeated), h.submit(unused)
 	takeMessages[*wire.Prepare](h, 0)
 	h.deliverVote(repeatedKey, 0, committed, 9)

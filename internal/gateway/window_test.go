@@ -5,8 +5,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -37,7 +37,7 @@ func (m *hotShardModel) runTicks(tickCount int) {
 			m.submitWithoutEpoch(request)
 		}
 		m.answerEpochFetch()
-		m.advance(actor.TickInterval)
+		m.advance(timing.TickInterval)
 		m.receivePrepares()
 		for count := 0; count < m.capacityPerTick && len(m.queue) > 0; count, m.queue = count+1, m.queue[1:] {
 			m.deliverVote(m.queue[0], 0, prepared, 1)
@@ -86,7 +86,7 @@ func TestSilentShardIsNotLimited(t *testing.T) {
 	m.runTicks(100)
 	requireEqual(t, "the window is full", m.gateway.router.routes[0].window.isFull(), true)
 	m.capacityPerTick = 0
-	m.runTicks(int((maxSampleDuration + 2*minWindowInterval) / actor.TickInterval))
+	m.runTicks(int((maxSampleDuration + 2*minWindowInterval) / timing.TickInterval))
 	requireEqual(t, "waiting commits", m.gateway.router.routes[0].waiters.Len(), 0)
 }
 

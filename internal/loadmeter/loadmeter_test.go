@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -15,7 +16,7 @@ func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Durat
 	meter := New(int(actor.FirstWorker) + len(loads))
 	timer := meter.GetTimer(busyActor)
 	timer.StartBatch(0)
-	for now := actor.TickInterval; now <= 3*time.Second; now += actor.TickInterval {
+	for now := timing.TickInterval; now <= 3*time.Second; now += timing.TickInterval {
 		if now%batchDuration == 0 {
 			timer.FinishBatch(now)
 			timer.StartBatch(now)
@@ -28,7 +29,7 @@ func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Durat
 }
 
 func TestSaturatedWorkerHasHighLoadWhateverItsBatchDuration(t *testing.T) {
-	for _, batchDuration := range []time.Duration{actor.TickInterval, time.Second} {
+	for _, batchDuration := range []time.Duration{timing.TickInterval, time.Second} {
 		loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount}, actor.FirstWorker, batchDuration)
 		for index := 11; index < len(loads[0]); index++ {
 			if busy, idle := loads[0][index], loads[1][index]; busy.Percent < 95 || idle.Percent != busy.Percent || !busy.IsBusiestWorker || idle.IsBusiestWorker {
@@ -39,7 +40,7 @@ func TestSaturatedWorkerHasHighLoadWhateverItsBatchDuration(t *testing.T) {
 }
 
 func TestWorkersTakeTurnsAtShedding(t *testing.T) {
-	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.Gateway, actor.TickInterval)
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.Gateway, timing.TickInterval)
 	for index := range loads[0] {
 		actual, expected := [2]bool{loads[0][index].MayShed, loads[1][index].MayShed}, [2]bool{index%4 == 3, index%4 == 1}
 		if actual != expected {
@@ -49,7 +50,7 @@ func TestWorkersTakeTurnsAtShedding(t *testing.T) {
 }
 
 func TestIdleWorkerDoesNotShedForBusyOne(t *testing.T) {
-	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, actor.TickInterval)
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
 	for worker, expected := range []bool{true, false} {
 		if actual := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayShed); actual != expected {
 			t.Errorf("worker %d has MayShed %v, expected %v", worker, actual, expected)
@@ -59,7 +60,7 @@ func TestIdleWorkerDoesNotShedForBusyOne(t *testing.T) {
 
 func TestSmallSiteAndNodeWithFewRequestsDoNotShed(t *testing.T) {
 	for _, node := range []Node{{SiteNodeCount: MinSheddingNodeCount - 1, HasManyRequests: true}, {SiteNodeCount: MinSheddingNodeCount}} {
-		if slices.ContainsFunc(sampleSaturatedNode(node, actor.FirstWorker, actor.TickInterval)[0], func(load *wire.Load) bool { return load.MayShed && load.Percent > 0 }) {
+		if slices.ContainsFunc(sampleSaturatedNode(node, actor.FirstWorker, timing.TickInterval)[0], func(load *wire.Load) bool { return load.MayShed && load.Percent > 0 }) {
 			t.Errorf("%+v may shed", node)
 		}
 	}

@@ -6,15 +6,9 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	// leaderSilenceTimeout detects a leader that has stopped leading while its
-	// node stays alive. The failure detector handles dead nodes sooner.
-	leaderSilenceTimeout  = 1500 * time.Millisecond
-	deferredPreVoteExpiry = 300 * time.Millisecond
 )
 
 // deferredPreVote holds a pre-vote that arrived while the leader seemed alive. The
@@ -39,12 +33,12 @@ func (r *Replica) hasLiveLeader() bool {
 		return r.members.hasLiveQuorum()
 	}
 	return r.status.Lead != raft.None && !r.host.IsDead(r.Leader()) &&
-		r.host.env.Now()-r.lastLeaderContact < leaderSilenceTimeout
+		r.host.env.Now()-r.lastLeaderContact < timing.LeaderSilenceTimeout
 }
 
 // wouldDisruptElection reports whether message is from a leader that can no longer hear
 // its majority to one of those nodes. It may still arrive, and would turn a pre-candidate back into
-// a follower, so that no pre-vote that takes longer than heartbeatInterval could succeed.
+// a follower, so that no pre-vote that takes longer than timing.RaftHeartbeatInterval could succeed.
 func (r *Replica) wouldDisruptElection(message *raftpb.Message) bool {
 	kind := message.GetType()
 	return (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && r.host.site.IsOnDeadNode(message.GetTo()) && !r.members.hasLiveQuorum()
@@ -92,7 +86,7 @@ func (r *Replica) deferCampaign() {
 func (r *Replica) receivePreVote(request *wire.Raft) {
 	isLeaderDeposed := request.From == r.status.Lead || request.Term > r.Term()+1
 	if r.hasLiveLeader() && !isLeaderDeposed {
-		r.deferredPreVote = deferredPreVote{request, r.host.env.Now() + deferredPreVoteExpiry}
+		r.deferredPreVote = deferredPreVote{request, r.host.env.Now() + timing.DeferredPreVoteExpiry}
 		return
 	}
 	r.step(request)

@@ -1,13 +1,12 @@
 package multiraft
 
-import "time"
+import (
+	"time"
 
-const (
-	// campaignTimeout is the time allowed for one election, apart from this node's log write.
-	// It doubles with each term that elects nobody, so that a slow peer cannot prevent elections.
-	campaignTimeout      = 150 * time.Millisecond
-	maxCampaignDoublings = 4
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
+
+const maxCampaignDoublings = 4
 
 // electionTimer decides when a voter without a live leader campaigns. Each delay
 // parameter is the voter's offset from the most preferred one.
@@ -37,7 +36,7 @@ func (t *electionTimer) pollCampaign(now, delay time.Duration) bool {
 // deferCampaign gives an election that is in progress time to finish.
 func (t *electionTimer) deferCampaign(now, delay time.Duration, random uint64) {
 	failedTermCount := max(t.termChangeCount, 1) - 1
-	timeout := campaignTimeout << min(failedTermCount, maxCampaignDoublings)
+	timeout := timing.CampaignTimeout << min(failedTermCount, maxCampaignDoublings)
 	jitter := time.Duration(random % uint64(timeout/2))
 	t.isScheduled, t.nextCampaign = true, now+timeout+jitter+delay
 }
@@ -54,6 +53,6 @@ func (t *electionTimer) skipDelay(now time.Duration) {
 func (t *electionTimer) finishVoteWrite(now, delay, writeDuration time.Duration, random func() uint64) {
 	t.pendingVoteCount--
 	if t.isScheduled {
-		t.deferCampaign(now, delay+min(writeDuration, campaignTimeout<<maxCampaignDoublings), random())
+		t.deferCampaign(now, delay+min(writeDuration, timing.CampaignTimeout<<maxCampaignDoublings), random())
 	}
 }

@@ -1,17 +1,14 @@
 package multiraft
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // A leader returns the leadership to a preferred follower only with its consent.
 // Heartbeats make the offer, and their responses decline it until the follower's
 // state machine is ready to serve. A draining leader does not wait for that.
-
-// rebalanceInterval separates a host's voluntary transfers.
-const rebalanceInterval = 50 * time.Millisecond
 
 // offerState is a follower's side of that exchange.
 type offerState struct{ isOffered, isDeclined bool }
@@ -38,7 +35,7 @@ func (r *Replica) ShedLeadership() bool { return r.IsLeading() && r.members.star
 
 func (r *Replica) maybeTransferLeadership() {
 	now := r.host.env.Now()
-	if r.status.LeadTransferee != raft.None || !r.members.mustHandOver() && now-r.host.lastRebalance < rebalanceInterval {
+	if r.status.LeadTransferee != raft.None || !r.members.mustHandOver() && now-r.host.lastRebalance < timing.RebalanceInterval {
 		return
 	}
 	successor := r.members.selectSuccessor(now)

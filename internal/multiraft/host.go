@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -85,7 +86,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		if h.env.Now() >= h.site.OrderExpiry {
 			h.site.RecoveredGroups = map[kv.ShardID]bool{}
 		}
-		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+ReformOrderLifetime
+		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+timing.ReformOrderLifetime
 	case *wire.ReformTerm:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.recovery.ReceiveTermGrant(message)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
@@ -56,7 +57,7 @@ func TestSuccessorFollowsPlacement(t *testing.T) {
 		g.requireLeaders(1, kv.NodeID(placement[1]))
 
 		g.heal()
-		g.advance(rebalanceDelay + settleTime)
+		g.advance(timing.RebalanceDelay + settleTime)
 		g.requireLeaders(1)
 	}
 }

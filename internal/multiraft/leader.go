@@ -8,17 +8,13 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// heartbeatInterval paces the library's heartbeats. They retransmit lost
-	// appends and carry the commit index; they do not detect dead nodes.
-	heartbeatInterval = 100 * time.Millisecond
-	// transferTimeoutTicks is the number of heartbeats after which the library
-	// abandons a leadership transfer and accepts proposals again.
-	transferTimeoutTicks = 4
-)
+// transferTimeoutTicks is the number of heartbeats after which the library
+// abandons a leadership transfer and accepts proposals again.
+const transferTimeoutTicks = 4
 
 // leaderState is reset whenever the replica wins an election.
 type leaderState struct {
@@ -35,7 +31,7 @@ func (r *Replica) tickLeader() {
 	now := r.host.env.Now()
 	if now >= r.leader.nextHeartbeat {
 		// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
-		r.leader.nextHeartbeat = now.Truncate(heartbeatInterval) + heartbeatInterval
+		r.leader.nextHeartbeat = now.Truncate(timing.RaftHeartbeatInterval) + timing.RaftHeartbeatInterval
 		r.election.recordLeader(true)
 		r.raft.Tick()
 		r.refreshStatus()

@@ -6,13 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// promotionDelay is how long a learner must keep up before it becomes a voter.
-const promotionDelay = 300 * time.Millisecond
 
 // siteView is what a host knows about the nodes of the deployment.
 type siteView struct {
@@ -113,7 +111,7 @@ func (m *memberSet) planChange(now time.Duration) (kind raftpb.ConfChangeType, r
 		if !m.isPlaced(learner) || isSuperseded {
 			return raftpb.ConfChangeRemoveNode, learner
 		}
-		if !m.followers.hasKeptUp(learner, now-promotionDelay) {
+		if !m.followers.hasKeptUp(learner, now-timing.LearnerPromotionDelay) {
 			continue
 		}
 		// A node has one replica, so a voter on the same node lost its disk.

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -53,7 +54,7 @@ func TestVoterIsRemovedOnlyAfterItsReplacementIsPromoted(t *testing.T) {
 	m.applied.Learners = []uint64{replica4}
 	m.synchronizeFollowers(time.Second, replica2, replica3, replica4)
 	m.requireChange(t, time.Second, 0, 0)
-	m.requireChange(t, time.Second+promotionDelay, raftpb.ConfChangeAddNode, replica4)
+	m.requireChange(t, time.Second+timing.LearnerPromotionDelay, raftpb.ConfChangeAddNode, replica4)
 	m.applied.Voters, m.applied.Learners = append(m.applied.Voters, replica4), nil
 	m.requireChange(t, 2*time.Second, raftpb.ConfChangeRemoveNode, replica3)
 }
@@ -73,10 +74,10 @@ func TestMembershipIsReportedOnceTheSynchronizedVotersHaveAppliedIt(t *testing.T
 
 func TestPreferredFollowerMustKeepUpAndConsentUnlessTheLeaderDrains(t *testing.T) {
 	m := newLeadingMemberSet(3, 1, 2)
-	requireEqual(t, "successor before the delay", m.selectSuccessor(rebalanceDelay-1), 0)
-	requireEqual(t, "successor after the delay", m.selectSuccessor(rebalanceDelay), replica3)
+	requireEqual(t, "successor before the delay", m.selectSuccessor(timing.RebalanceDelay-1), 0)
+	requireEqual(t, "successor after the delay", m.selectSuccessor(timing.RebalanceDelay), replica3)
 	m.followers.recordResponse(&wire.Raft{From: replica3, DeclinesLeadership: true})
-	requireEqual(t, "successor that declines", m.selectSuccessor(rebalanceDelay), 0)
+	requireEqual(t, "successor that declines", m.selectSuccessor(timing.RebalanceDelay), 0)
 	m.site.Liveness.Draining = true
 	requireEqual(t, "successor of a draining leader", m.selectSuccessor(0), replica3)
 }
@@ -87,10 +88,10 @@ func TestSheddingNeedsAMuchLessLoadedFollower(t *testing.T) {
 	m.followers.recordResponse(&wire.Raft{From: replica3, LoadPercent: 65})
 	m.site.loadPercent = 90
 	requireEqual(t, "startShedding at 90%", m.startShedding(), true)
-	requireEqual(t, "successor at 90%", m.selectSuccessor(rebalanceDelay), replica2)
+	requireEqual(t, "successor at 90%", m.selectSuccessor(timing.RebalanceDelay), replica2)
 	m.site.loadPercent = 84
 	m.maybeCancelShedding()
-	requireEqual(t, "successor at 84%", m.selectSuccessor(rebalanceDelay), 0)
+	requireEqual(t, "successor at 84%", m.selectSuccessor(timing.RebalanceDelay), 0)
 }
 
 func TestSilentFollowerStopsBeingSynchronized(t *testing.T) {

@@ -6,17 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	joinRequestInterval = 250 * time.Millisecond
-	// leaderSearchTimeout is the time without a leader after which a replica asks all
-	// nodes, because the group may have left every voter that the replica knows.
-	leaderSearchTimeout = 3 * time.Second
 )
 
 // joiningState is a replica's side of its membership.
@@ -72,9 +66,9 @@ func (r *Replica) maybeRequestJoin() {
 	if now < r.joining.nextRequest || r.hasLiveLeader() {
 		return
 	}
-	r.joining.nextRequest = now + joinRequestInterval
+	r.joining.nextRequest = now + timing.JoinRequestInterval
 	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id, AppliedIndex: r.applied.Index, AppliedTerm: r.applied.Term}
-	mayHaveMoved := !r.applied.HasMember(r.id) || now-r.lastLeaderContact >= leaderSearchTimeout
+	mayHaveMoved := !r.applied.HasMember(r.id) || now-r.lastLeaderContact >= timing.LeaderSearchTimeout
 	view := r.getView()
 	for _, node := range view.ListPeerNodes(r.applied.Voters, mayHaveMoved) {
 		r.host.env.Send(node, request)

@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -16,9 +15,6 @@ import (
 )
 
 // This file connects a replica's recovery.Machine to the log, the network and the Raft library. It decides nothing.
-
-// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
-const ReformOrderLifetime = 10 * time.Second
 
 func formatSuspectKey(group kv.ShardID) string { return fmt.Sprintf("raft/suspect/%d", group) }
 

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wal"
@@ -239,7 +240,7 @@ func (r *Replica) refreshStatus() {
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
 		r.host.electionCount++
-		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + heartbeatInterval}
+		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + timing.RaftHeartbeatInterval}
 		r.members.startTerm()
 		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}

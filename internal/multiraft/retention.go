@@ -8,16 +8,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	// holdTimeout frees the log from a follower that has stopped making progress.
-	holdTimeout = 10 * time.Second
-	// truncationNoticeExpiry ends a follower's need for a snapshot once the leader stops reporting it.
-	truncationNoticeExpiry = time.Second
 )
 
 // Snapshots travel outside this package. The leader keeps the log for a follower that is
@@ -47,7 +41,7 @@ func (holds *logHolds) removeHold(node kv.NodeID) {
 
 func (holds *logHolds) setHold(node kv.NodeID, index uint64, now time.Duration) {
 	holds.removeHold(node)
-	*holds = append(*holds, logHold{node, index, now + holdTimeout})
+	*holds = append(*holds, logHold{node, index, now + timing.LogHoldTimeout})
 }
 
 // advanceHold is setHold, except that it lets the hold of a follower without progress expire.
@@ -108,7 +102,7 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 		return
 	}
 	if r.applied.Index+1 < notice.FirstIndex && !recovery.AreDivergent(r.applied, notice.Applied) {
-		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + truncationNoticeExpiry, notice.Applied == nil}
+		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + timing.TruncationNoticeExpiry, notice.Applied == nil}
 		return
 	}
 	// Either a snapshot has been installed, or this shows the leader that the two have diverged.

@@ -4,14 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 const (
-	// campaignStagger separates the campaigns of consecutive voters.
-	campaignStagger = 60 * time.Millisecond
-	// rebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
-	rebalanceDelay = 2 * time.Second
 	// minLoadDifference is by how many percentage points a follower's load must be lower to be offered a shed leadership.
 	minLoadDifference = 20
 	// A preferred follower is not offered its leadership while its load is above both maxReturnPercent and the leader's.
@@ -31,15 +28,15 @@ func (m *memberSet) isPreferred(left, right uint64) bool {
 	return leftRank < rightRank || leftRank == rightRank && left < right
 }
 
-// getCampaignDelay returns one campaignStagger per voter that is preferred to this one.
+// getCampaignDelay returns one timing.CampaignStagger per voter that is preferred to this one.
 func (m *memberSet) getCampaignDelay() time.Duration {
 	if !m.site.canLead(m.site.Self) {
-		return time.Duration(len(m.applied.Voters)) * campaignStagger
+		return time.Duration(len(m.applied.Voters)) * timing.CampaignStagger
 	}
 	var delay time.Duration
 	for _, voter := range m.applied.Voters {
 		if m.site.canLead(kv.NodeOfReplica(voter)) && m.isPreferred(voter, m.self) {
-			delay += campaignStagger
+			delay += timing.CampaignStagger
 		}
 	}
 	return delay
@@ -53,7 +50,7 @@ func (m *memberSet) mustHandOver() bool { return !m.site.canLead(m.site.Self) ||
 func (m *memberSet) selectSuccessor(now time.Duration) (successor uint64) {
 	mustHandOver := m.mustHandOver()
 	for _, follower := range m.followers.synchronized {
-		isReady := now-follower.since >= rebalanceDelay && !m.followers.responses[follower.id].declinesLeadership
+		isReady := now-follower.since >= timing.RebalanceDelay && !m.followers.responses[follower.id].declinesLeadership
 		isCandidate := mustHandOver && m.isEligibleSuccessor(follower.id) || isReady && m.offersLeadershipTo(follower.id)
 		if isCandidate && (successor == 0 || m.isPreferred(follower.id, successor)) {
 			successor = follower.id

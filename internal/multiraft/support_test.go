@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
@@ -73,13 +73,13 @@ func (g *testGroup) startNode(id kv.NodeID, log *memlog.Log) {
 }
 
 func (g *testGroup) advance(duration time.Duration) {
-	for range duration / actor.TickInterval {
+	for range duration / timing.TickInterval {
 		for _, id := range nodeIDs {
 			n := g.nodes[id]
 			if !n.isLogStalled {
 				n.log.Sync()
 			}
-			n.env.Advance(n, actor.TickInterval)
+			n.env.Advance(n, timing.TickInterval)
 			for _, sent := range actortest.Take[wire.Message](n.env) {
 				if target := g.nodes[sent.To]; !n.isIsolated && !target.isIsolated {
 					target.env.Deliver(target, id, sent.Message)

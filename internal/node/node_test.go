@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/control"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -51,7 +52,7 @@ func runNode(n *Node, env *actortest.Env, log *memlog.Log) {
 	for range roundCount {
 		log.Sync()
 		for _, target := range actors {
-			env.Advance(target, actor.TickInterval)
+			env.Advance(target, timing.TickInterval)
 		}
 		for _, sent := range actortest.Take[wire.Message](env) {
 			first, end := actor.Assignment{WorkerCount: len(n.Workers)}.Route(sent.Message)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/version"
@@ -14,8 +15,6 @@ import (
 )
 
 const (
-	// retransmitTimeout is the time between probes. Without them, it doubles with each repetition of a request.
-	retransmitTimeout = time.Second
 	// A probe repeats a request of up to maxProbeBodyBytes, in case that was lost.
 	maxProbeBodyBytes = 1 << 10
 	// noTransmission is in a probe that only keeps the transfer open.
@@ -147,9 +146,9 @@ func (f *Fetcher) sendRequest() {
 	f.transmissionCount++
 	request := f.newRequest(f.sequence)
 	if request.Body = f.request; f.transfer.Version >= version.V2 {
-		request.Transmission, f.nextProbe = f.transmissionCount, now+retransmitTimeout
+		request.Transmission, f.nextProbe = f.transmissionCount, now+timing.DiffRetransmitTimeout
 	} else {
-		f.nextProbe = now + retransmitTimeout<<(f.transmissionCount-1)
+		f.nextProbe = now + timing.DiffRetransmitTimeout<<(f.transmissionCount-1)
 	}
 	f.env.Send(f.transfer.Source, request)
 }
@@ -192,7 +191,7 @@ func (f *Fetcher) Tick() {
 
 func (f *Fetcher) sendProbe() {
 	probe := f.newRequest(f.sequence)
-	probe.Transmission, f.nextProbe = cmp.Or(f.transmissionCount, noTransmission), f.env.Now()+retransmitTimeout
+	probe.Transmission, f.nextProbe = cmp.Or(f.transmissionCount, noTransmission), f.env.Now()+timing.DiffRetransmitTimeout
 	if f.transmissionCount > 0 && len(f.request) <= maxProbeBodyBytes {
 		probe.Body = f.request
 	}
@@ -201,7 +200,7 @@ func (f *Fetcher) sendProbe() {
 
 func (f *Fetcher) isStalled(now time.Duration) bool {
 	mayWait := f.transfer.Version >= version.V2 && f.transfer.MayWait != nil && f.transfer.MayWait()
-	return now-f.firstSend >= outageTimeout || now-f.lastHeard >= stallTimeout && !mayWait
+	return now-f.firstSend >= timing.DiffOutageTimeout || now-f.lastHeard >= timing.DiffStallTimeout && !mayWait
 }
 
 // Stop sends no further request, and releases the source's snapshot. It does not abort the Import.

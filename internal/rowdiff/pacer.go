@@ -3,6 +3,8 @@ package rowdiff
 import (
 	"slices"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -121,7 +123,7 @@ func (p *Pacer) completeExchange(f *flow, compressedBytes int, latency, now time
 	}
 	// A window below the smallest part allows one part in several round trips.
 	if idleShare := float64(p.profile.minPartBytes)/p.windowBytes - 1; idleShare > 0 {
-		p.nextRequest = max(p.nextRequest, now+min(time.Duration(idleShare*float64(latency)), stallTimeout/10))
+		p.nextRequest = max(p.nextRequest, now+min(time.Duration(idleShare*float64(latency)), timing.DiffStallTimeout/10))
 	}
 	p.sendWaiting(now)
 }

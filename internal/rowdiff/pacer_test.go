@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/version"
@@ -96,7 +96,7 @@ func (l *testLink) finish(t *testing.T) float64 {
 	t.Helper()
 	startTime := l.env.Now()
 	for len(l.results) < linkShardCount && l.env.Now()-startTime < time.Hour {
-		l.env.Advance(l, actor.TickInterval)
+		l.env.Advance(l, timing.TickInterval)
 	}
 	if !slices.Equal(l.results, make([]error, linkShardCount)) || l.sentBytes > l.valueBytes*11/10 {
 		t.Fatalf("the results are %v after %d bytes, expected success with about %d", l.results, l.sentBytes, l.valueBytes)
@@ -126,7 +126,7 @@ func TestTransfersSurviveSuddenSlowdownAndOutage(t *testing.T) {
 	l.bytesPerSecond = 100_000
 	l.env.Advance(l, time.Minute)
 	l.isCut = true
-	l.env.Advance(l, 6*stallTimeout)
+	l.env.Advance(l, 6*timing.DiffStallTimeout)
 	l.isCut = false
 	l.finish(t)
 }

@@ -8,19 +8,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// stallTimeout is the silence that ends a transfer, on both sides.
-	stallTimeout = 10 * time.Second
-	// outageTimeout replaces it for a transfer without another source, and bounds the wait for one response.
-	outageTimeout     = 5 * time.Minute
-	keepAliveInterval = 1500 * time.Millisecond
-	maxExportCount    = 4
-)
+const maxExportCount = 4
 
 // JobRunner runs job in the background and then done on the loop, as actor.Env.Go does.
 type JobRunner func(job, done func())
@@ -39,7 +33,7 @@ type Offer struct {
 	History *wire.History
 	// OnProgress is called for every new request and every probe.
 	OnProgress func()
-	// OutlastsOutage keeps the transfer open for outageTimeout, unless another one needs its slot.
+	// OutlastsOutage keeps the transfer open for timing.DiffOutageTimeout, unless another one needs its slot.
 	OutlastsOutage bool
 }
 
@@ -132,7 +126,7 @@ func (s *Source) answerProbe(from kv.NodeID, probe *wire.DiffRequest) {
 	}
 	if e != nil && e.lastUse >= e.nextKeepAlive {
 		keepAlive := newResponse(probe)
-		keepAlive.KeepAlive, e.nextKeepAlive = true, e.lastUse+keepAliveInterval
+		keepAlive.KeepAlive, e.nextKeepAlive = true, e.lastUse+timing.DiffKeepAliveInterval
 		s.env.Send(from, keepAlive)
 	}
 	if e == nil || !e.isServing {
@@ -158,7 +152,7 @@ func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (O
 		return e
 	}
 	if len(s.exports) >= maxExportCount {
-		s.closeExports(func(e *export) bool { return s.isIdleFor(e, stallTimeout) })
+		s.closeExports(func(e *export) bool { return s.isIdleFor(e, timing.DiffStallTimeout) })
 	}
 	if len(s.exports) >= maxExportCount {
 		return nil
@@ -175,7 +169,7 @@ func (s *Source) findOrOpenExport(request *wire.DiffRequest, makeOffer func() (O
 // Tick releases the snapshots of finished and stalled transfers.
 func (s *Source) Tick() {
 	s.closeExports(func(e *export) bool {
-		return e.isFinished && !e.isServing || s.isIdleFor(e, outageTimeout) || !e.OutlastsOutage && s.isIdleFor(e, stallTimeout)
+		return e.isFinished && !e.isServing || s.isIdleFor(e, timing.DiffOutageTimeout) || !e.OutlastsOutage && s.isIdleFor(e, timing.DiffStallTimeout)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
@@ -163,23 +164,23 @@ func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment) {
 }
 
 func TestFinishedTransferReleasesSnapshotAtOnce(t *testing.T) {
-	startTransfer(t).requireResult(t, retransmitTimeout, nil)
+	startTransfer(t).requireResult(t, timing.DiffRetransmitTimeout, nil)
 }
 
 func TestStalledTransferEndsOnBothSides(t *testing.T) {
 	x := startTransfer(t)
 	x.countCopies = func() int { return max(0, 1-x.responseCount) }
-	x.env.Advance(x, stallTimeout/2)
+	x.env.Advance(x, timing.DiffStallTimeout/2)
 	if len(x.results) != 0 || len(x.source.exports) != 1 {
-		t.Fatalf("before stallTimeout: results %v and %d snapshots, expected no result and 1 snapshot", x.results, len(x.source.exports))
+		t.Fatalf("before timing.DiffStallTimeout: results %v and %d snapshots, expected no result and 1 snapshot", x.results, len(x.source.exports))
 	}
-	x.requireResult(t, stallTimeout, ErrStalled)
+	x.requireResult(t, timing.DiffStallTimeout, ErrStalled)
 }
 
 func TestDeclinedTransferFailsAtOnce(t *testing.T) {
 	x := startTransfer(t)
 	x.isDeclined = true
-	x.requireResult(t, retransmitTimeout, ErrDeclined)
+	x.requireResult(t, timing.DiffRetransmitTimeout, ErrDeclined)
 }
 
 func TestSourceBoundsItsSnapshots(t *testing.T) {

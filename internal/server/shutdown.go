@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/control"
 )
 
@@ -47,7 +48,7 @@ func (s *server) handOverLeaderships() error {
 		if drained, err := queryAgent(ctx, s, (*control.Agent).IsDrained); drained || err != nil {
 			return err
 		}
-		time.Sleep(actor.TickInterval)
+		time.Sleep(timing.TickInterval)
 	}
 }
 

@@ -6,16 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
-)
-
-const (
-	// advisoryLockTTL is how long a client that died can delay a row's writers.
-	advisoryLockTTL = 500 * time.Millisecond
-	// crossShardTurnTimeout is short, because the wait of a cross-shard write may be a deadlock.
-	crossShardTurnTimeout = 20 * time.Millisecond
 )
 
 // lockRequest is a wire.Lock in progress.
@@ -28,7 +22,7 @@ type lockRequest struct {
 }
 
 // advisoryWait is an owner's Lock that waits for key. An owner has at most one: a second
-// one would be granted after the owner has finished, and idle the row for advisoryLockTTL.
+// one would be granted after the owner has finished, and idle the row for timing.AdvisoryLockTTL.
 type advisoryWait struct {
 	locks.Waiter
 	lockRequest
@@ -75,7 +69,7 @@ func (l *primaryLeader) acquireAdvisoryLocks(received lockRequest) {
 			l.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
 		case request.HoldsLocks && l.advisory.CanSucceed(key, owner):
 			// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
-			received.deadline = max(received.deadline, now+advisoryLockTTL)
+			received.deadline = max(received.deadline, now+timing.AdvisoryLockTTL)
 			l.waitAsSuccessor(key, l.startAdvisoryWait(received, owner, key, requested))
 		case kv.ComputeLockTimeout(l.advisory.EstimateWait(key, owner)) > received.deadline-now:
 			l.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, requested)
@@ -183,7 +177,7 @@ func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 				l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
 				return true
 			}
-			l.turnWaits = append(l.turnWaits, lockWait{t, l.env.Now() + crossShardTurnTimeout})
+			l.turnWaits = append(l.turnWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
 		}
 		t.hasQueued = true
 		l.startLockWait(t, mutation.Key)

@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// appliedWaitTimeout and maxAppliedWaiterCount bound the requests that wait for a timestamp.
+// timing.AppliedWaitTimeout and maxAppliedWaiterCount bound the requests that wait for a timestamp.
 const (
-	appliedWaitTimeout    = 15 * time.Second
 	maxAppliedWaiterCount = 10_000
 )
 
@@ -41,7 +41,7 @@ func (r *replica) addAppliedWaiter(waiter appliedWaiter) {
 		}
 	}
 	if len(r.awaitingApplied) < maxAppliedWaiterCount {
-		waiter.initialApplied, waiter.deadline = applied, now+appliedWaitTimeout
+		waiter.initialApplied, waiter.deadline = applied, now+timing.AppliedWaitTimeout
 		r.awaitingApplied = append(r.awaitingApplied, waiter)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -35,7 +35,7 @@ func BenchmarkHotAccount(b *testing.B) {
 				Participants: template.Participants, Mutations: template.Mutations,
 			})
 		}
-		c.advance(actor.TickInterval)
+		c.advance(timing.TickInterval)
 		decisions = decisions[:0]
 		for _, message := range c.inbox {
 			vote := message.(*wire.Vote)

@@ -5,24 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
 )
 
 const (
-	markInterval = time.Second
-	// checkpointInterval trades write amplification against memory and replay time.
-	checkpointInterval = 10 * time.Second
-	// smallDeltaCheckpointInterval applies while the delta is small beside the base.
-	smallDeltaCheckpointInterval = 40 * time.Second
-	// A shard with less than idleDeltaBytes checkpoints only to release its log.
-	idleCheckpointInterval = 60 * time.Second
-	idleDeltaBytes         = 64 << 10
+	idleDeltaBytes = 64 << 10
 	// replicasPerRunningCheckpoint lets a checkpoint take about half a second without delaying the next.
 	replicasPerRunningCheckpoint = 16
-	// liftedRetention is how long a primary whose lag limit is lifted keeps
-	// unconfirmed commits for the standby, if memory allows.
-	liftedRetention = 5 * time.Minute
 )
 
 type checkpointSchedule struct {
@@ -66,7 +56,7 @@ func (w *Worker) scheduleCheckpoints() {
 		spacing := c.replica.getCheckpointSpan() * 3 / 4 / time.Duration(len(w.replicas))
 		c.replica.startCheckpoint(c.timestamp)
 		runningCount++
-		w.nextCheckpoint = max(w.nextCheckpoint, now-maintenanceInterval) + spacing
+		w.nextCheckpoint = max(w.nextCheckpoint, now-timing.WorkerMaintenanceInterval) + spacing
 	}
 }
 
@@ -84,11 +74,11 @@ func (w *Worker) getMaxRunningCheckpoints() int {
 // getCheckpointSpan returns the time over which to spread a round of checkpoints like the
 // one that is due. Late checkpoints are larger, so they catch up at a bounded rate of bytes.
 func (r *replica) getCheckpointSpan() time.Duration {
-	interval := min(r.getCheckpointInterval(), checkpointInterval)
-	if interval < checkpointInterval/2 || r.store.DeltaBytes() < idleDeltaBytes {
+	interval := min(r.getCheckpointInterval(), timing.CheckpointInterval)
+	if interval < timing.CheckpointInterval/2 || r.store.DeltaBytes() < idleDeltaBytes {
 		return interval
 	}
-	return min(r.worker.env.Now()-r.checkpoints.last, 2*checkpointInterval)
+	return min(r.worker.env.Now()-r.checkpoints.last, 2*timing.CheckpointInterval)
 }
 
 // findDueCheckpoint takes a mark if one is due, and returns the timestamp of a checkpoint that is.
@@ -96,10 +86,10 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 	w, now, schedule := r.worker, r.worker.env.Now(), &r.checkpoints
 	if !schedule.isStarted {
 		// A random phase spreads the checkpoints of all replicas over the interval.
-		schedule.isStarted, schedule.last = true, now-time.Duration(w.env.Random()%uint64(checkpointInterval))+shardstate.SnapshotLifetime
+		schedule.isStarted, schedule.last = true, now-time.Duration(w.env.Random()%uint64(timing.CheckpointInterval))+timing.SnapshotLifetime
 	}
 	if now >= schedule.nextMark {
-		schedule.nextMark = now + markInterval
+		schedule.nextMark = now + timing.MarkInterval
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
 		r.raft.ReleaseLog(r.getReleasableIndex())
@@ -161,18 +151,18 @@ func (r *replica) getCheckpointInterval() time.Duration {
 	isPinningLog := slices.Contains(budgets.pinningShards, r.shard)
 	switch {
 	case budgets.isDiskSpaceLow || r.checkpoints.isRequested:
-		return checkpointInterval / 4
+		return timing.CheckpointInterval / 4
 	case r.store.DeltaBytes() < idleDeltaBytes && !isPinningLog:
-		return idleCheckpointInterval
+		return timing.IdleCheckpointInterval
 	case budgets.isUnderPressure():
 		// The interval is shortest before large writes are refused, so a bulk load waits only for SnapshotLifetime.
 		const firstPercent, lastPercent = 50, largeWritePercent - 5
 		percent := min(100*budgets.usedDeltaBytes/max(budgets.deltaBytes, 1), lastPercent)
-		return checkpointInterval - checkpointInterval*3/4*time.Duration(percent-firstPercent)/(lastPercent-firstPercent)
+		return timing.CheckpointInterval - timing.CheckpointInterval*3/4*time.Duration(percent-firstPercent)/(lastPercent-firstPercent)
 	case r.store.IsDeltaSmall() && !isPinningLog:
-		return smallDeltaCheckpointInterval
+		return timing.SmallDeltaCheckpointInterval
 	}
-	return checkpointInterval
+	return timing.CheckpointInterval
 }
 
 // getCheckpointLimit returns the highest timestamp that no failover can roll back (S1).
@@ -181,7 +171,7 @@ func (r *replica) getCheckpointLimit() kv.Timestamp {
 	if r.state.Mode().Role.IsStandby() {
 		return kv.Timestamp(progress.GetWatermark())
 	}
-	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > liftedRetention ||
+	mustAdvance := w.budgets.isUnderPressure() || w.budgets.isDiskSpaceLow || w.env.Now()-r.checkpoints.last > timing.LiftedRetention ||
 		r.checkpoints.isRequested && w.site.AwaitsRedundancy
 	if len(w.remoteNodes) == 0 || w.site.LimitLiftedReason != "" && mustAdvance {
 		return min(kv.Timestamp(progress.GetWatermark()), r.getStreamLimit())

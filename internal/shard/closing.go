@@ -4,21 +4,14 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-const (
-	// A leader closes a timestamp at activeCloseInterval for activityTimeout after
-	// its worker saw a write, and otherwise at idleCloseInterval.
-	activeCloseInterval = 20 * time.Millisecond
-	idleCloseInterval   = 80 * time.Millisecond
-	activityTimeout     = time.Second
-	// maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
-	// can release. They take at least 2.5 s, and cover the round trip to the standby.
-	maxUnusedCloseCount = 128
-)
+// maxUnusedCloseCount bounds the close records that nothing has used, which no checkpoint
+// can release. They take at least 2.5 s, and cover the round trip to the standby.
+const maxUnusedCloseCount = 128
 
 // epochRequests is a worker's conversation with the gateway's epoch fetcher.
 type epochRequests struct {
@@ -42,12 +35,12 @@ func (w *Worker) requestEpochAt(notBefore time.Duration) uint64 {
 
 // maybeRequestEpoch fetches the epoch for the next close records.
 func (w *Worker) maybeRequestEpoch() {
-	now, interval := w.env.Now(), idleCloseInterval
-	if now-w.epochs.lastActivity < activityTimeout {
-		interval = activeCloseInterval
+	now, interval := w.env.Now(), timing.IdleCloseInterval
+	if now-w.epochs.lastActivity < timing.WriteActivityTimeout {
+		interval = timing.ActiveCloseInterval
 	}
 	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
-	if due := (now + actor.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {
+	if due := (now + timing.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {
 		w.epochs.lastClose = due
 		w.requestEpochAt(due)
 	}

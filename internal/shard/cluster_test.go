@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/actor"
 	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
@@ -238,11 +239,11 @@ func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) 
 }
 
 func (c *testCluster) advance(duration time.Duration) {
-	for end := c.now + duration; c.now < end; c.now += actor.TickInterval {
+	for end := c.now + duration; c.now < end; c.now += timing.TickInterval {
 		c.publishProgress()
 		for _, n := range c.nodes {
 			if n.worker != nil {
-				n.env.Clock += actor.TickInterval
+				n.env.Clock += timing.TickInterval
 				n.worker.Tick()
 			}
 		}
@@ -287,7 +288,7 @@ func (c *testCluster) findLeader(site *testSite) (leader *testNode) {
 
 func (c *testCluster) waitUntil(description string, timeout time.Duration, condition func() bool) {
 	c.t.Helper()
-	for end := c.now + timeout; !condition(); c.advance(actor.TickInterval) {
+	for end := c.now + timeout; !condition(); c.advance(timing.TickInterval) {
 		if c.now >= end {
 			c.t.Fatalf("timeout after %v: %s", timeout, description)
 		}

@@ -1,15 +1,10 @@
 package shard
 
 import (
-	"time"
-
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// resolutionDelay is the age at which a prepare with a live coordinator is
-// reported as in doubt, and the interval between further reports.
-const resolutionDelay = 300 * time.Millisecond
 
 // receiveDecide appends a decision. It waits for neither admission nor the sequencer (C5).
 func (l *primaryLeader) receiveDecide(request *wire.Decide) {
@@ -84,12 +79,12 @@ func (l *primaryLeader) sweepInDoubt() {
 		if t.phase != phasePrepared || now < t.resolveAt && (t.wasOrphaned || !isOrphaned) {
 			continue
 		}
-		t.reportCount, t.resolveAt, t.wasOrphaned = t.reportCount+1, now+resolutionDelay, isOrphaned
+		t.reportCount, t.resolveAt, t.wasOrphaned = t.reportCount+1, now+timing.ResolutionDelay, isOrphaned
 		report := &wire.InDoubt{
 			IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.replica.state.Mode().Timeline, Participants: prepare.Participants,
 		}
 		if t.coordinator != 0 && !isOrphaned {
-			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(resolutionDelay)
+			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(timing.ResolutionDelay)
 		}
 		w.env.Send(w.config.Node, report)
 	}

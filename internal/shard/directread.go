@@ -8,6 +8,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -16,9 +17,6 @@ import (
 // client confirms the leader's term with the followers. And instead of waiting for its epoch,
 // the read leaves a barrier on its keys: no write to them gets a vote until that epoch has
 // arrived and raised maxTimestamp. The values are thus the state at that epoch. See journal/direct-reads.md.
-
-// fetchResultRetention exceeds the lifetime of a snapshot on a shard with writes.
-const fetchResultRetention = 20 * time.Second
 
 // fetchLog holds the results of the local gateway's fetches in one timeline.
 type fetchLog struct {
@@ -39,7 +37,7 @@ func (log *fetchLog) add(result *wire.FetchResult, now time.Duration) {
 		*log = fetchLog{timeline: result.Timeline}
 	}
 	log.results = append(log.results, fetchResult{result.Number, kv.Epoch(result.Epoch).Timestamp(), now})
-	for now-log.results[0].time > fetchResultRetention {
+	for now-log.results[0].time > timing.FetchResultRetention {
 		log.discarded, log.results = log.results[0].number, log.results[1:]
 	}
 }

@@ -3,13 +3,8 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
-)
-
-const (
-	// outcomeRetention is the minimum age of the outcome horizon (C4).
-	outcomeRetention = 30 * time.Second
-	horizonInterval  = 2 * time.Second
 )
 
 // maybeRaiseHorizon lets the shard forget outcomes that are old and that no
@@ -19,10 +14,10 @@ func (l *leader) maybeRaiseHorizon() {
 	if now < l.nextHorizon || l.isForking() {
 		return
 	}
-	l.nextHorizon = now + horizonInterval
+	l.nextHorizon = now + timing.HorizonInterval
 	limit := r.getProgress().GetWatermark()
 	// Strictly below: a transaction may have its commit timestamp at the limit.
-	if horizon := min(r.history.getTimestampAt(now-outcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
+	if horizon := min(r.history.getTimestampAt(now-timing.OutcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
 		l.horizon = max(l.horizon, horizon)
 		l.appendRecords().AddHorizon(horizon)
 	}
@@ -37,7 +32,7 @@ type timestampSample struct {
 }
 
 func (h *timestampHistory) record(now time.Duration, timestamp kv.Timestamp) {
-	for len(h.samples) > 1 && h.samples[1].at <= now-outcomeRetention {
+	for len(h.samples) > 1 && h.samples[1].at <= now-timing.OutcomeRetention {
 		h.samples = h.samples[1:]
 	}
 	h.samples = append(h.samples, timestampSample{now, timestamp})

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
@@ -63,7 +64,7 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 		token:          w.env.Random() | 1,
 		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit()),
 		locks:          locks.NewTable[*transaction](),
-		advisory:       locks.NewAdvisory(advisoryLockTTL),
+		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
 		advisoryWaits:  map[uint64]*advisoryWait{},
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
 		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.Complete()),

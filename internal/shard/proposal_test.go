@@ -6,7 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
@@ -24,7 +24,7 @@ func TestVoteWaitsForAnUnansweredEntryOnlyForOneRoundInterval(t *testing.T) {
 	if isProposed {
 		t.Fatal("two entries were proposed within one round interval")
 	}
-	if c.advance(actor.TickInterval); !isProposed {
+	if c.advance(timing.TickInterval); !isProposed {
 		t.Fatal("the vote still waits for the unanswered entry")
 	}
 }

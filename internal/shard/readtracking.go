@@ -6,13 +6,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	// slowReadLifetime exceeds the time for which a gateway repeats a read.
-	slowReadLifetime = 6 * time.Second
 	// A value of up to maxAlwaysLoadedBytes is loaded even if it exceeds the byte limit, since the next read will need it.
 	maxAlwaysLoadedBytes = 128 << 10
 	maxSizeHintCount     = 1 << 14
@@ -33,7 +32,7 @@ type slowRead struct {
 
 func (reads slowReads) add(rd *read, now time.Duration) {
 	rd.isSlow = true
-	reads[slowReadKey{rd.from, rd.request.RequestId}] = slowRead{rd, now + slowReadLifetime}
+	reads[slowReadKey{rd.from, rd.request.RequestId}] = slowRead{rd, now + timing.SlowReadLifetime}
 }
 
 func (reads slowReads) remove(rd *read) {

@@ -3,13 +3,11 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// refillPinTTL outlasts a short failure of the link.
-const refillPinTTL = 5 * time.Minute
 
 // refillPin holds a primary replica's snapshot for the standby's round of refills. The zero value holds none.
 type refillPin struct {
@@ -40,7 +38,7 @@ func (r *replica) updateRefillPin(ack *wire.StreamAck) {
 			r.refillPin.snapshot = r.store.Pin(at, "")
 		}
 	}
-	r.refillPin.expiry = r.worker.env.Now() + refillPinTTL
+	r.refillPin.expiry = r.worker.env.Now() + timing.RefillPinTTL
 }
 
 func (r *replica) expireRefillPin() {

@@ -3,18 +3,12 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // Unchanged reports and leader announcements are repeated, because they can be lost.
-const (
-	reportRepeatInterval = 200 * time.Millisecond
-	// Announcements go to every node, so their interval grows with the site.
-	minAnnouncementInterval     = 250 * time.Millisecond
-	maxAnnouncementInterval     = time.Second
-	announcementIntervalPerNode = 20 * time.Millisecond
-)
 
 type reportingState struct {
 	// isDue makes the next Flush look for changes.
@@ -48,7 +42,7 @@ func (w *Worker) sendReports() {
 	}
 	if now := w.env.Now(); now >= w.reporting.nextAnnouncement {
 		nodes := w.site.ListLocalNodes()
-		interval := min(max(time.Duration(len(nodes))*announcementIntervalPerNode, minAnnouncementInterval), maxAnnouncementInterval)
+		interval := min(max(time.Duration(len(nodes))*timing.AnnouncementIntervalPerNode, timing.MinAnnouncementInterval), timing.MaxAnnouncementInterval)
 		w.reporting.nextAnnouncement = now.Truncate(interval) + interval
 		w.announceLeaders(nodes)
 	}
@@ -108,6 +102,6 @@ func (r *replica) buildReport() *wire.ShardReport {
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters
-	l.lastReport, l.nextReport = report, l.env.Now()+reportRepeatInterval
+	l.lastReport, l.nextReport = report, l.env.Now()+timing.ReportRepeatInterval
 	return report
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -16,9 +17,7 @@ const (
 	// maxUnpreparedDeltaBytes is the delta that a new leader indexes in about a millisecond.
 	// A shard with less has too little load to need any preparation.
 	maxUnpreparedDeltaBytes = 512 << 10
-	// takeoverInterval lets a new leader cache its hottest rows before the next one begins.
-	takeoverInterval = 300 * time.Millisecond
-	// warmedCounterCount bounds the counters that a successor loads per maintenanceInterval.
+	// warmedCounterCount bounds the counters that a successor loads per timing.WorkerMaintenanceInterval.
 	warmedCounterCount = 16
 )
 
@@ -33,7 +32,7 @@ type takeoverState struct {
 func (w *Worker) paceTakeovers() {
 	state, now := &w.takeover, w.env.Now()
 	if r := state.replica; r != nil && !r.isAwaitingTakeover() {
-		state.replica, state.nextTurn = nil, now+takeoverInterval
+		state.replica, state.nextTurn = nil, now+timing.TakeoverInterval
 	}
 	if state.replica == nil && now >= state.nextTurn {
 		if index := slices.IndexFunc(w.replicas, (*replica).isAwaitingTakeover); index >= 0 {

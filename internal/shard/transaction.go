@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shardstate"
@@ -115,7 +116,7 @@ func (l *primaryLeader) observe(id kv.TxnID, status shardstate.Status) {
 	if status.State != wire.TxnState_TXN_STATE_PREPARED {
 		l.finish(t)
 	} else if t.phase == phaseVoting {
-		t.phase, t.resolveAt = phasePrepared, l.env.Now()+resolutionDelay
+		t.phase, t.resolveAt = phasePrepared, l.env.Now()+timing.ResolutionDelay
 	}
 }
 

@@ -5,15 +5,12 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/locks"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// lockWaitTimeout bounds a transaction's wait for locks. It is below the age at
-// which the transaction's other participants would report it as in doubt.
-const lockWaitTimeout = 200 * time.Millisecond
 
 type lockWait struct {
 	transaction *transaction
@@ -200,7 +197,7 @@ func (l *primaryLeader) startLockWait(t *transaction, key []byte) {
 	t.failedKey = key
 	if !t.hasWaited {
 		t.hasWaited = true
-		l.lockWaits = append(l.lockWaits, lockWait{t, l.env.Now() + lockWaitTimeout})
+		l.lockWaits = append(l.lockWaits, lockWait{t, l.env.Now() + timing.LockWaitTimeout})
 	}
 }
 

@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
@@ -30,9 +31,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wal"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
-
-// maintenanceInterval paces the work that is not on a request's path.
-const maintenanceInterval = 100 * time.Millisecond
 
 // Config describes one worker.
 type Config struct {
@@ -273,7 +271,7 @@ func (w *Worker) Tick() {
 	w.maybeRequestEpoch()
 	w.reporting.isDue = true
 	if now := w.env.Now(); now >= w.maintenance {
-		w.maintenance = now.Truncate(maintenanceInterval) + maintenanceInterval
+		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
 		w.runMaintenance()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/version"
@@ -20,9 +21,6 @@ const (
 	stateKey      = "state"
 	lostKeyPrefix = "lost/"
 )
-
-// SnapshotLifetime is how long a timestamp stays readable after a checkpoint could have passed it (S1).
-const SnapshotLifetime = 5 * time.Second
 
 // mark is the protocol state at one log position, and a candidate for a
 // checkpoint at timestamp. No commit up to that position is above timestamp, so
@@ -170,14 +168,14 @@ func (s *State) dropMarksAbove(forkTimestamp kv.Timestamp) {
 
 // AdvanceCheckpointLimit records that a checkpoint may go up to limit. It
 // returns the timestamp of the newest mark that has been allowed for at least
-// SnapshotLifetime (S1), and false if there is none.
+// timing.SnapshotLifetime (S1), and false if there is none.
 func (s *State) AdvanceCheckpointLimit(limit kv.Timestamp, now time.Duration) (newest kv.Timestamp, found bool) {
 	for _, m := range s.marks {
 		if !m.isSealed || m.timestamp > min(limit, s.applied) {
 			break
 		}
 		if m.eligibleAt == 0 {
-			m.eligibleAt = now + SnapshotLifetime
+			m.eligibleAt = now + timing.SnapshotLifetime
 		}
 		if now >= m.eligibleAt {
 			newest, found = m.timestamp, true

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
@@ -121,9 +122,9 @@ func (i *instance) startTicks() {
 			l.isTickDue = true
 			l.wake()
 		}
-		s.schedule(actor.TickInterval, tick)
+		s.schedule(timing.TickInterval, tick)
 	}
-	s.schedule(s.drawDuration(0, actor.TickInterval), tick)
+	s.schedule(s.drawDuration(0, timing.TickInterval), tick)
 }
 
 // maybePublishLoad must be followed by a wake of every worker. A simulated request stands for many, so any node may shed.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/flush"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/stagetime"
@@ -98,10 +99,10 @@ func (env *Env) Deliver(target actor.Actor, from kv.NodeID, message wire.Message
 	env.Flush(target)
 }
 
-// Advance moves Clock forward by duration, with a tick and a flush every actor.TickInterval.
+// Advance moves Clock forward by duration, with a tick and a flush every timing.TickInterval.
 func (env *Env) Advance(target actor.Actor, duration time.Duration) {
 	for end := env.Clock + duration; env.Clock < end; {
-		env.Clock = min(end, env.Clock+actor.TickInterval)
+		env.Clock = min(end, env.Clock+timing.TickInterval)
 		target.Tick()
 		env.Flush(target)
 	}

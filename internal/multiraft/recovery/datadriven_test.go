@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -182,7 +183,7 @@ func (s *script) runCommand(data *datadriven.TestData) {
 		v.Now += duration
 		s.applyEffects(s.machine.Tick(v))
 	case "poll":
-		v.Now += surveyInterval
+		v.Now += timing.LogSurveyInterval
 		shouldRecover, effects := s.machine.PollQuorum(v, data.HasArg("remote-copy"))
 		if s.applyEffects(effects); shouldRecover {
 			term, changes := s.machine.PlanQuorumRecovery(v)

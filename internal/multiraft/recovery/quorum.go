@@ -6,12 +6,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const (
-	surveyInterval = 500 * time.Millisecond
 	// These are the numbers of consecutive surveys that must agree. One can miss a replica that is
 	// being created, and that would recover the group too. A doubtful majority gets 3 s to elect a leader.
 	lostSurveyCount     = 2
@@ -66,7 +66,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 	if isComplete && isBestSurvivor(v, reports) && (hasRemoteCopy || len(v.Applied.Voters) > 0) {
 		majority = assessMajority(v, reports)
 	}
-	next := survey{nonce: m.random(), endsAt: v.Now + surveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
+	next := survey{nonce: m.random(), endsAt: v.Now + timing.LogSurveyInterval, reports: map[kv.NodeID]*wire.LogReport{}}
 	if majority != majorityIntact {
 		next.agreedCount, next.grant = m.survey.agreedCount+1, m.survey.grant
 		isConfirmed := majority == majorityLost && next.agreedCount >= lostSurveyCount || next.agreedCount >= doubtfulSurveyCount

@@ -3,6 +3,7 @@ package recovery
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -26,7 +27,7 @@ func (m *Machine) recordClaim(v *View, leader uint64, acknowledged EntryID, effe
 
 func (m *Machine) maybeQueryClaimant(v *View, effects *Effects) {
 	if claim := m.claim; claim != nil && v.Now >= claim.nextQuery {
-		claim.nextQuery = v.Now + logQueryInterval
+		claim.nextQuery = v.Now + timing.LogQueryInterval
 		effects.addMessage(v.newLogQuery(claim.nonce), kv.NodeOfReplica(claim.leader))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
@@ -11,15 +12,8 @@ import (
 // InitialTerm is the term of a bootstrapped log. No leader has it.
 const InitialTerm = 1
 
-const (
-	logQueryInterval = 50 * time.Millisecond
-	// logReportTimeout is how long a replica that has a majority of reports waits for the rest.
-	logReportTimeout = 300 * time.Millisecond
-	// checkRestartTimeout is when an unfinished check discards its reports. Their disks may have been replaced since.
-	checkRestartTimeout = 2 * time.Second
-	// maxSkippedTermCount is far below orderedTermGap, and the distance between two granted terms.
-	maxSkippedTermCount = 1 << 14
-)
+// maxSkippedTermCount is far below orderedTermGap, and the distance between two granted terms.
+const maxSkippedTermCount = 1 << 14
 
 // startupCheck keeps a replica whose disk was rolled back from breaking the
 // promises that it has forgotten.
@@ -76,7 +70,7 @@ func (m *Machine) Tick(v *View) (effects Effects) {
 	}
 	m.maybeAcceptReports(v, &effects)
 	switch hasCaughtUp := check.hasReports && check.hasCaughtUp(v.Last); {
-	case !check.hasReports && v.Now-check.startedAt > checkRestartTimeout:
+	case !check.hasReports && v.Now-check.startedAt > timing.StartupCheckTimeout:
 		m.check = newStartupCheck(v, check.nonce, check.isSuspect)
 		m.check.mustEndTerm = check.mustEndTerm
 	case hasCaughtUp && !v.HasPendingWrites:
@@ -87,7 +81,7 @@ func (m *Machine) Tick(v *View) (effects Effects) {
 	case !hasCaughtUp && v.Now >= check.nextQuery:
 		// Queries continue until the replica has caught up, because a reported
 		// entry that was not durable or not committed may disappear.
-		check.nextQuery = v.Now + logQueryInterval
+		check.nextQuery = v.Now + timing.LogQueryInterval
 		effects.addMessage(v.newLogQuery(check.nonce), check.listNodesToQuery(v)...)
 	}
 	return effects
@@ -209,7 +203,7 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 		if kv.NodeOfReplica(voter) == v.Self || slices.ContainsFunc(c.reports, func(report logReport) bool { return report.from == voter }) {
 			reportedCount++
 		} else if !v.IsOnDeadNode(voter) {
-			expectsMoreReports = v.Now-c.startedAt < logReportTimeout
+			expectsMoreReports = v.Now-c.startedAt < timing.LogReportTimeout
 		}
 	}
 	return reportedCount == len(voters) || !c.isSuspect && !expectsMoreReports && reportedCount > len(voters)/2
@@ -252,7 +246,7 @@ func (c *startupCheck) listNodesToQuery(v *View) []kv.NodeID {
 	if v.isSoleVoter(c.membership) {
 		return c.listUnansweredNodes(v)
 	}
-	isMembershipStale := !c.hasReports && v.Now-c.startedAt > logReportTimeout
+	isMembershipStale := !c.hasReports && v.Now-c.startedAt > timing.LogReportTimeout
 	return v.ListPeerNodes(c.membership.Voters, isMembershipStale)
 }
 
@@ -263,10 +257,10 @@ func (c *startupCheck) listUnansweredNodes(v *View) []kv.NodeID {
 // hasSiteAnswered reports whether a sole voter may conclude that its group has no other voter.
 func (c *startupCheck) hasSiteAnswered(v *View) bool {
 	// The list of nodes is as old as the disk until the nodes that have joined since make contact.
-	if v.Now-v.StartedAt < logReportTimeout {
+	if v.Now-v.StartedAt < timing.LogReportTimeout {
 		return false
 	}
 	return !slices.ContainsFunc(c.listUnansweredNodes(v), func(node kv.NodeID) bool {
-		return c.isSuspect || !v.IsDead(node) && v.Now-c.startedAt < 2*logReportTimeout
+		return c.isSuspect || !v.IsDead(node) && v.Now-c.startedAt < 2*timing.LogReportTimeout
 	})
 }

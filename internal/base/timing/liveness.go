@@ -1,0 +1,40 @@
+package timing
+
+import "time"
+
+// Failure detection between the nodes of a site.
+const (
+	NodeHeartbeatInterval = 100 * time.Millisecond
+	NodeSilenceTimeout    = 400 * time.Millisecond
+	// Heartbeats between nodes that are not neighbors are this much further apart for
+	// each node of the site, so that a node's total does not grow with the site.
+	DistantHeartbeatIntervalPerNode = 5 * time.Millisecond
+	MaxDistantHeartbeatInterval     = 500 * time.Millisecond
+	// UnheardTimeout is the time that a peer gets to hear this node again, after
+	// it has said that it does not. It covers a restart or a pause of this node.
+	UnheardTimeout = 200 * time.Millisecond
+	// FirstContactTimeout is the time that a new peer gets to connect.
+	FirstContactTimeout = time.Second
+	// NodeFailureTimeout is how long a peer must be dead or draining until a promotion stops waiting for
+	// its replicas. It outlasts a restart, and the verdict on a disk that a copy has slowed for a moment.
+	NodeFailureTimeout = 5 * time.Second
+	// PartitionTimeout outlasts the moment in which a returning node has reconnected to only some peers.
+	PartitionTimeout = 200 * time.Millisecond
+	// OtherSiteTimeout is the silence after which a node has lost the other site. It
+	// then waits as long again for its peers to lose it too.
+	OtherSiteTimeout = time.Second
+	// DiskStallThreshold is the duration at which a single write makes a disk slow at once.
+	DiskStallThreshold = 500 * time.Millisecond
+	// MinStallReportTime is how long a stall is reported after its end, beyond its own duration.
+	MinStallReportTime = 400 * time.Millisecond
+	// A disk or network is slow if its latency is at least MinSlowLatency, and slowRatio
+	// times that of its peers. It recovers below half of either limit.
+	MinSlowLatency = 20 * time.Millisecond
+	// SlowVerdictTimeout is how long it must be slow. That exceeds the time by which
+	// the reports of nodes on one shared disk can differ.
+	SlowVerdictTimeout = time.Second
+	// It counts as slow for a hold time after it has recovered. That time doubles
+	// whenever it is slow again within MaxSlowHoldTime.
+	MinSlowHoldTime = 3 * time.Second
+	MaxSlowHoldTime = 30 * time.Second
+)

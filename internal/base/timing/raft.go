@@ -1,0 +1,49 @@
+package timing
+
+import "time"
+
+// Elections, membership and recovery of Raft groups.
+const (
+	// RaftHeartbeatInterval paces the library's heartbeats. They retransmit lost
+	// appends and carry the commit index; they do not detect dead nodes.
+	RaftHeartbeatInterval = 100 * time.Millisecond
+	// LeaderSilenceTimeout detects a leader that has stopped leading while its
+	// node stays alive. The failure detector handles dead nodes sooner.
+	LeaderSilenceTimeout  = 1500 * time.Millisecond
+	DeferredPreVoteExpiry = 300 * time.Millisecond
+	// CampaignTimeout is the time allowed for one election, apart from this node's log write.
+	// It doubles with each term that elects nobody, so that a slow peer cannot prevent elections.
+	CampaignTimeout = 150 * time.Millisecond
+	// CampaignStagger separates the campaigns of consecutive voters.
+	CampaignStagger = 60 * time.Millisecond
+	// RebalanceInterval separates a host's voluntary transfers.
+	RebalanceInterval = 50 * time.Millisecond
+	// RebalanceDelay is how long a preferred follower must have kept up before it gets the leadership.
+	RebalanceDelay = 2 * time.Second
+	// LearnerPromotionDelay is how long a learner must keep up before it becomes a voter.
+	LearnerPromotionDelay = 300 * time.Millisecond
+	JoinRequestInterval   = 250 * time.Millisecond
+	// LeaderSearchTimeout is the time without a leader after which a replica asks all
+	// nodes, because the group may have left every voter that the replica knows.
+	LeaderSearchTimeout = 3 * time.Second
+	// LogHoldTimeout frees the log from a follower that has stopped making progress.
+	LogHoldTimeout = 10 * time.Second
+	// TruncationNoticeExpiry ends a follower's need for a snapshot once the leader stops reporting it.
+	TruncationNoticeExpiry = time.Second
+	// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
+	ReformOrderLifetime = 10 * time.Second
+
+	LogSurveyInterval = 500 * time.Millisecond
+	LogQueryInterval  = 50 * time.Millisecond
+	// LogReportTimeout is how long a replica that has a majority of reports waits for the rest.
+	LogReportTimeout = 300 * time.Millisecond
+	// StartupCheckTimeout is when an unfinished check discards its reports. Their disks may have been replaced since.
+	StartupCheckTimeout = 2 * time.Second
+
+	// EmptySiteDelay is how long a site with empty disks waits for a node that still has its state.
+	EmptySiteDelay           = 2 * time.Second
+	TermGrantRequestInterval = 500 * time.Millisecond
+
+	// TakeoverInterval lets a new leader cache its hottest rows before the next one begins.
+	TakeoverInterval = 300 * time.Millisecond
+)

@@ -1,0 +1,53 @@
+package timing
+
+import "time"
+
+// The link between the sites, its change streams and row diffs.
+const (
+	// BeaconInterval paces a standby's beacons while its cut advances.
+	BeaconInterval = 8 * time.Millisecond
+	// SummaryResetTimeout is how long only older summaries must arrive before the
+	// other site counts as re-created, and not its beacons as reordered.
+	SummaryResetTimeout = 2 * time.Second
+
+	// LinkTimeout is the silence after which the other site counts as unreachable.
+	LinkTimeout = time.Second
+
+	StreamAckInterval = 50 * time.Millisecond
+	// StreamAckTimeout pauses a stream whose receiver has gone silent. A link that is cut delivers
+	// the batches when it returns, and after a failover they are of no use.
+	StreamAckTimeout = time.Second
+	// SubscriptionTimeout is the silence after which no commits are retained for a receiver.
+	SubscriptionTimeout = 3 * time.Second
+	// SubscriptionCopyInterval adds to what a new leader sends a second time.
+	SubscriptionCopyInterval = 200 * time.Millisecond
+	// SourceSearchTimeout is the silence after which acknowledgments go to every node
+	// of the primary, to find a new leader. An idle shard sends more often.
+	SourceSearchTimeout  = 200 * time.Millisecond
+	SourceSearchInterval = 100 * time.Millisecond
+	// SourceSearchTimePerNode stretches both, so that a large primary that has stalled
+	// does not get an acknowledgment per shard and node ten times a second.
+	SourceSearchTimePerNode = 10 * time.Millisecond
+	// StreamRestartTimeout is the silence after which the batches in flight are taken as lost, if the
+	// sender may be of version.V1. A later one sends probes, because on a slow link batches are only late.
+	StreamRestartTimeout = 2 * time.Second
+	// StreamGapTimeout is how long a missing batch may be late. A stream that moves to another
+	// connection overtakes its own batches, and a restart would send its whole window again.
+	StreamGapTimeout = 300 * time.Millisecond
+	// LossProbeInterval is the pause after which an empty batch is sent. If the batches before it were lost, the receiver sees a gap.
+	LossProbeInterval = time.Second
+
+	// DiffRetransmitTimeout is the time between probes. Without them, it doubles with each repetition of a request.
+	DiffRetransmitTimeout = time.Second
+	// DiffStallTimeout is the silence that ends a transfer, on both sides.
+	DiffStallTimeout = 10 * time.Second
+	// DiffOutageTimeout replaces it for a transfer without another source, and bounds the wait for one response.
+	DiffOutageTimeout     = 5 * time.Minute
+	DiffKeepAliveInterval = 1500 * time.Millisecond
+
+	// RefillPinTTL outlasts a short failure of the link.
+	RefillPinTTL = 5 * time.Minute
+	// LiftedRetention is how long a primary whose lag limit is lifted keeps
+	// unconfirmed commits for the standby, if memory allows.
+	LiftedRetention = 5 * time.Minute
+)

@@ -1,0 +1,55 @@
+package timing
+
+import "time"
+
+// Commits, reads and locks.
+const (
+	// RequestRetransmitTimeout covers lost messages. A leader change does not wait for it.
+	RequestRetransmitTimeout = 200 * time.Millisecond
+	// EpochRetransmitInterval bounds the delay after the election of a control leader.
+	EpochRetransmitInterval = 20 * time.Millisecond
+	// PrepareTimeout is how long prepares are repeated before queries replace them.
+	PrepareTimeout = 2 * time.Second
+	// QueryTimeout is how long queries are repeated before the outcome is reported as unknown.
+	QueryTimeout = 2 * time.Second
+	// GatewayCallTimeout exceeds PrepareTimeout plus QueryTimeout.
+	GatewayCallTimeout = 5 * time.Second
+	// PinTimeout covers the wait for a checkpoint at the pinned timestamp.
+	PinTimeout    = time.Minute
+	DigestTimeout = 10 * time.Minute
+	// ReadWaitTimeout is well below the age at which a read timestamp expires.
+	ReadWaitTimeout = 2 * time.Second
+	// LockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
+	LockRenewalAge = 100 * time.Millisecond
+	// TransactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
+	TransactionIDLifetime = 10 * time.Second
+	// AnnouncementLifetime is how long a leader's term excludes lower ones. Terms
+	// start again when a group is re-formed.
+	AnnouncementLifetime = 3 * time.Second
+
+	// Announcements go to every node, so their interval grows with the site.
+	MinAnnouncementInterval     = 250 * time.Millisecond
+	MaxAnnouncementInterval     = time.Second
+	AnnouncementIntervalPerNode = 20 * time.Millisecond
+	// AdvisoryLockTTL is how long a client that died can delay a row's writers.
+	AdvisoryLockTTL = 500 * time.Millisecond
+	// CrossShardGrantTimeout is short, because the wait of a cross-shard write may be a deadlock.
+	CrossShardGrantTimeout = 20 * time.Millisecond
+	// LockWaitTimeout bounds a transaction's wait for locks. It is below the age at
+	// which the transaction's other participants would report it as in doubt.
+	LockWaitTimeout = 200 * time.Millisecond
+	// ResolutionDelay is the age at which a prepare with a live coordinator is
+	// reported as in doubt, and the interval between further reports.
+	ResolutionDelay = 300 * time.Millisecond
+	// OutcomeRetention is the minimum age of the outcome horizon (C4).
+	OutcomeRetention = 30 * time.Second
+	HorizonInterval  = 2 * time.Second
+	// SlowReadLifetime exceeds the time for which a gateway repeats a read.
+	SlowReadLifetime = 6 * time.Second
+	// FetchResultRetention exceeds the lifetime of a snapshot on a shard with writes.
+	FetchResultRetention = 20 * time.Second
+	AppliedWaitTimeout   = 15 * time.Second
+
+	// SnapshotLifetime is how long a timestamp stays readable after a checkpoint could have passed it (S1).
+	SnapshotLifetime = 5 * time.Second
+)
