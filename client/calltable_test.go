@@ -13,7 +13,7 @@ func TestCallTableAgreesWithMap(t *testing.T) {
 	for id := range uint64(50_000) {
 		expected[id] = &call{id: id}
 		table.add(expected[id])
-		// Most calls end at once, and the others outlast several turns of the ring.
+		// Most calls end at once, and the others outlast several wraparounds of the ring.
 		for _, removed := range []uint64{id + uint64(random.IntN(100)/99), random.Uint64N(id + 1)} {
 			requireEqual(t, "the removed call", table.remove(removed), expected[removed])
 			delete(expected, removed)

@@ -9,7 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// maxEpochAge keeps transaction IDs well above the shards' outcome horizon.
+// maxEpochAge keeps transaction IDs well above the shards' GC threshold.
 const maxEpochAge = 3 * time.Second
 
 // committer sends the commits of one transaction's attempts.

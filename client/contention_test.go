@@ -124,8 +124,8 @@ func testLockSetsAreNotStarved(t *testing.T, db *client.Client) {
 type contentionRecord struct {
 	mutex sync.Mutex
 	// commitLatencies and refusalLatencies are those of the multi-row transactions.
-	commitLatencies, refusalLatencies                  []time.Duration
-	commitCount, turnCount, attemptCount, timeoutCount int
+	commitLatencies, refusalLatencies                   []time.Duration
+	commitCount, grantCount, attemptCount, timeoutCount int
 }
 
 func (r *contentionRecord) runTransaction(ctx context.Context, db *client.Client, pattern lockPattern, keys [][]byte, timeout time.Duration) bool {
@@ -138,7 +138,7 @@ func (r *contentionRecord) runTransaction(ctx context.Context, db *client.Client
 	defer r.mutex.Unlock()
 	switch {
 	case err == nil:
-		r.commitCount, r.turnCount, r.attemptCount = r.commitCount+1, r.turnCount+len(keys), r.attemptCount+result.AttemptCount
+		r.commitCount, r.grantCount, r.attemptCount = r.commitCount+1, r.grantCount+len(keys), r.attemptCount+result.AttemptCount
 		if len(keys) > 1 {
 			r.commitLatencies = append(r.commitLatencies, latency)
 		}
@@ -164,7 +164,7 @@ func (r *contentionRecord) reportMetrics(b *testing.B) {
 	}
 	multiRowCount, seconds := float64(len(r.commitLatencies)), b.Elapsed().Seconds()
 	for unit, value := range map[string]float64{
-		"ns/op": 0, "multi-row/s": multiRowCount / seconds, "turns/row/s": float64(r.turnCount) / hotRowCount / seconds,
+		"ns/op": 0, "multi-row/s": multiRowCount / seconds, "grants/row/s": float64(r.grantCount) / hotRowCount / seconds,
 		"mean-ms": totalLatency.Seconds() * 1000 / multiRowCount, "p99-ms": computePercentileMs(r.commitLatencies, 99),
 		"max-ms": computePercentileMs(r.commitLatencies, 100), "attempts/commit": float64(r.attemptCount) / float64(r.commitCount),
 		"refused": float64(len(r.refusalLatencies)), "refusal-p50-ms": computePercentileMs(r.refusalLatencies, 50),
@@ -224,20 +224,20 @@ func testSlowScanIsNotStarved(t *testing.T, db *client.Client) {
 	// The second work time exceeds the default lifetime of a lock.
 	for prefix, workTime := range map[string]time.Duration{"range/all/": 100 * time.Millisecond, "range/{one}/": 700 * time.Millisecond} {
 		ctx, stop := context.WithCancel(t.Context())
-		var rivals sync.WaitGroup
-		rivals.Go(func() {
+		var contenders sync.WaitGroup
+		contenders.Go(func() {
 			for ctx.Err() == nil {
 				_, _ = scanAndInsert(ctx, db, prefix, 10*time.Millisecond) // Only the slow transaction's result matters.
 			}
 		})
-		rivals.Go(func() {
+		contenders.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 				_ = db.Update(ctx, increment([]byte(prefix+"counter"), (*client.Txn).GetForUpdate))
 			}
 		})
 		result, err := scanAndInsert(t.Context(), db, prefix, workTime)
 		stop()
-		rivals.Wait()
+		contenders.Wait()
 		t.Logf("%s: %d attempts", prefix, result.AttemptCount)
 		checkError(t, err, nil)
 	}

@@ -10,7 +10,7 @@ import (
 
 // A paused, partitioned or powered-off node produces no error, so the client
 // detects silence. It counts ticks instead of reading a clock, so that a pause
-// of the client's own process is not blamed on the nodes.
+// of the client's own process is not attributed to the nodes.
 const (
 	tickInterval = 50 * time.Millisecond
 	// probeAfterTicks of silence with pending calls trigger a probe.

@@ -98,7 +98,7 @@ func buildSiteRoutes(nodes []*node, shardCount int, preferredTimeline uint64) si
 			if leaderID != n.topology.NodeId {
 				continue
 			}
-			if rivalID := claimantIDs[shard]; rivalID == 0 || countConfirmations(nodes, shard, leaderID) > countConfirmations(nodes, shard, rivalID) {
+			if contenderID := claimantIDs[shard]; contenderID == 0 || countConfirmations(nodes, shard, leaderID) > countConfirmations(nodes, shard, contenderID) {
 				site.leaders[shard], claimantIDs[shard] = n.conn, leaderID
 			}
 		}

@@ -129,7 +129,7 @@ func (t *Txn) Get(key []byte) (Value, error) {
 func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false) }
 
 // GetForUpdate is Get after queueing for an advisory lock on key, so that the
-// writers of a hot row take turns instead of conflicting. The transaction's
+// writers of a hot row queue instead of conflicting. The transaction's
 // snapshot moves to after the grant, unless it has scanned or read more than 64
 // keys.
 //

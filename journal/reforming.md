@@ -7,7 +7,7 @@ return later, from a backup or with a node that was removed. Routing, the startu
 let the higher term win, so each formation must start above every term of the earlier ones, which no surviving node need remember.
 
 The first version took the Unix time in milliseconds, and the guarantees warned about a clock that is set back.
-`TestDiskFromBetweenTwoReformsOverridesNothing` shows what that meant. After two re-formings, a switchover and one restored
+`TestDiskFromBetweenTwoQuorumRecoveriesOverridesNothing` shows what that meant. After two re-formings, a switchover and one restored
 disk, 10 of its 12 runs failed: the primary committed nothing, or never got its replicas back.
 
 ## Options
@@ -29,7 +29,7 @@ survivor knows, and its operator must keep the lost disks away.
 
 - **A single re-forming was unsafe too, with correct clocks.** A control group that restarts from a node which has missed some
   states used their version numbers again. A returning disk with a higher version then overrides the whole site.
-  The state version now rises to the granted term (`TestDiskWithLostStatesDoesNotOverrideReformedControlGroup`). The record carries a
+  The state version now rises to the granted term (`TestDiskWithLostStatesDoesNotOverrideRecoveredControlGroup`). The record carries a
   minimum version and not a renumbered state, because the survivor's log may hold a newer state than the one that it has applied.
 - **A restored sole voter led twice in one term.** It ignored its learner's report, so that it would not take the term of a
   rival formation. The learner kept entries that Raft took for the leader's, was promoted, and the shard stalled for good.
@@ -41,10 +41,10 @@ The same script found four stalls in about 1,900 further runs:
 
 | Effect | Cause | Fix and test |
 |---|---|---|
-| A restored control replica never caught up. | Its log from before the re-forming was longer than the leader's, and an idle leader sends no append that could contradict it. | The startup check also compares terms with a log that the leader counts as acknowledged. `TestOldDiskFromBeforeReformIsRebuiltInIdleGroup` |
-| A standby's control group had no leader, and was not re-formed. | Two restored voters were a majority, but voted for nobody behind a learner's log. The learner took them for electable. | Their reports say that they are behind. `TestLearnerReformsGroupWhoseVotersAreBehindIt` |
+| A restored control replica never caught up. | Its log from before the re-forming was longer than the leader's, and an idle leader sends no append that could contradict it. | The startup check also compares terms with a log that the leader counts as acknowledged. `TestOldDiskFromBeforeQuorumRecoveryIsRebuiltInIdleGroup` |
+| A standby's control group had no leader, and was not re-formed. | Two restored voters were a majority, but voted for nobody behind a learner's log. The learner took them for electable. | Their reports say that they are behind. `TestLearnerRecoversGroupWhoseVotersAreBehindIt` |
 | A standby's cut stayed at zero. | A restored control group led with an older state than its own node had adopted, so no record matched. | The leader of a standby replicates the newer state. `TestRestoredControlGroupAdoptsStateOfRestartedStandby` |
-| A standby shard was never re-formed. | Its leader had proposed a refill when the followers lost their disks, and a replica with a row diff was never asked. | The refill is cancelled. `TestLeaderReformsWhileItsRefillIsProposed` |
+| A standby shard was never re-formed. | Its leader had proposed a refill when the followers lost their disks, and a replica with a row diff was never asked. | The refill is cancelled. `TestLeaderRecoversQuorumWhileItsRefillIsProposed` |
 
 The first version of the first test passed without the fix: its harness told the leader of the crash, and a leader probes a follower that was down.
 
@@ -63,12 +63,12 @@ for the new primary at the end, the same code failed 16 of 700.
 | **Data loss on a primary, from one declared restore.** Its replicas were deleted, or the site became a standby again. | The whole standby had gone back to a backup, and needed no re-forming. A disk from between the backup and its restore had higher terms and versions. Grants order formations, but not a return to an earlier one. | A promotion raises the state version, the Mode's version and every term above all grants. `TestDiskThatIsNewerThanRestoredStandbyOverridesNoPrimary` |
 | **Replicas differed silently.** One applied a promotion to another state than its leader. | A majority that was rolled back led the same term again, with other entries. Raft took a disk of the first time for a prefix of its log. | A starting voter that finds no leader skips up to 16,384 terms at random. `TestRolledBackGroupRepeatsNoTerm` |
 | **A diverged learner was promoted,** and its group stalled. | The library acknowledges its commit index for any append below it. The follower's own check saw only the entry before the append. | The leader checks every acknowledgment, and the follower's check is gone. `TestLearnerThatIsAheadOfRestoredSoleVoterIsRebuilt` |
-| No leader, and no re-forming. | Each restored voter waited behind a log that was gone, and the survey took one of them for electable. | The survey no longer predicts elections: see below. `TestGroupIsReformedWhenRestoredVotersBlockEachOther` |
+| No leader, and no re-forming. | Each restored voter waited behind a log that was gone, and the survey took one of them for electable. | The survey no longer predicts elections: see below. `TestGroupIsRecoveredWhenRestoredVotersBlockEachOther` |
 | A restored replica never finished its check. | It had learned a membership from a disk that was then replaced. | An unfinished check discards its reports every 2 s. `TestStartupCheckForgetsMembershipOfLostDisk` |
-| Two leaders in one term. | A check finished against the membership of the re-formed group, and the replica then voted in its old one. | A check waits until the newest membership lists the replica. `TestVotersOfReformedGroupElectNoRivalLeader` |
+| Two leaders in one term. | A check finished against the membership of the re-formed group, and the replica then voted in its old one. | A check waits until the newest membership lists the replica. `TestVotersOfRecoveredGroupElectNoCompetingLeader` |
 | The same, in a reviewer's seed. | Old voters that returned as a majority learned the new term from the response to a heartbeat. | The leader with the higher ID has the other rebuilt. `TestOneOfTwoLeadersInOneTermIsRebuilt` |
-| The cut never moved again. | A shard had the Mode of a lost state, and ignored the site's lower one. | Re-forming raises the Mode's version too. That missed a base which had outlived its log, so the control leader also asks for a grant when a shard is ahead. `TestShardWithModeOfLostStateFollowsReformedSite`, `TestBaseWithModeOfLostStateFollowsRestoredSite` |
-| The control group stalled (2 seeds). | A standby is fenced while it follows a new timeline, and a fenced one neither re-formed nor adopted a newer state. | It does both. `TestFencedStandbyReformsItsControlGroup` |
+| The cut never moved again. | A shard had the Mode of a lost state, and ignored the site's lower one. | Re-forming raises the Mode's version too. That missed a base which had outlived its log, so the control leader also asks for a grant when a shard is ahead. `TestShardWithModeOfLostStateFollowsRecoveredSite`, `TestBaseWithModeOfLostStateFollowsRestoredSite` |
+| The control group stalled (2 seeds). | A standby is fenced while it follows a new timeline, and a fenced one neither re-formed nor adopted a newer state. | It does both. `TestFencedStandbyRecoversItsControlGroup` |
 | A switchover paused writes for 2 s and failed, without any fault. | It began before the standby's first cut. | It waits for one. `TestSwitchoverWaitsForFirstCut` |
 
 ### Observing instead of predicting

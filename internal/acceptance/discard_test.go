@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// discardPattern matches what a node logs when it gives up a replica or a log.
+// discardPattern matches what a node logs when it discards a replica or a log.
 var discardPattern = regexp.MustCompile(`.*(has diverged from its group|log is damaged|log is unusable).*`)
 
 func (r *run) listDiscardMessages() (messages []string) {

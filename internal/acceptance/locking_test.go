@@ -13,8 +13,8 @@ import (
 const (
 	// contendedRowCount registers, each with another tag, are the rows of lock sets.
 	contendedRowCount = 6
-	// rivalsPerRow sessions keep each of them locked during contendForRows.
-	rivalsPerRow = 4
+	// contendersPerRow sessions keep each of them locked during contendForRows.
+	contendersPerRow = 4
 	// maxContendedAttemptCount allows each row to cause a rerun, and as many more for locks that expire on a loaded machine.
 	maxContendedAttemptCount = 2*contendedRowCount + 10
 )
@@ -75,9 +75,9 @@ func (r *run) contendForRows() {
 		return &s
 	}
 	stopping, stop := context.WithCancel(r.t.Context())
-	var rivals, wideWriters sync.WaitGroup
-	for index := range rivalsPerRow * contendedRowCount {
-		rivals.Go(func() {
+	var contenders, wideWriters sync.WaitGroup
+	for index := range contendersPerRow * contendedRowCount {
+		contenders.Go(func() {
 			for s := newSession(index); stopping.Err() == nil; {
 				ctx, cancel := context.WithTimeout(r.t.Context(), operationTimeout)
 				s.rewriteRows(ctx, lockOneByOne, []string{formatContendedKey(index % contendedRowCount)})
@@ -87,7 +87,7 @@ func (r *run) contendForRows() {
 	}
 	for index, style := range lockStyles {
 		wideWriters.Go(func() {
-			s := newSession(rivalsPerRow*contendedRowCount + index)
+			s := newSession(contendersPerRow*contendedRowCount + index)
 			for range 5 {
 				ctx, cancel := context.WithTimeout(r.t.Context(), operationTimeout)
 				operation := s.rewriteRows(ctx, style, s.chooseContendedKeys(contendedRowCount))
@@ -101,5 +101,5 @@ func (r *run) contendForRows() {
 	}
 	wideWriters.Wait()
 	stop()
-	rivals.Wait()
+	contenders.Wait()
 }

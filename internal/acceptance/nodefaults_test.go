@@ -71,7 +71,7 @@ func (r *run) pauseNode() {
 	r.requireNoError(r.cluster.Resume(node))
 }
 
-func (r *run) restartNodesInTurn() {
+func (r *run) restartNodesSequentially() {
 	for _, node := range r.shuffleNodes(r.primary) {
 		r.logStep("restarting node %d", node)
 		r.requireNoError(r.cluster.Stop(r.t.Context(), node))

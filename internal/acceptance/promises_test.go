@@ -56,7 +56,7 @@ var randomFaults = []struct {
 }{
 	{"kill-coordinator", 1, (*run).killCoordinator},
 	{"pause-node", 1, (*run).pauseNode},
-	{"restart-nodes", 1, (*run).restartNodesInTurn},
+	{"restart-nodes", 1, (*run).restartNodesSequentially},
 	{"impair-node", 2, (*run).impairNode},
 	{"stall-majority", 1, (*run).stallMajority},
 	{"crash-sites", 1, (*run).crashSites},
@@ -82,7 +82,7 @@ var randomFaults = []struct {
 	{"long-outage", 1, (*run).outlastCloseRecords},
 	{"replace-standby-disk", 1, (*run).replaceStandbyDisk},
 	{"failover-auto-suspended", 1, (*run).failOverAfterAutoSuspension},
-	{"reform-standby", 1, (*run).restoreDiskBetweenReforms},
+	{"reform-standby", 1, (*run).restoreDiskBetweenQuorumRecoveries},
 	{"switchover-in-outage", 1, (*run).switchOverDuringOutage},
 }
 

@@ -187,7 +187,7 @@ func (r *run) applyEntriesConcurrently() {
 	r.requireNoError(r.cluster.Kill(node))
 	r.startNodes(node)
 	r.waitForRecovery()
-	// Entries on hot rows take turns with the workload, which makes thousands of them slow.
+	// Entries on hot rows queue behind the workload's locks, which makes thousands of them slow.
 	r.stopWorkload()
 	commands.Wait()
 }

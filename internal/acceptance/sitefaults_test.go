@@ -256,7 +256,7 @@ func (r *run) failOverTwice() {
 	r.history.Forks[len(r.history.Forks)-1].IsLimitLifted = true
 }
 
-// promoteBothSites creates sibling timelines, and then gives up a random one.
+// promoteBothSites creates sibling timelines, and then discards a random one.
 func (r *run) promoteBothSites() {
 	r.setReplicaCount(r.standby, 3)
 	parent := r.timeline

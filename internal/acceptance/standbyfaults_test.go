@@ -12,11 +12,11 @@ import (
 // and then reads a new snapshot. The standby returns, is suspended or is promoted.
 func (r *run) outlastCloseRecords() {
 	const standstillTime = 2 * time.Second
-	r.logStep("cutting the link until the watermark stands still")
+	r.logStep("cutting the link until the watermark stalls")
 	r.changeLink("--cut")
 	r.observeStandbyOutage()
 	// The workload's snapshots raise the watermark. Between them, only close records would.
-	r.waitUntil("the watermark stands still", func() error {
+	r.waitUntil("the watermark stalls", func() error {
 		before := r.fetchWatermark()
 		time.Sleep(standstillTime)
 		if after := r.fetchWatermark(); after != before {
@@ -56,8 +56,8 @@ func (r *run) probeSnapshot(cause string) {
 	r.history.Probes = append(r.history.Probes, history.Probe{Interval: history.Interval{Start: start, End: r.getTime()}, Cause: cause})
 }
 
-// reformStandby empties all but intactCount of the standby's disks, and crashes a node during the copies.
-func (r *run) reformStandby(intactCount int) {
+// recoverStandbyQuorums empties all but intactCount of the standby's disks, and crashes a node during the copies.
+func (r *run) recoverStandbyQuorums(intactCount int) {
 	nodes := r.shuffleNodes(r.standby)[intactCount:]
 	r.requireNoError(r.cluster.Kill(nodes...))
 	for _, node := range nodes {
@@ -69,17 +69,17 @@ func (r *run) reformStandby(intactCount int) {
 	r.waitForStandby()
 }
 
-// restoreDiskBetweenReforms returns a disk of the standby's previous formation.
-func (r *run) restoreDiskBetweenReforms() {
+// restoreDiskBetweenQuorumRecoveries returns a disk of the standby from before its last quorum recovery.
+func (r *run) restoreDiskBetweenQuorumRecoveries() {
 	// A site without any disk restarts from the configuration file, which still lists the removed nodes.
-	reform := func() {
-		r.reformStandby(max(r.random.IntN(2), min(len(r.removedNodes), 1)))
+	recoverQuorum := func() {
+		r.recoverStandbyQuorums(max(r.random.IntN(2), min(len(r.removedNodes), 1)))
 		r.waitForRecovery()
 	}
-	reform()
+	recoverQuorum()
 	node := r.shuffleNodes(r.standby)[0]
 	r.requireNoError(r.cluster.SaveDisk(node))
-	reform()
+	recoverQuorum()
 	r.requireNoError(r.cluster.Kill(node))
 	r.restoreOldDisk(node)
 	r.startNodes(node)
@@ -89,7 +89,7 @@ func (r *run) restoreDiskBetweenReforms() {
 // then have a single voter, and the site must survive the loss of a disk as soon as it commits (P1).
 func (r *run) loseDiskAfterPromotion() {
 	r.setReplicaCount(r.standby, 3)
-	r.reformStandby(1)
+	r.recoverStandbyQuorums(1)
 	oldNodes := r.listNodes(r.primary)
 	r.requireNoError(r.cluster.Kill(oldNodes...))
 	r.promoteStandby(false)

@@ -85,7 +85,7 @@ type Reply struct {
 	Err      error
 }
 
-// FetchStatus asks one endpoint for its status, and gives up after statusTimeout.
+// FetchStatus asks one endpoint for its status, and fails after statusTimeout.
 func FetchStatus(ctx context.Context, config client.Config, endpoint string) Reply {
 	connection, err := Dial(config, endpoint)
 	if err != nil {

@@ -37,8 +37,8 @@ func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
 	})
 }
 
-// SendReformOrder sends request to the node at endpoint.
-func SendReformOrder(ctx context.Context, config client.Config, endpoint string, request *plimsollv1.ReformGroupsRequest) (*plimsollv1.ReformGroupsResponse, error) {
+// SendQuorumRecoveryOrder sends request to the node at endpoint.
+func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint string, request *plimsollv1.ReformGroupsRequest) (*plimsollv1.ReformGroupsResponse, error) {
 	connection, err := Dial(config, endpoint)
 	if err != nil {
 		return nil, err
@@ -51,15 +51,15 @@ func SendReformOrder(ctx context.Context, config client.Config, endpoint string,
 	return response, nil
 }
 
-// ReformGroups repeats the order to re-form without lostNodes, which expires, until isRecovered holds for a survivor.
-func ReformGroups(ctx context.Context, config client.Config, lostNodes []uint32, isRecovered func(Reply) bool) error {
+// RecoverQuorums repeats the order to recover quorums without lostNodes, which expires, until isRecovered holds for a survivor.
+func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint32, isRecovered func(Reply) bool) error {
 	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
 		survivors, err := FindSurvivors(ctx, config, lostNodes)
 		if err != nil {
 			return err
 		}
 		for _, survivor := range survivors {
-			if _, err := SendReformOrder(ctx, config, survivor.Endpoint, &plimsollv1.ReformGroupsRequest{LostNodes: lostNodes}); err != nil {
+			if _, err := SendQuorumRecoveryOrder(ctx, config, survivor.Endpoint, &plimsollv1.ReformGroupsRequest{LostNodes: lostNodes}); err != nil {
 				return err
 			}
 		}
@@ -72,7 +72,7 @@ func ReformGroups(ctx context.Context, config client.Config, lostNodes []uint32,
 }
 
 // PrepareRemoval precedes a REMOVE_NODES request. If that names dead nodes without which the standby cannot follow,
-// it lifts the lag limit until they are gone, and re-forms the standby's control group. report gets each step.
+// it lifts the lag limit until they are gone, and recovers the standby's control group. report gets each step.
 func PrepareRemoval(ctx context.Context, config client.Config, request *plimsollv1.ProcedureRequest, report func(step string)) error {
 	replies := FetchAllStatuses(ctx, config)
 	suspension := &plimsollv1.ProcedureRequest{Kind: plimsollv1.ProcedureKind_SUSPEND_STANDBY, DryRun: request.DryRun}
@@ -103,7 +103,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, request *plimsoll
 	if report(procedure.Message); request.DryRun {
 		return nil
 	}
-	return ReformGroups(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
+	return RecoverQuorums(ctx, config, silentNodes, func(reply Reply) bool { return reply.Status.ControlLeader != 0 })
 }
 
 func isStandbyWithAvailability(isAvailable bool) func(Reply) bool {

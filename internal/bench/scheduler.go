@@ -36,7 +36,7 @@ const (
 
 var errDropped = errors.New("not started in time: too many operations in flight")
 
-// completion is the result of an operation on its way to the scheduler.
+// completion is the result of an operation that is queued for the scheduler.
 type completion struct {
 	execution  *workload.Execution
 	commit     workload.CommitPoint

@@ -125,8 +125,8 @@ func (r *Receiver) GetSource() kv.NodeID { return r.source }
 
 // Log is the part of the standby replica's state that is committed.
 type Log interface {
-	// Complete returns the received timestamp.
-	Complete() kv.Timestamp
+	// ResolvedTimestamp returns the received timestamp.
+	ResolvedTimestamp() kv.Timestamp
 	// DescribeHistory is as in Source.
 	DescribeHistory(first, last kv.Timestamp) *wire.History
 }
@@ -142,7 +142,7 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 		return
 	}
 	ack := &wire.StreamAck{
-		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.Complete()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
+		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode

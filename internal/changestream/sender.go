@@ -24,8 +24,8 @@ const maxBatchBytes = 256 << 10
 
 // Source is the primary replica's state.
 type Source interface {
-	// Complete returns the resolved timestamp.
-	Complete() kv.Timestamp
+	// ResolvedTimestamp returns the resolved timestamp.
+	ResolvedTimestamp() kv.Timestamp
 	// GetWallTime returns the advisory wall time at timestamp.
 	GetWallTime(timestamp kv.Timestamp) int64
 	// GetEarliestWallTime returns a wall time before which no commit above timestamp was made.
@@ -78,7 +78,7 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
 		s.lastSend = s.env.Now()
-		if ack.WindowBytes == 0 || received >= s.source.Complete() {
+		if ack.WindowBytes == 0 || received >= s.source.ResolvedTimestamp() {
 			// A new leader may get no batch, because its backlog is full or the primary has paused
 			// its close records. It must still learn where to fetch a refill.
 			s.sendEmptyBatch()
@@ -107,7 +107,7 @@ func (s *Sender) Tick() {
 		s.reportTruncation()
 		return
 	}
-	for s.sent < s.source.Complete() && s.inflightBytes < s.window {
+	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < s.window {
 		batch := s.buildBatch()
 		s.sendBatch(batch)
 		s.sent = kv.Timestamp(batch.UpTo)
@@ -144,7 +144,7 @@ func (s *Sender) reportTruncation() {
 }
 
 func (s *Sender) buildBatch() *wire.ChangeBatch {
-	upTo := s.source.Complete()
+	upTo := s.source.ResolvedTimestamp()
 	var previous kv.Timestamp
 	for commit := range s.source.ListCommits(s.sent, upTo) {
 		if len(s.buffer) >= maxBatchBytes && commit.Timestamp > previous {

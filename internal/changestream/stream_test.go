@@ -26,7 +26,7 @@ type fakeSource struct {
 	resolved, checkpoint kv.Timestamp
 }
 
-func (s *fakeSource) Complete() kv.Timestamp               { return s.resolved }
+func (s *fakeSource) ResolvedTimestamp() kv.Timestamp      { return s.resolved }
 func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint }
 func (*fakeSource) GetWallTime(kv.Timestamp) int64         { return 0 }
 func (*fakeSource) GetEarliestWallTime(kv.Timestamp) int64 { return 0 }

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxViolationsPerPromise keeps a flood of one kind from hiding the others.
+// maxViolationsPerPromise keeps a frequent kind from hiding the others.
 const maxViolationsPerPromise = 5
 
 // Result is the outcome of Check.

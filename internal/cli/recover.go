@@ -16,13 +16,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/placement"
 )
 
-// recoverCommand re-forms the groups of one site from their surviving replicas.
+// recoverCommand recovers the groups of one site from their surviving replicas.
 type recoverCommand struct {
 	*app
 	lostNodes       []uint32
 	isForced, isDry bool
 	clientConfig    client.Config
-	// skippedShards are destroyed shards of a former primary, which only its rejoin can re-form.
+	// skippedShards are destroyed shards of a former primary, which only its rejoin can recover.
 	skippedShards []uint32
 }
 
@@ -72,7 +72,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	plan, err := adminclient.SendReformOrder(ctx, r.clientConfig, survivors[0].Endpoint, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: true})
+	plan, err := adminclient.SendQuorumRecoveryOrder(ctx, r.clientConfig, survivors[0].Endpoint, &pb.ReformGroupsRequest{LostNodes: r.lostNodes, DryRun: true})
 	if err != nil {
 		return err
 	}
@@ -97,7 +97,7 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	default:
 		r.reportProgress("%s", description)
 	}
-	if err := adminclient.ReformGroups(ctx, r.clientConfig, r.lostNodes, r.isRecovered); err != nil {
+	if err := adminclient.RecoverQuorums(ctx, r.clientConfig, r.lostNodes, r.isRecovered); err != nil {
 		return err
 	}
 	return r.printLine(plan, "Done: %s.", outcome)
@@ -117,7 +117,7 @@ func (r *recoverCommand) isRecovered(reply adminclient.Reply) bool {
 	return reply.Status.ControlLeader != 0 && len(placement.Subtract(adminclient.FindLeaderlessShards(reply.Status), r.skippedShards)) == 0
 }
 
-// describeRecovery returns "" if no group has to be re-formed.
+// describeRecovery returns "" if no group has to be recovered.
 func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string {
 	var groups []string
 	if shards := slices.Concat(plan.MinorityShards, placement.Subtract(plan.DestroyedShards, r.skippedShards)); len(shards) > 0 {

@@ -1,7 +1,7 @@
 // Package control implements a node's control agent: the failure detector, the
 // replica of the site's control group, and the work of that group's leader. The
 // leader issues epochs, turns shard reports into the watermark and the cut,
-// exchanges beacons with the other site, and drives operators' procedures.
+// exchanges heartbeats with the other site, and drives operators' procedures.
 //
 // Invariants:
 //   - An epoch is issued only from a range that its leader committed in its own
@@ -9,7 +9,7 @@
 //   - The cut is replicated before any node or the other site sees it, and comes
 //     only from reports of the current Mode.
 //   - Within a timeline, no timestamp in a node's SiteProgress decreases.
-//   - A re-formed standby group's term, and its site's state version, exceed those
+//   - A recovered standby group's term, and its site's state version, exceed those
 //     of every earlier formation. No clock is involved.
 //   - Only committed states are published, and a node's state version only rises.
 package control
@@ -139,7 +139,7 @@ func (a *Agent) ensureStarted() {
 // Receive implements actor.Actor. It ignores the agent's own broadcasts to the node's actors.
 func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	a.ensureStarted()
-	if answer, isTerm := message.(*wire.ReformTerm); isTerm {
+	if answer, isTerm := message.(*wire.QuorumRecoveryTerm); isTerm {
 		a.lifecycle.restartGrant.Record(answer)
 		if a.leader != nil {
 			a.leader.versionGrant.Record(answer)
@@ -151,7 +151,7 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.EpochRequest:
 		a.queueEpochRequest(from, message)
-	case *wire.ReformTermRequest:
+	case *wire.QuorumRecoveryTermRequest:
 		if a.leader != nil {
 			a.leader.queueTermRequest(from, message)
 		}
@@ -168,8 +168,8 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 		}
 	case *wire.SiteUpdate:
 		a.receiveUpdate(from, message)
-	case *wire.Beacon:
-		a.receiveBeacon(from, message)
+	case *wire.CrossSiteHeartbeat:
+		a.receiveCrossSiteHeartbeat(from, message)
 	case *wire.StandbyOutage:
 		a.outages.last, a.outages.receivedAt = message, a.env.Now()
 	case *wire.ControlSnapshotRequest:
@@ -202,7 +202,7 @@ func (a *Agent) Tick() {
 	a.maybeClearRestoreMark()
 	a.maybeSendOutageNotice()
 	a.followPlacement()
-	a.maybeReformGroup()
+	a.maybeRecoverQuorum()
 	if a.group != nil {
 		a.group.maybeSaveSnapshot()
 	}

@@ -37,7 +37,7 @@ func TestEpochsIncreaseAcrossFailures(t *testing.T) {
 				s.wipe(n)
 			}
 			s.advance(time.Second)
-			s.route(4, 4, &wire.ShardReports{Reports: []*wire.ShardReport{{CompleteTimestamp: uint64(last.Timestamp())}}})
+			s.route(4, 4, &wire.ShardReports{Reports: []*wire.ShardReport{{ResolvedTimestamp: uint64(last.Timestamp())}}})
 			s.settle()
 			for _, n := range s.nodes {
 				if _, err := n.agent.ReformGroups(&pb.ReformGroupsRequest{}); err != nil {
@@ -86,9 +86,9 @@ func TestDeposedLeaderGrantsNoTerm(t *testing.T) {
 	s := newSite(t, config.Primary, 3)
 	requestTerm := func(n *testNode) uint64 {
 		n.received = nil
-		s.route(n.id, n.id, &wire.ReformTermRequest{Nonce: 1})
+		s.route(n.id, n.id, &wire.QuorumRecoveryTermRequest{Nonce: 1})
 		s.settle()
-		return getLast[*wire.ReformTerm](n).GetTerm()
+		return getLast[*wire.QuorumRecoveryTerm](n).GetTerm()
 	}
 	deposed := s.getLeader()
 	first := requestTerm(deposed)
@@ -104,7 +104,7 @@ func TestDeposedLeaderGrantsNoTerm(t *testing.T) {
 
 func TestCutIsReplicatedBeforeUse(t *testing.T) {
 	s := newSite(t, config.Standby, 4)
-	s.report(50, 0, func(shards []*wire.ShardReport) { shards[2].CompleteTimestamp = 30 })
+	s.report(50, 0, func(shards []*wire.ShardReport) { shards[2].ResolvedTimestamp = 30 })
 	s.requireCut(30, 0)
 	s.nodes[1].isLogStalled, s.nodes[2].isLogStalled = true, true
 	s.report(60, 30, nil)
@@ -124,7 +124,7 @@ func TestCutIgnoresUnusableReports(t *testing.T) {
 		"another mode": func(report *wire.ShardReport) { report.ModeVersion = 2 },
 		"stale base":   func(report *wire.ShardReport) { report.BaseStale = true },
 		"lost disk": func(report *wire.ShardReport) {
-			report.Term, report.CompleteTimestamp, report.AppliedTimestamp = 9, 0, 0
+			report.Term, report.ResolvedTimestamp, report.AppliedTimestamp = 9, 0, 0
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -139,16 +139,16 @@ func TestCutIgnoresUnusableReports(t *testing.T) {
 func TestRefillsInstallOnlyWhenAllShardsReachOneTimestamp(t *testing.T) {
 	const fetching, staged = wire.Refill_REFILL_FETCHING, wire.Refill_REFILL_STAGED
 	s := newSite(t, config.Standby, 3)
-	requireRound := func(watermark, complete uint64, refills [2]wire.Refill, expectedTimestamp uint64, isInstallable bool) {
+	requireRound := func(watermark, resolved uint64, refills [2]wire.Refill, expectedTimestamp uint64, isInstallable bool) {
 		t.Helper()
 		summary := failover.Summarize(s.initial)
 		summary.Role = wire.Role_ROLE_PRIMARY
-		s.route(100, s.getLeader().id, &wire.Beacon{
+		s.route(100, s.getLeader().id, &wire.CrossSiteHeartbeat{
 			Site: "remote", Summary: summary, Progress: &wire.SiteProgress{Timeline: s.initial.Mode.Timeline, Watermark: watermark},
 		})
-		s.report(complete, 10, func(shards []*wire.ShardReport) {
+		s.report(resolved, 10, func(shards []*wire.ShardReport) {
 			for index, refill := range refills {
-				shards[index].Refill, shards[index].CompleteTimestamp = refill, 10
+				shards[index].Refill, shards[index].ResolvedTimestamp = refill, 10
 			}
 		})
 		if progress := getLast[*wire.SiteProgress](s.nodes[2]); progress.RefillTimestamp != expectedTimestamp || progress.RefillsStaged != isInstallable {
@@ -178,7 +178,7 @@ func TestRefillsKeepOldCutUntilAllAreStaged(t *testing.T) {
 	if getLast[*wire.SiteProgress](s.nodes[2]).RefillsStaged {
 		t.Fatal("refills may be installed while shard 1 is fetching")
 	}
-	s.report(20, 20, func(shards []*wire.ShardReport) { shards[0].CompleteTimestamp, shards[0].FloorTimestamp = 50, 50 })
+	s.report(20, 20, func(shards []*wire.ShardReport) { shards[0].ResolvedTimestamp, shards[0].FloorTimestamp = 50, 50 })
 	s.requireCut(20, 10)
 	if watermark := getLast[*wire.SiteProgress](s.nodes[2]).Watermark; watermark != 20 {
 		t.Fatalf("the watermark is %d below the floor, expected the applied timestamp 20", watermark)
@@ -193,14 +193,14 @@ func TestStatusNamesWhatPinsTheCut(t *testing.T) {
 		edit          func(*wire.ShardReport)
 		expectedCause string
 	}{
-		{config.Primary, func(report *wire.ShardReport) { report.CompleteTimestamp, report.InDoubtCount = 1, 7 }, "has 7 transactions in doubt"},
-		{config.Standby, func(report *wire.ShardReport) { report.CompleteTimestamp, report.AppliedTimestamp = 1, 1 }, "is slow to receive"},
+		{config.Primary, func(report *wire.ShardReport) { report.ResolvedTimestamp, report.InDoubtCount = 1, 7 }, "has 7 transactions in doubt"},
+		{config.Standby, func(report *wire.ShardReport) { report.ResolvedTimestamp, report.AppliedTimestamp = 1, 1 }, "is slow to receive"},
 		{config.Standby, func(report *wire.ShardReport) { report.AppliedTimestamp = 1 }, "is slow to apply"},
 		{config.Standby, func(report *wire.ShardReport) { report.Shard = 0 }, "has no leader"},
 	} {
 		s := newSite(t, test.role, 4)
 		for timestamp := range uint64(10) {
-			s.route(100, 1, &wire.Beacon{Site: "remote", Summary: failover.Summarize(s.initial)})
+			s.route(100, 1, &wire.CrossSiteHeartbeat{Site: "remote", Summary: failover.Summarize(s.initial)})
 			s.report(timestamp+2, timestamp+2, func(shards []*wire.ShardReport) { test.edit(shards[3]) })
 		}
 		standby := s.nodes[1].agent.GetStatus().Standby
@@ -252,8 +252,8 @@ func TestWipedNodeIsReportedUntilItsControlReplicaCanVote(t *testing.T) {
 
 func TestFenceSurvivesRestartAndReachesWipedNode(t *testing.T) {
 	s := newSite(t, config.Primary, 4)
-	// A node outside the control group passes the beacon on.
-	s.route(100, 4, &wire.Beacon{Site: "remote", Summary: &wire.SiteSummary{
+	// A node outside the control group passes the cross-site heartbeat on.
+	s.route(100, 4, &wire.CrossSiteHeartbeat{Site: "remote", Summary: &wire.SiteSummary{
 		Version: 5, Role: wire.Role_ROLE_PRIMARY, Timelines: []*wire.Timeline{s.initial.Timelines[0], {Id: 2, ForkTimestamp: 10}},
 	}})
 	s.advance(100 * time.Millisecond)

@@ -108,7 +108,7 @@ func (g *group) Apply(index uint64, data []byte) {
 }
 
 func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
-	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.Reforms && version > machine.State.Version {
+	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.RecoversQuorum && version > machine.State.Version {
 		applyState(machine, record.State)
 	}
 	if record.ModeVersion == machine.State.Mode.Version {

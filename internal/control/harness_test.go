@@ -25,8 +25,8 @@ type testSite struct {
 	// drops, which may be nil, selects the messages that the network loses.
 	drops func(from, to kv.NodeID) bool
 	seed  uint64
-	// beacons holds the beacons that were sent to the other site.
-	beacons []*wire.Beacon
+	// crossSiteHeartbeats holds those that were sent to the other site.
+	crossSiteHeartbeats []*wire.CrossSiteHeartbeat
 }
 
 type testNode struct {
@@ -130,8 +130,8 @@ func (s *testSite) settle() {
 }
 
 func (s *testSite) route(from, to kv.NodeID, message wire.Message) {
-	if beacon, isBeacon := message.(*wire.Beacon); isBeacon && int(to) > len(s.nodes) {
-		s.beacons = append(s.beacons, beacon)
+	if heartbeat, isHeartbeat := message.(*wire.CrossSiteHeartbeat); isHeartbeat && int(to) > len(s.nodes) {
+		s.crossSiteHeartbeats = append(s.crossSiteHeartbeats, heartbeat)
 	}
 	if int(to) > len(s.nodes) || from != to && s.drops != nil && s.drops(from, to) {
 		return
@@ -182,11 +182,11 @@ func (s *testSite) fetchEpoch() kv.Epoch {
 }
 
 // report has the last node report all shards with the given timestamps, after edit has changed them.
-func (s *testSite) report(complete, applied uint64, edit func(shards []*wire.ShardReport)) {
+func (s *testSite) report(resolved, applied uint64, edit func(shards []*wire.ShardReport)) {
 	var reports []*wire.ShardReport
 	for shard := range uint32(testShardCount) {
 		reports = append(reports, &wire.ShardReport{
-			Shard: shard, Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, CompleteTimestamp: complete, AppliedTimestamp: applied,
+			Shard: shard, Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, ResolvedTimestamp: resolved, AppliedTimestamp: applied,
 		})
 	}
 	if edit != nil {

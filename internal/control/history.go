@@ -70,7 +70,7 @@ func (l *leader) mayHoldOtherHistory(applied kv.Timestamp) bool {
 
 // listDivergedShards returns the shards in which the standby has commits that the primary lacks.
 func (l *leader) listDivergedShards() []uint32 {
-	if primary := l.link.beacon.GetProgress(); l.state.Mode.Role.IsStandby() && primary.GetTimeline() == l.state.Mode.Timeline {
+	if primary := l.link.heartbeat.GetProgress(); l.state.Mode.Role.IsStandby() && primary.GetTimeline() == l.state.Mode.Timeline {
 		return primary.DivergedShards
 	}
 	return l.shards.Histories.DivergedShards

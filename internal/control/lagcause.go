@@ -11,7 +11,7 @@ import (
 
 const outageNoticeInterval = timing.LinkTimeout / 4
 
-// outageNotices tell the primary why a standby without a control leader sends no beacons.
+// outageNotices tell the primary why a standby without a control leader sends no cross-site heartbeats.
 type outageNotices struct {
 	nextSend time.Duration
 	// last is nil until a notice has arrived.

@@ -59,8 +59,8 @@ type leader struct {
 	streamMonitor streamMonitor
 	refillPacing  *wire.RefillPacing
 
-	updates updateSchedule
-	beacons beaconSchedule
+	updates             updateSchedule
+	crossSiteHeartbeats crossSiteHeartbeatSchedule
 }
 
 func newLeader(a *Agent) *leader {
@@ -115,7 +115,7 @@ func (l *leader) flush() {
 		}
 	}
 	l.maybeSendUpdates()
-	l.maybeSendBeacon()
+	l.maybeSendCrossSiteHeartbeat()
 	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
 }
 
@@ -125,14 +125,14 @@ func (l *leader) aggregateShards() {
 }
 
 func (l *leader) maybeProposeCut() {
-	cut, now := uint64(l.shards.Complete), l.env.Now()
+	cut, now := uint64(l.shards.ResolvedTimestamp), l.env.Now()
 	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
 		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
 		l.lastCut = now
 	}
 }
 
-// updateProgress derives the site's watermarks from the reports and, on a primary, from the standby's beacon.
+// updateProgress derives the site's watermarks from the reports and, on a primary, from the standby's cross-site heartbeat.
 func (l *leader) updateProgress() {
 	progress := &wire.SiteProgress{Timeline: l.state.Mode.Timeline}
 	if l.state.Mode.Role.IsStandby() {
@@ -144,11 +144,11 @@ func (l *leader) updateProgress() {
 		}
 		l.planRefills(progress)
 	} else {
-		progress.Watermark, progress.LagCause = uint64(l.shards.Complete), l.lagCause
+		progress.Watermark, progress.LagCause = uint64(l.shards.ResolvedTimestamp), l.lagCause
 		l.adoptStandbyProgress(progress)
 	}
 	if l.adoptProgress(progress) {
-		l.updates.hasUnsentChanges, l.beacons.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
+		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
 	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
 }
@@ -164,7 +164,7 @@ func (l *leader) observe() failover.Observation {
 		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.listDivergedShards(),
 		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
-		RemoteUnreadyCount: int(l.link.beacon.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.beacon.GetEmpty(),
+		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
 		Nodes: l.nodes, StandbyStallTime: l.standbyStall.update(l.progress, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,

@@ -20,7 +20,7 @@ type lifecycle struct {
 	// isChanging is set while log writes that open or delete the replica are in flight.
 	isChanging  bool
 	nextRequest time.Duration
-	// orderExpiry is when an operator's order to re-form the group ends.
+	// orderExpiry is when an operator's order to recover the group ends.
 	orderExpiry time.Duration
 	// restartGrant gives a site without any disk its first state version.
 	restartGrant multiraft.TermGrant

@@ -10,7 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// probeInterval paces the beacons to the other site's nodes outside its control group.
+// probeInterval paces the heartbeats to the other site's nodes outside its control group.
 const probeInterval = 300 * time.Millisecond
 
 // assignPartitionRoles settles the partial partitions between this node's live peers.

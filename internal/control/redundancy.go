@@ -11,7 +11,7 @@ import (
 
 // assessRedundancy finds the groups that are not fit for a primary (P1).
 //
-// A re-formed group grows from one voter. With two, its commits are on two disks, but
+// After quorum recovery a group grows from one voter. With two, its commits are on two disks, but
 // the loss of either leaves it without a leader. So it also needs the remaining
 // voters, except on nodes that have failed. Those need not be current: a voter
 // without a base still votes. A group that has kept its voters therefore needs only a

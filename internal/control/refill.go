@@ -18,14 +18,14 @@ import (
 func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	current, shards := kv.Timestamp(l.progress.RefillTimestamp), &l.shards
 	isNeeded := shards.FetchingCount+shards.StagedCount > 0
-	if current > shards.Complete && (isNeeded || !hasCut) {
+	if current > shards.ResolvedTimestamp && (isNeeded || !hasCut) {
 		return current
 	}
-	primary := l.link.beacon.GetProgress()
+	primary := l.link.heartbeat.GetProgress()
 	isPrimaryKnown := l.link.getSilence(l.env.Now()) < timing.LinkTimeout &&
-		l.link.beacon.Summary.Role.IsPrimary() && primary.GetTimeline() == l.state.Mode.Timeline
+		l.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == l.state.Mode.Timeline
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
-	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.Complete {
+	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.ResolvedTimestamp {
 		return watermark
 	}
 	return 0
@@ -43,5 +43,5 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
 	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
 	mayBegin := !isPromoting && len(l.shards.Leaderless) == 0
-	progress.RefillsStaged = timestamp != 0 && l.shards.CompleteUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
+	progress.RefillsStaged = timestamp != 0 && l.shards.ResolvedUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
 }

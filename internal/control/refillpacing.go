@@ -6,11 +6,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// streamCheckInterval is the least time by which a delayed change stream is behind the primary's beacons.
+// streamCheckInterval is the least time by which a delayed change stream is behind the primary's cross-site heartbeats.
 const streamCheckInterval = 300 * time.Millisecond
 
 // streamMonitor tells whether a standby's live change streams lack bandwidth. A link that queues each
-// connection separately hides that from the row diffs. Beacons have their own connection, and are small.
+// connection separately hides that from the row diffs. Cross-site heartbeats have their own connection, and are small.
 type streamMonitor struct {
 	// watermark is the primary's, as known at checkedAt.
 	watermark uint64
@@ -25,7 +25,7 @@ func (m *streamMonitor) update(table shardTable, primaryWatermark uint64, now ti
 	streamCount, delayedCount := 0, 0
 	for index := range table {
 		if entry := &table[index]; entry.GetIsStreaming() && entry.receivedAt >= m.checkedAt {
-			if streamCount++; entry.CompleteTimestamp < m.watermark {
+			if streamCount++; entry.ResolvedTimestamp < m.watermark {
 				delayedCount++
 			}
 		}
@@ -51,7 +51,7 @@ func (l *leader) superviseRefills() {
 		l.streamMonitor, l.refillPacing = streamMonitor{}, nil
 		return
 	}
-	l.streamMonitor.update(l.table, l.link.beacon.GetProgress().GetWatermark(), now)
+	l.streamMonitor.update(l.table, l.link.heartbeat.GetProgress().GetWatermark(), now)
 	l.refillPacing = &wire.RefillPacing{
 		BytesPerSecond: l.getRefillRate(), ShardCount: l.refillMeter.status.ShardCount, StreamsDelayed: l.streamMonitor.isDelayed,
 	}

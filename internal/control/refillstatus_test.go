@@ -36,12 +36,12 @@ func TestRefillMeterCountsFinishedRunningAndWaitingShards(t *testing.T) {
 	}
 }
 
-func TestStreamsAreDelayedIfMostLiveOnesAreBehindTheBeacons(t *testing.T) {
+func TestStreamsAreDelayedIfMostLiveOnesAreBehindTheCrossSiteHeartbeats(t *testing.T) {
 	for delayedCount, expected := range []bool{false, false, true, true} {
 		// The last two shards are not streaming.
 		reports := []*wire.ShardReport{{IsStreaming: true}, {IsStreaming: true}, {IsStreaming: true}, {}, {}}
 		for _, report := range reports[delayedCount:3] {
-			report.CompleteTimestamp = 10
+			report.ResolvedTimestamp = 10
 		}
 		var monitor streamMonitor
 		monitor.update(nil, 10, time.Second)

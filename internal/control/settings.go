@@ -28,7 +28,7 @@ func newFirstReleaseSettings(node uint32) *wire.NodeSettings {
 }
 
 // extractSettings returns the settings of the other site's live nodes. details must list the members.
-func extractSettings(details *wire.BeaconDetails) []*wire.NodeSettings {
+func extractSettings(details *wire.CrossSiteDetails) []*wire.NodeSettings {
 	settings := details.Settings
 	if len(settings) == 0 {
 		for _, member := range details.Members {

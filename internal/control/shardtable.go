@@ -33,7 +33,7 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 	order := cmp.Or(
 		cmp.Compare(report.Term, entry.GetTerm()),
 		cmp.Compare(report.ModeVersion, entry.GetModeVersion()),
-		cmp.Compare(report.CompleteTimestamp, entry.GetCompleteTimestamp()),
+		cmp.Compare(report.ResolvedTimestamp, entry.GetResolvedTimestamp()),
 		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
@@ -59,7 +59,7 @@ func (entry *shardEntry) hasApplied(mode *wire.Mode) bool {
 // aggregate summarizes the reports under the Mode of state.
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
-	shards := failover.Shards{Complete: kv.MaxTimestamp, Applied: kv.MaxTimestamp, CompleteUnlessStaged: kv.MaxTimestamp}
+	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp, ResolvedUnlessStaged: kv.MaxTimestamp}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
@@ -78,37 +78,37 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		shards.Histories.AddVerdict(entry.Shard, entry.HistoryCheck)
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
-		shards.HasData = shards.HasData || entry.CompleteTimestamp != 0 || entry.LastCommitTimestamp != 0
+		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0
 		shards.LostBatchCount += int(entry.LostBatchCount)
 		shards.Floor = max(shards.Floor, kv.Timestamp(entry.FloorTimestamp))
 		if entry.Refill == wire.Refill_REFILL_FETCHING {
 			shards.FetchingCount++
 		}
-		complete := kv.Timestamp(entry.CompleteTimestamp)
+		resolved := kv.Timestamp(entry.ResolvedTimestamp)
 		if entry.BaseStale && mode.Role.IsStandby() {
-			complete = 0
+			resolved = 0
 		}
 		if entry.Refill == wire.Refill_REFILL_STAGED {
 			shards.StagedCount++
 		} else {
-			shards.CompleteUnlessStaged = min(shards.CompleteUnlessStaged, complete)
+			shards.ResolvedUnlessStaged = min(shards.ResolvedUnlessStaged, resolved)
 		}
-		if complete < shards.Complete {
-			shards.Complete, shards.SlowestShard = complete, shard
-			shards.EarliestWallTime, shards.CompleteWallTime = entry.EarliestWallTime, entry.CompleteWallTime
+		if resolved < shards.ResolvedTimestamp {
+			shards.ResolvedTimestamp, shards.SlowestShard = resolved, shard
+			shards.EarliestWallTime, shards.ResolvedWallTime = entry.EarliestWallTime, entry.ResolvedWallTime
 		}
 		if applied := kv.Timestamp(entry.AppliedTimestamp); applied < shards.Applied {
 			shards.Applied, shards.AppliedWallTime = applied, entry.AppliedWallTime
 		}
 	}
 	if shards.PendingCount > 0 || len(state.DestroyedShards) == len(table) {
-		shards.Complete, shards.Applied = 0, 0
+		shards.ResolvedTimestamp, shards.Applied = 0, 0
 	}
 	return shards
 }
 
 // frontier is how far a site's fastest shard and its cut were at one time.
-type frontier struct{ complete, cut uint64 }
+type frontier struct{ resolved, cut uint64 }
 
 // frontierHistory provides a frontier that is one to two timing.BacklogAge old.
 type frontierHistory struct {
@@ -123,7 +123,7 @@ func (h *frontierHistory) maybeSample(table shardTable, mode *wire.Mode, cut uin
 	h.old, h.recent, h.sampledAt = h.recent, frontier{cut: cut}, now
 	for index := range table {
 		if entry := &table[index]; entry.GetTimeline() == mode.Timeline {
-			h.recent.complete = max(h.recent.complete, entry.CompleteTimestamp)
+			h.recent.resolved = max(h.recent.resolved, entry.ResolvedTimestamp)
 		}
 	}
 }
@@ -138,8 +138,8 @@ func (table shardTable) listBacklogs(mode *wire.Mode, reference frontier) []*wir
 			// The shard is waiting for the cut or the watermark, which something else holds back.
 		case mode.Role.IsStandby() && entry.AppliedTimestamp < reference.cut:
 			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.AppliedTimestamp, Node: uint32(entry.leader)})
-		case entry.CompleteTimestamp < reference.complete:
-			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.CompleteTimestamp, Node: uint32(entry.leader)})
+		case entry.ResolvedTimestamp < reference.resolved:
+			backlogs = append(backlogs, &wire.ShardBacklog{Shard: entry.Shard, Timestamp: entry.ResolvedTimestamp, Node: uint32(entry.leader)})
 		}
 	}
 	slices.SortStableFunc(backlogs, func(left, right *wire.ShardBacklog) int { return cmp.Compare(left.Timestamp, right.Timestamp) })

@@ -88,7 +88,7 @@ func newShardStatus(shard int, leader kv.NodeID, report *wire.ShardReport) *pb.S
 	return &pb.ShardStatus{
 		Shard: uint32(shard), Leader: uint32(leader), Term: report.GetTerm(),
 		Voters: report.GetVoters(), Learners: report.GetLearners(), Synchronized: report.GetSynchronized(),
-		CompleteTimestamp: report.GetCompleteTimestamp(), InDoubtCount: report.GetInDoubtCount(),
+		CompleteTimestamp: report.GetResolvedTimestamp(), InDoubtCount: report.GetInDoubtCount(),
 	}
 }
 
@@ -159,7 +159,7 @@ func (l *leader) buildStatus() *pb.SiteStatus {
 
 func (l *leader) isLinkSilent() bool {
 	return l.state.LimitState != wire.LimitState_LIMIT_NO_STANDBY &&
-		(l.link.beacon == nil || l.link.beacon.LinkSilent || l.link.getSilence(l.env.Now()) >= timing.LinkTimeout)
+		(l.link.heartbeat == nil || l.link.heartbeat.LinkSilent || l.link.getSilence(l.env.Now()) >= timing.LinkTimeout)
 }
 
 // findPin returns what holds the cut back, or nil. A cause in the primary
@@ -171,17 +171,17 @@ func (l *leader) findPin() *wire.CutPin {
 	if pin := l.findOutagePin(); pin != nil {
 		return pin
 	}
-	if l.link.beacon == nil {
+	if l.link.heartbeat == nil {
 		return &wire.CutPin{Cause: "nothing has arrived from the other site"}
 	}
 	if silence := l.link.getSilence(l.env.Now()); silence >= timing.LinkTimeout {
-		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", l.link.beacon.Site, silence.Round(100*time.Millisecond))}
+		return &wire.CutPin{Cause: fmt.Sprintf("the link from site %q has been silent for %v", l.link.heartbeat.Site, silence.Round(100*time.Millisecond))}
 	}
-	if l.link.beacon.LinkSilent {
-		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent, although the link from it works", l.link.beacon.Site)}
+	if l.link.heartbeat.LinkSilent {
+		return &wire.CutPin{Cause: fmt.Sprintf("the link to site %q is silent, although the link from it works", l.link.heartbeat.Site)}
 	}
-	if timelines := l.link.beacon.Summary.Timelines; timelines[len(timelines)-1].Id != l.state.Mode.Timeline {
-		return &wire.CutPin{Cause: fmt.Sprintf("site %q is on another timeline", l.link.beacon.Site)}
+	if timelines := l.link.heartbeat.Summary.Timelines; timelines[len(timelines)-1].Id != l.state.Mode.Timeline {
+		return &wire.CutPin{Cause: fmt.Sprintf("site %q is on another timeline", l.link.heartbeat.Site)}
 	}
 	if shards := l.listDivergedShards(); len(shards) > 0 {
 		return &wire.CutPin{Shard: shards[0], Cause: fmt.Sprintf("shard %d has a different history in each site", shards[0])}
@@ -211,7 +211,7 @@ func (l *leader) findShardPin() *wire.CutPin {
 		return newPin(l.shards.Leaderless[0], "has no leader")
 	case l.shards.PendingCount > 0:
 		return newPin(l.shards.FirstPending, "has not applied the site's role yet")
-	case isStandby && uint64(l.shards.Complete) < l.group.machine.Cut:
+	case isStandby && uint64(l.shards.ResolvedTimestamp) < l.group.machine.Cut:
 		return newPin(l.shards.SlowestShard, "has lost its data and is being refilled")
 	case len(l.backlogs) == 0:
 		return nil

@@ -5,7 +5,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// A primary derives the terms of its standby's re-formed groups from epochs, which
+// A primary derives the terms of its standby's recovered groups from epochs, which
 // rise across restarts, elections and timelines. See multiraft.TermGrant.
 const (
 	// minGrantedTerm is above the terms of groups that have had no grant, including those
@@ -31,12 +31,12 @@ func getPromotionTerm(state *wire.SiteState) uint64 {
 
 // termRequest waits for a round of leadership confirmation, because a deposed leader's epochs are old.
 type termRequest struct {
-	*wire.ReformTermRequest
+	*wire.QuorumRecoveryTermRequest
 	from  kv.NodeID
 	round uint64
 }
 
-func (l *leader) queueTermRequest(from kv.NodeID, request *wire.ReformTermRequest) {
+func (l *leader) queueTermRequest(from kv.NodeID, request *wire.QuorumRecoveryTermRequest) {
 	if l.state.Mode.Role.IsPrimary() && len(l.termRequests) < maxTermRequestCount {
 		l.termRequests = append(l.termRequests, termRequest{request, from, l.group.replica.ConfirmLeadership()})
 	}
@@ -46,7 +46,7 @@ func (l *leader) grantTerms() {
 	s := &l.sequencer
 	for len(l.termRequests) > 0 && l.termRequests[0].round <= l.group.replica.ConfirmedRound() && s.next+epochsPerGrant <= s.limit {
 		request := l.termRequests[0]
-		l.env.Send(request.from, &wire.ReformTerm{Shard: request.Shard, Nonce: request.Nonce, Term: convertEpochToTerm(s.next)})
+		l.env.Send(request.from, &wire.QuorumRecoveryTerm{Shard: request.Shard, Nonce: request.Nonce, Term: convertEpochToTerm(s.next)})
 		l.termRequests, s.next = l.termRequests[1:], s.next+epochsPerGrant
 	}
 }

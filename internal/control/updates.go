@@ -51,7 +51,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 	if a.detector.findPeer(from) == nil {
 		a.requestState(from, update.StateVersion)
 	}
-	// A re-formed group may have a lower term.
+	// After quorum recovery a group may have a lower term.
 	if update.Term == 0 || !a.hasState || a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
 		return
 	}
@@ -98,7 +98,7 @@ func (l *leader) announceState() {
 	update := l.newUpdate()
 	update.State = l.state
 	l.broadcast(update)
-	l.beacons, l.updates.nextStatus = beaconSchedule{}, 0
+	l.crossSiteHeartbeats, l.updates.nextStatus = crossSiteHeartbeatSchedule{}, 0
 }
 
 func (l *leader) maybeSendUpdates() {

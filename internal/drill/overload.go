@@ -12,7 +12,7 @@ import (
 
 const (
 	overloadFactor = 4
-	// surgeTimeout is the time after which a client of the surge gives up.
+	// surgeTimeout is the time after which a client of the surge cancels its request.
 	surgeTimeout = 2 * time.Second
 	// minSurgeRate saves the steps that no node needs.
 	minSurgeRate = 2000

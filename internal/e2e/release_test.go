@@ -82,7 +82,7 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 			return completedCount.Load() >= expected || isDone.Load(), "the benchmarks do not finish"
 		})
 	}
-	restartInTurn := func(c commandLine, nodes ...string) {
+	restartSequentially := func(c commandLine, nodes ...string) {
 		for _, node := range nodes {
 			c.run("local", "restart", node)
 			current.waitForOutput("", "status", "--check")
@@ -90,18 +90,18 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	}
 
 	waitForBenchmarks()
-	restartInTurn(current, "4", "1")
+	restartSequentially(current, "4", "1")
 	current.waitForOutput("mixed versions", "status", "--check")
 	current.expectFailure("mixed versions", "status", "--check", "--strict")
 	current.expectFailure("supports only deployment version 1", "upgrade", "finalize")
-	restartInTurn(current, "2", "3", "5")
+	restartSequentially(current, "2", "3", "5")
 	waitForBenchmarks()
-	restartInTurn(previous, "1", "2", "3", "4", "5")
-	restartInTurn(current, "5", "4", "3", "2", "1")
+	restartSequentially(previous, "1", "2", "3", "4", "5")
+	restartSequentially(current, "5", "4", "3", "2", "1")
 	current.expectOutput("rises to 2", "upgrade", "finalize")
 	current.waitForOutput("No problems", "status", "--check", "--strict")
 	waitForBenchmarks()
-	restartInTurn(current, "1", "4")
+	restartSequentially(current, "1", "4")
 	stopClients()
 	current.run("verify")
 

@@ -52,28 +52,30 @@ type Shards struct {
 	Histories HistoryChecks
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
-	// CompleteUnlessStaged is Complete among the shards without a staged diff.
-	CompleteUnlessStaged kv.Timestamp
+	// ResolvedUnlessStaged is ResolvedTimestamp among the shards without a staged diff.
+	ResolvedUnlessStaged kv.Timestamp
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
 	Floor kv.Timestamp
-	// Complete is the lowest resolved or received timestamp, which SlowestShard
+	// ResolvedTimestamp is the lowest resolved or received timestamp, which SlowestShard
 	// has. A standby shard with a stale base counts as zero.
-	Complete     kv.Timestamp
-	SlowestShard kv.ShardID
+	ResolvedTimestamp kv.Timestamp
+	SlowestShard      kv.ShardID
 	// HasData means that some shard has a resolved or received timestamp, or a commit.
 	HasData bool
 	// Applied is a standby's lowest applied timestamp.
 	Applied kv.Timestamp
 	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
 	AppliedWallTime int64
-	// EarliestWallTime precedes every commit above Complete. CompleteWallTime follows the issue of
-	// Complete, and of every visible cut that the standby has lost with its disks.
-	EarliestWallTime, CompleteWallTime int64
+	// EarliestWallTime precedes every commit above ResolvedTimestamp. ResolvedWallTime follows the issue of
+	// ResolvedTimestamp, and of every visible cut that the standby has lost with its disks.
+	EarliestWallTime, ResolvedWallTime int64
 	LastCommit                         kv.Timestamp
 }
 
 // HasCut reports whether a standby with the given cut can be promoted.
-func (s Shards) HasCut(cut kv.Timestamp) bool { return cut > 0 && s.Complete >= max(cut, s.Floor) }
+func (s Shards) HasCut(cut kv.Timestamp) bool {
+	return cut > 0 && s.ResolvedTimestamp >= max(cut, s.Floor)
+}
 
 // Redundancy describes the Raft groups that one lost disk could destroy or leave without a leader.
 type Redundancy struct {
@@ -97,7 +99,7 @@ type Observation struct {
 	// IsInstallingRefills means that a standby is moving from one cut to the next.
 	IsInstallingRefills bool
 	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
-	// RemoteMembers is also nil between the beacons that list them.
+	// RemoteMembers is also nil between the cross-site heartbeats that list them.
 	Remote        *wire.SiteSummary
 	RemoteMembers []*wire.Member
 	LinkSilence   time.Duration

@@ -158,7 +158,7 @@ func TestPromotionNeedsCompleteCut(t *testing.T) {
 	west.requireRefusal(promote, "first copy")
 
 	_, west = newSites(t)
-	west.complete = 0
+	west.resolved = 0
 	west.requireRefusal(promote, "no complete cut")
 
 	// A disk that is lost during the promotion cancels it, and the primary resumes.
@@ -168,7 +168,7 @@ func TestPromotionNeedsCompleteCut(t *testing.T) {
 		east.runBoth(stepTime)
 	}
 	east.requireRole(fencedPrimaryRole)
-	west.dropsInbound, west.complete = true, 0
+	west.dropsInbound, west.resolved = true, 0
 	east.runBoth(4 * stepTime)
 	west.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)
@@ -188,8 +188,8 @@ func TestRepeatedFailoversRejoinAtTheFork(t *testing.T) {
 	for range 3 {
 		old := standby.other
 		failOver(standby)
-		if standby.complete.Epoch() <= old.complete.Epoch() {
-			t.Fatalf("the new timeline is at %v, and the old one at %v", standby.complete, old.complete)
+		if standby.resolved.Epoch() <= old.resolved.Epoch() {
+			t.Fatalf("the new timeline is at %v, and the old one at %v", standby.resolved, old.resolved)
 		}
 		old.requireRefusal(rejoin, "heard nothing")
 		old.setLinkCut(false)
@@ -230,7 +230,7 @@ func TestOnlyOneOfTwoSimultaneousRejoinsRollsBack(t *testing.T) {
 	east.runBoth(timing.LinkTimeout / 2)
 	east.setLinkCut(false)
 	east.runBoth(time.Second)
-	// east is the first to hear of the other rejoin, and gives up its own.
+	// east is the first to hear of the other rejoin, and aborts its own.
 	east.requireResult(pb.Procedure_FAILED)
 	east.requireRole(primaryRole)
 	west.requireRole(standbyRole)
@@ -291,7 +291,7 @@ func TestIsInHistory(t *testing.T) {
 	}
 }
 
-// The shard cannot re-form without the primary, so the promotion would never end.
+// The shard cannot recover its quorum without the primary, so the promotion would never end.
 func TestPromotionFailsIfShardHasNoMajorityAndPrimaryIsUnreachable(t *testing.T) {
 	east, west := newSites(t)
 	east.dropsInbound, west.dropsInbound, west.isShardStalled = true, true, true

@@ -30,7 +30,7 @@ type testSite struct {
 	// shardMode is the Mode that the shard has applied. A stuck shard applies none.
 	shardMode                 *wire.Mode
 	isShardStalled            bool
-	complete, lastCommit, cut kv.Timestamp
+	resolved, lastCommit, cut kv.Timestamp
 	inDoubtCount              int
 	deficientGroupCount       int
 	// historyCheck is the shard's verdict on the first timeline.
@@ -61,7 +61,7 @@ func newSites(t reporter) (primary, standby *testSite) {
 
 func (s *testSite) observe() Observation {
 	observation := Observation{
-		Shards: Shards{Complete: s.complete, Applied: s.complete, EarliestWallTime: int64(time.Hour), CompleteWallTime: int64(time.Hour), LastCommit: s.lastCommit,
+		Shards: Shards{ResolvedTimestamp: s.resolved, Applied: s.resolved, EarliestWallTime: int64(time.Hour), ResolvedWallTime: int64(time.Hour), LastCommit: s.lastCommit,
 			InDoubtCount: s.inDoubtCount},
 		Redundancy: Redundancy{DeficientGroupCount: s.deficientGroupCount},
 		Cut:        s.cut, RemoteCut: s.cut, LinkSilence: s.silence, Lag: s.lag, IsLagMeasured: s.cut > 0, LagLimit: lagLimit, ProcedureTime: s.procedureTime,
@@ -75,7 +75,7 @@ func (s *testSite) observe() Observation {
 		observation.Shards = Shards{PendingCount: 1}
 	}
 	if s.silence < timing.LinkTimeout {
-		observation.Remote, observation.IsStandbyEmpty = s.remote, s.other.complete == 0 && s.other.lastCommit == 0
+		observation.Remote, observation.IsStandbyEmpty = s.remote, s.other.resolved == 0 && s.other.lastCommit == 0
 	}
 	return observation
 }
@@ -101,15 +101,15 @@ func (s *testSite) commitState(next *wire.SiteState) {
 func (s *testSite) step() {
 	if mode := s.state.Mode; !s.isShardStalled {
 		if fork := kv.Timestamp(mode.ForkTimestamp); mode.Timeline != s.shardMode.Timeline {
-			s.complete, s.lastCommit = min(s.complete, fork), min(s.lastCommit, fork)
+			s.resolved, s.lastCommit = min(s.resolved, fork), min(s.lastCommit, fork)
 		}
 		s.shardMode = mode
 	}
 	if s.shardMode.Role.IsPrimary() && !s.state.IsAwaitingStandby() {
-		s.complete = (max(s.complete.Epoch(), kv.Epoch(s.state.EpochFloor)) + 1).Timestamp()
+		s.resolved = (max(s.resolved.Epoch(), kv.Epoch(s.state.EpochFloor)) + 1).Timestamp()
 	}
 	if s.shardMode.Role == wire.Role_ROLE_PRIMARY {
-		s.lastCommit = s.complete
+		s.lastCommit = s.resolved
 	}
 	s.silence, s.lag, s.procedureTime = s.silence+stepTime, s.lag+stepTime, s.procedureTime+stepTime
 	if !s.dropsInbound {
@@ -124,8 +124,8 @@ func (s *testSite) receive() {
 	switch {
 	case s.shardMode.Timeline != other.shardMode.Timeline || s.shardMode.Timeline != s.state.Mode.Timeline:
 	case s.shardMode.Role == wire.Role_ROLE_STANDBY && other.shardMode.Role.IsPrimary():
-		if other.complete > 0 {
-			s.complete, s.lastCommit, s.cut = other.complete, other.lastCommit, other.complete
+		if other.resolved > 0 {
+			s.resolved, s.lastCommit, s.cut = other.resolved, other.lastCommit, other.resolved
 		}
 	case s.shardMode.Role.IsPrimary() && other.shardMode.Role.IsStandby() && other.cut > s.cut:
 		s.cut, s.lag = other.cut, 0

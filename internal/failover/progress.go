@@ -53,6 +53,6 @@ func (t *transition) describeStep() string {
 	case t.getRole() == wire.Role_ROLE_PRIMARY:
 		return "waiting for the other site to follow"
 	default:
-		return fmt.Sprintf("waiting for shard %d, which is at timestamp %v", t.Shards.SlowestShard, t.Shards.Complete)
+		return fmt.Sprintf("waiting for shard %d, which is at timestamp %v", t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
 	}
 }

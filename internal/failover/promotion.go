@@ -29,9 +29,9 @@ func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure
 		return nil, err
 	}
 	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
-	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.Complete), t.computeLossWindow()
+	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
 	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
-		t.state.Site, t.Shards.Complete, describeLoss(procedure.LossWindow))
+		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
 	switch {
 	case t.getRole() != wire.Role_ROLE_STANDBY:
 	case t.LinkSilence >= timing.PrimarySilenceTimeout:
@@ -57,7 +57,7 @@ func (t *transition) requirePromotable() error {
 	}
 	if t.Cut == 0 || t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
 		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
-			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.Complete)
+			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
 	}
 	if t.IsInstallingRefills {
 		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
@@ -68,7 +68,7 @@ func (t *transition) requirePromotable() error {
 func (t *transition) requireCompleteCut() error {
 	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) {
 		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary",
-			t.state.Site, t.Shards.SlowestShard, t.Shards.Complete, max(t.Cut, t.Shards.Floor))
+			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor))
 	}
 	return nil
 }
@@ -87,7 +87,7 @@ func (t *transition) advancePromotion() {
 		}
 	default:
 		// A fenced primary keeps all of its commits, so it waits until they are resolved.
-		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.Complete >= t.Shards.LastCommit) {
+		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.ResolvedTimestamp >= t.Shards.LastCommit) {
 			t.completePromotion()
 		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= timing.RoleChangeTimeout {
 			t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
@@ -147,7 +147,7 @@ func (t *transition) findRemoteFence() *wire.Fence {
 	return nil
 }
 
-// computeLossWindow returns what a fork at the shards' complete timestamp loses.
+// computeLossWindow returns what a fork at the shards' resolved timestamp loses.
 func (t *transition) computeLossWindow() *pb.LossWindow {
 	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
 		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
@@ -159,15 +159,15 @@ func (t *transition) computeLossWindow() *pb.LossWindow {
 	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
 	relation, _ := t.compareWithRemote()
 	switch fence := t.findRemoteFence(); {
-	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.Complete:
+	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
 		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
 	case fence != nil:
 		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
 		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
-	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.CompleteWallTime != 0 && !t.mayRemoteSuspendAutomatically():
+	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
 		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
-		// If the site's disks have been rolled back, it can be above Complete too, but it precedes this leader.
-		cutWallTime := max(t.Shards.CompleteWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
+		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.
+		cutWallTime := max(t.Shards.ResolvedWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
 		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
 	}
 	return window

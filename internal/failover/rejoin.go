@@ -21,7 +21,7 @@ func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, e
 		return newSuccess("site %q is already the standby", t.state.Site), nil
 	}
 	if err := t.requireLaterPrimary(); err != nil && t.state.Remote.PromotionId != 0 {
-		// News of the new timeline may still be on its way.
+		// The announcement of the new timeline may still be in flight.
 		return nil, TransientError{err}
 	} else if err != nil {
 		return nil, err
@@ -67,7 +67,7 @@ func (t *transition) isOnLostNodes(group *wire.Placement) bool {
 	return len(t.state.LostNodes) > 0 && len(placement.Subtract(group.Nodes, t.state.LostNodes)) == 0
 }
 
-// recordDestroyedShards gives up the shards of lost nodes. One that has a leader is evidently not lost.
+// recordDestroyedShards discards the shards of lost nodes. One that has a leader is evidently not lost.
 func (t *transition) recordDestroyedShards() {
 	for _, shard := range t.Shards.Leaderless {
 		if t.isOnLostNodes(t.state.Shards[shard]) && !t.state.IsDestroyed(shard) {
@@ -103,7 +103,7 @@ func (t *transition) maySiblingRejoin() bool {
 func (t *transition) awaitsResolvedTimestamp() bool {
 	_, divergence := t.compareWithRemote()
 	return t.getRole().IsPrimary() && len(t.state.DestroyedShards) == 0 &&
-		t.Shards.Complete < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < timing.RejoinResolutionTimeout
+		t.Shards.ResolvedTimestamp < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < timing.RejoinResolutionTimeout
 }
 
 func (t *transition) advanceRejoin() {

@@ -26,7 +26,7 @@ func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedur
 		return nil, TransientError{err}
 	}
 	if local, remote := t.state.ReplicaCount, t.state.Remote.ReplicaCount; remote < local && !request.Force {
-		// News of a finished `site set-replicas` may still be on its way.
+		// The announcement of a finished `site set-replicas` may still be in flight.
 		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
 			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)}
 	}

@@ -57,7 +57,7 @@ func (t *transition) compareWithRemote() (relation, kv.Timestamp) {
 // startTimeline makes a drained site the primary of a new timeline that keeps
 // everything that is complete on all shards.
 func (t *transition) startTimeline(isLossless bool) {
-	fork := t.Shards.Complete
+	fork := t.Shards.ResolvedTimestamp
 	timeline := &wire.Timeline{Id: max(t.Random(), 1), ForkTimestamp: uint64(fork), Lossless: isLossless, FollowsLostHistory: HasPrimaryLostHistory(t.state)}
 	if !isLossless {
 		timeline.Tombstones = wire.Timeline_RECORDING
@@ -72,7 +72,7 @@ func (t *transition) followRemote() {
 	_, divergence := t.compareWithRemote()
 	if t.getRole().IsPrimary() {
 		// A site that was restored from old disks may end below the divergence.
-		divergence = min(divergence, t.Shards.Complete)
+		divergence = min(divergence, t.Shards.ResolvedTimestamp)
 	}
 	if t.isRunning(pb.ProcedureKind_REJOIN) && t.getRole().IsPrimary() && t.Shards.LastCommit == 0 {
 		// A site that was initialized again has closed timestamps of the first timeline, but none of its commits.

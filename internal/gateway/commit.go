@@ -73,7 +73,7 @@ func (commit *commitOperation) resume(g *Gateway, call *Call) {
 }
 
 // isIDExpired reports whether id is too old for a first prepare. An ID expires with its
-// timeline, whichever one the request names: later ones lack its refusals and its lost commit.
+// timeline, whichever one the request names: later ones lack its abort records and its lost commit.
 func (g *Gateway) isIDExpired(id kv.TxnID) bool {
 	return id.Epoch() < g.epochs.expired || uint64(id.Epoch()) <= g.site.EpochFloor
 }
@@ -148,7 +148,7 @@ type resolveOperation struct {
 
 func (resolve *resolveOperation) start(g *Gateway, call *Call) {
 	if resolve.transaction.id.Epoch() > g.epochs.newest {
-		// A refusal is kept until the horizon passes the ID's epoch, so the epoch is checked first (T4).
+		// An abort record is kept until the GC threshold passes the ID's epoch, so the epoch is checked first (T4).
 		g.awaitFreshEpoch(call)
 		return
 	}

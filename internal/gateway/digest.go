@@ -72,7 +72,7 @@ func (digest *digestOperation) start(g *Gateway, call *Call) {
 	digest.resume(g, call)
 }
 
-// resume gives up on the replicas of dead nodes, and replies if no other is pending.
+// resume stops waiting for the replicas of dead nodes, and replies if no other is pending.
 func (digest *digestOperation) resume(g *Gateway, call *Call) {
 	for index := range call.requests {
 		if request := &call.requests[index]; request.isPending() && g.isDead(request.replica) {

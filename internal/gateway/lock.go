@@ -140,7 +140,7 @@ func (get *getOperation) handleGrant(g *Gateway, call *Call, leaderTimestamp kv.
 	}
 }
 
-// handleWound makes a Get that still lacks a lock yield, so that the older owner waits for no further turn.
+// handleWound makes a Get that still lacks a lock yield, so that the older owner waits for no further lock grant.
 func (g *Gateway) handleWound(wound *wire.Wound) {
 	call := g.woundableCalls[wound.Owner]
 	if call == nil {

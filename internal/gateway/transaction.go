@@ -16,7 +16,7 @@ const (
 	phaseAwaitingEpoch transactionPhase = iota + 1
 	// phasePreparing repeats the unanswered prepares.
 	phasePreparing
-	// phaseQuerying makes the participants that have not voted replicate a vote or a refusal.
+	// phaseQuerying makes the participants that have not voted replicate a vote or an abort record.
 	phaseQuerying
 	phaseFinished
 )

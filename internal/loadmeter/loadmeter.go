@@ -19,8 +19,8 @@ const (
 	sampleInterval = 100 * time.Millisecond
 	// The load is averaged over about averagedSampleCount intervals, so that one slow batch moves no leader.
 	averagedSampleCount = 4
-	// The workers take turns at shedding, slowly enough for the load to show the effect.
-	samplesPerTurn = 2
+	// The workers shed round-robin, slowly enough for the load to show the effect.
+	samplesPerSlot = 2
 	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
 	bottleneckMargin = 0.1
 )
@@ -74,7 +74,7 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 		send(actor.FirstWorker+actor.ID(index), &wire.Load{
 			Percent:         uint32(100 * min(highest, 1)),
 			IsBusiestWorker: share == highest,
-			MayShed:         index*samplesPerTurn == m.sampleCount%(samplesPerTurn*len(workerShares)) && node.HasManyRequests && isBottleneck,
+			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && node.HasManyRequests && isBottleneck,
 		})
 	}
 }

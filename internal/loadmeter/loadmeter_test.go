@@ -39,7 +39,7 @@ func TestSaturatedWorkerHasHighLoadWhateverItsBatchDuration(t *testing.T) {
 	}
 }
 
-func TestWorkersTakeTurnsAtShedding(t *testing.T) {
+func TestWorkersShedRoundRobin(t *testing.T) {
 	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.Gateway, timing.TickInterval)
 	for index := range loads[0] {
 		actual, expected := [2]bool{loads[0][index].MayShed, loads[1][index].MayShed}, [2]bool{index%4 == 3, index%4 == 1}

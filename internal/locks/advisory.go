@@ -9,10 +9,10 @@ import (
 )
 
 // Advisory grants expiring locks in the order of their owners' age, so that the
-// writers of a hot row take turns.
+// writers of a hot row run one at a time.
 //
 // Only an owner without other locks joins a queue, so no row is idle while its owner
-// is queued. One with other locks may wait for a single turn, as the successor of
+// is queued. One with other locks may wait for a single lock grant, as the successor of
 // a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
 // An owner with a successor yields instead of requesting more locks, so they form no chain either.
 type Advisory struct {
@@ -34,7 +34,7 @@ type Owner struct {
 	Priority uint64
 	// Gateway sent the transaction's latest request.
 	Gateway kv.NodeID
-	// HoldTime is how long a turn lasts at least before it expires, if that is above the table's ttl.
+	// HoldTime is how long a lock grant lasts at least before it expires, if that is above the table's ttl.
 	HoldTime time.Duration
 }
 
@@ -44,7 +44,7 @@ func (o Owner) isOlderThan(other Owner) bool {
 
 type advisoryLock struct {
 	owner             Owner
-	turnStart, expiry time.Duration
+	grantTime, expiry time.Duration
 	// successor is older than owner, and goes ahead of queue.
 	successor *Waiter
 	queue     waitQueue
@@ -98,7 +98,7 @@ func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Durat
 func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Duration) {
 	lock := a.keys[key]
 	if lock.owner.Token != owner.Token {
-		a.owners[owner.Token], lock.owner, lock.turnStart = append(a.owners[owner.Token], key), owner, now
+		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
 		a.coverRange(key, requested)
 	}
 	lock.owner, lock.expiry = owner, now+a.ttl
@@ -182,7 +182,7 @@ func (a *Advisory) Expire(now time.Duration) {
 		if lock == nil || lock.expiry > now {
 			continue
 		}
-		if now < lock.turnStart+lock.owner.HoldTime {
+		if now < lock.grantTime+lock.owner.HoldTime {
 			a.grant(key, nil, lock.owner, now)
 			continue
 		}
@@ -203,7 +203,7 @@ func (a *Advisory) passOn(key string, now time.Duration) {
 	a.uncoverRange(lock)
 	next := lock.successor
 	lock.owner, lock.successor, lock.writers = Owner{}, nil, nil
-	lock.queue.recordTurn(now-lock.turnStart, next != nil)
+	lock.queue.recordGrant(now-lock.grantTime, next != nil)
 	if next == nil && lock.hasWaiters() {
 		next = lock.queue.waiters[0]
 		lock.queue.remove(next)

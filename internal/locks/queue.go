@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// minAveragedTurnCount is the lowest time constant of a waitQueue's moving averages.
-	minAveragedTurnCount = 32
+	// minAveragedGrantCount is the lowest time constant of a waitQueue's moving averages.
+	minAveragedGrantCount = 32
 	// maxOvertakingShare keeps the estimated wait finite.
 	maxOvertakingShare = 0.99
 )
@@ -20,11 +20,11 @@ type waitQueue struct {
 	// overtakerCount is the number of waiters that joined the front half of the queue.
 	overtakerCount int
 
-	// meanTurn is a moving average of turnCount turns.
-	meanTurn  time.Duration
-	turnCount int
-	// overtakingShare is the recent share of turns that went to successors and
-	// overtakers. Those turns do not shorten the wait at the back of the queue.
+	// meanHoldTime is a moving average over grantCount lock grants.
+	meanHoldTime time.Duration
+	grantCount   int
+	// overtakingShare is the recent share of grants that went to successors and
+	// overtakers. Those grants do not shorten the wait at the back of the queue.
 	overtakingShare float64
 }
 
@@ -50,12 +50,12 @@ func (q *waitQueue) remove(waiter *Waiter) {
 	}
 }
 
-// recordTurn follows a turn of the given duration, before the next owner leaves the queue. It
+// recordGrant follows a lock grant of the given duration, before the next owner leaves the queue. It
 // averages over at least the queue's length, so that a stall adds only its own duration to the estimated wait.
-func (q *waitQueue) recordTurn(duration time.Duration, hasSuccessor bool) {
-	window := max(len(q.waiters), minAveragedTurnCount)
-	q.turnCount = min(q.turnCount+1, window)
-	q.meanTurn += (duration - q.meanTurn) / time.Duration(q.turnCount)
+func (q *waitQueue) recordGrant(duration time.Duration, hasSuccessor bool) {
+	window := max(len(q.waiters), minAveragedGrantCount)
+	q.grantCount = min(q.grantCount+1, window)
+	q.meanHoldTime += (duration - q.meanHoldTime) / time.Duration(q.grantCount)
 	share := 0.0
 	if len(q.waiters) > 0 && (hasSuccessor || q.waiters[0].isOvertaker) {
 		share = maxOvertakingShare
@@ -66,6 +66,6 @@ func (q *waitQueue) recordTurn(duration time.Duration, hasSuccessor bool) {
 func (q *waitQueue) estimateWait(owner Owner) time.Duration {
 	aheadCount := q.countWaitersAhead(owner)
 	overtakerCount := min(q.overtakerCount, aheadCount)
-	turnCount := float64(overtakerCount) + float64(aheadCount-overtakerCount)/(1-q.overtakingShare)
-	return time.Duration(turnCount * float64(q.meanTurn))
+	grantCount := float64(overtakerCount) + float64(aheadCount-overtakerCount)/(1-q.overtakingShare)
+	return time.Duration(grantCount * float64(q.meanHoldTime))
 }

@@ -6,15 +6,15 @@ import (
 )
 
 func TestEstimatedWaitIncludesFutureOvertakersAndStallOnlyOnce(t *testing.T) {
-	const queueLength, turn = 200, time.Millisecond
+	const queueLength, holdTime = 200, time.Millisecond
 	var queue waitQueue
 	priority := uint64(0)
-	passTurn := func(duration time.Duration) {
+	completeGrant := func(duration time.Duration) {
 		for len(queue.waiters) <= queueLength {
 			priority++
 			queue.insert(&Waiter{Owner: Owner{Priority: priority}})
 		}
-		queue.recordTurn(duration, false)
+		queue.recordGrant(duration, false)
 		queue.remove(queue.waiters[0])
 	}
 	requireEstimate := func(expected time.Duration) {
@@ -24,15 +24,15 @@ func TestEstimatedWaitIncludesFutureOvertakersAndStallOnlyOnce(t *testing.T) {
 		}
 	}
 	for range 10 * queueLength {
-		passTurn(turn)
+		completeGrant(holdTime)
 	}
-	requireEstimate(queueLength * turn)
-	passTurn(500 * time.Millisecond)
-	requireEstimate(queueLength*turn + 500*time.Millisecond)
+	requireEstimate(queueLength * holdTime)
+	completeGrant(500 * time.Millisecond)
+	requireEstimate(queueLength*holdTime + 500*time.Millisecond)
 	for range 10 * queueLength {
 		queue.insert(&Waiter{})
-		passTurn(turn)
-		passTurn(turn)
+		completeGrant(holdTime)
+		completeGrant(holdTime)
 	}
-	requireEstimate(2 * queueLength * turn)
+	requireEstimate(2 * queueLength * holdTime)
 }

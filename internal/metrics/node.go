@@ -45,7 +45,7 @@ func (s scrape) collectShards(stats *shard.Stats) {
 	s.addGauge("in_doubt_transactions", "Prepared transactions without a decision, in the shards that this node leads.", float64(stats.InDoubtCount.Load()))
 	s.addGauge("delta_bytes", "Memory for commits above the checkpoint.", float64(stats.DeltaBytes.Load()))
 	s.addGauge("delta_limit_bytes", "The value of delta_bytes at which writes are refused.", float64(stats.DeltaLimitBytes.Load()))
-	s.addGauge("outcome_bytes", "Memory for the outcomes of transactions above the horizon.", float64(stats.OutcomeBytes.Load()))
+	s.addGauge("outcome_bytes", "Memory for the outcomes of transactions above the GC threshold.", float64(stats.OutcomeBytes.Load()))
 	s.addGauge("row_cache_bytes", "Memory for rows read from disk.", float64(stats.RowCacheBytes.Load()))
 	s.addGauge("retained_bytes", "Memory for lost commits that are not yet merged, and for moved replicas that serve pinned snapshots.", float64(stats.RetainedBytes.Load()))
 	s.addGauge("backlog_bytes", "Memory for change batches that are not yet confirmed or applied.", float64(stats.BacklogBytes.Load()))

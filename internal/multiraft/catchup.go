@@ -16,7 +16,7 @@ const (
 // loadQueue paces the disk reads for lagging followers. A returning node lags in
 // every group, and serving all of them at once would stall the commits of this node.
 type loadQueue struct {
-	// waiting is served in turn, so that every group keeps its hold on the log.
+	// waiting is served round-robin, so that every group keeps its hold on the log.
 	waiting   []*Replica
 	isRunning bool
 	// usedBytes is what has been read in advance of that rate.

@@ -44,7 +44,7 @@ func (r *Replica) wouldDisruptElection(message *raftpb.Message) bool {
 	return (kind == raftpb.MsgHeartbeat || kind == raftpb.MsgApp) && r.host.site.IsOnDeadNode(message.GetTo()) && !r.members.hasLiveQuorum()
 }
 
-// maybeCampaign starts an election if the leader is lost and it is this voter's turn.
+// maybeCampaign starts an election if the leader is lost and this voter's delay has passed.
 func (r *Replica) maybeCampaign() {
 	if r.hasLiveLeader() {
 		return

@@ -16,8 +16,8 @@ func TestElectionTimeoutDoublesUntilALeaderIsHeard(t *testing.T) {
 	timer.deferCampaign(0, 0, 0)
 	requireEqual(t, "timeout after 99 failed terms", timer.nextCampaign, timing.CampaignTimeout<<maxCampaignDoublings)
 	timer.recordLeader(true)
-	requireEqual(t, "pollCampaign before the voter's turn", timer.pollCampaign(0, timing.CampaignStagger), false)
-	requireEqual(t, "pollCampaign at its turn", timer.pollCampaign(timing.CampaignStagger, timing.CampaignStagger), true)
+	requireEqual(t, "pollCampaign before the voter's delay ends", timer.pollCampaign(0, timing.CampaignStagger), false)
+	requireEqual(t, "pollCampaign after its delay", timer.pollCampaign(timing.CampaignStagger, timing.CampaignStagger), true)
 }
 
 func TestSlowVoteWritePostponesTheCampaign(t *testing.T) {

@@ -82,12 +82,12 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		} else if _, exists := h.log.GetGroup(kv.ShardID(message.Shard)); !exists {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
 		}
-	case *wire.ReformGroups:
+	case *wire.QuorumRecoveryOrder:
 		if h.env.Now() >= h.site.OrderExpiry {
 			h.site.RecoveredGroups = map[kv.ShardID]bool{}
 		}
-		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+timing.ReformOrderLifetime
-	case *wire.ReformTerm:
+		h.site.LostNodes, h.site.OrderExpiry = message.LostNodes, h.env.Now()+timing.QuorumRecoveryOrderLifetime
+	case *wire.QuorumRecoveryTerm:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
 			r.recovery.ReceiveTermGrant(message)
 		}

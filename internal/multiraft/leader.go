@@ -41,7 +41,7 @@ func (r *Replica) tickLeader() {
 		r.retryConfirmation()
 		r.superviseLaggingFollowers()
 		r.maybeChangeMembership()
-		// The answers reveal a rival leader.
+		// The answers reveal a competing leader.
 		for _, node := range r.members.listMissingNodes() {
 			r.host.env.Send(node, &wire.LogQuery{Shard: uint32(r.group), From: r.id})
 		}

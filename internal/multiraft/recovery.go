@@ -78,8 +78,8 @@ func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 	r.host.env.Send(kv.NodeOfReplica(query.From), report)
 }
 
-// ShouldReform polls whether this replica should recover its group's quorum. See recovery.Machine.PollQuorum.
-func (r *Replica) ShouldReform(hasRemoteCopy bool) bool {
+// ShouldRecoverQuorum polls whether this replica should recover its group's quorum. See recovery.Machine.PollQuorum.
+func (r *Replica) ShouldRecoverQuorum(hasRemoteCopy bool) bool {
 	// A leader counts a node as live even if that node has lost its replica.
 	if r.hasLiveLeader() && !r.isRaftLeader() || r.IsLeading() && r.members.hasSynchronizedMajority() {
 		r.recovery.ResetSurvey()
@@ -90,16 +90,16 @@ func (r *Replica) ShouldReform(hasRemoteCopy bool) bool {
 	return shouldRecover
 }
 
-// GetReformTerm returns the term in which Reform restarts the group.
-func (r *Replica) GetReformTerm() uint64 {
+// GetQuorumRecoveryTerm returns the term in which RecoverQuorum restarts the group.
+func (r *Replica) GetQuorumRecoveryTerm() uint64 {
 	term, _ := r.recovery.PlanQuorumRecovery(new(r.getView()))
 	return term
 }
 
-// Reform makes closed, a replica for which ShouldReform was true, the only voter
+// RecoverQuorum makes closed, a replica for which ShouldRecoverQuorum was true, the only voter
 // of its group, and commits its whole log followed by firstEntry, which may be
 // nil. WaitForWrites must have finished. done is called when it can be opened.
-func (h *Host) Reform(closed *Replica, firstEntry []byte, done func()) {
+func (h *Host) RecoverQuorum(closed *Replica, firstEntry []byte, done func()) {
 	if h.env.Now() < h.site.OrderExpiry {
 		h.site.RecoveredGroups[closed.group] = true
 	}

@@ -197,11 +197,11 @@ var mutants = []mutant{
 	},
 	{
 		name: "C4 a forgotten ID counts as new", test: "TestSeeds",
-		original:    `id.Epoch().Timestamp() <= s.horizon`,
+		original:    `id.Epoch().Timestamp() <= s.gcThreshold`,
 		replacement: `false`,
 	},
 	{
-		name: "C4 the horizon passes the watermark", test: "TestOutcomeIsKeptWhileAnotherShardHoldsBackTheWatermark",
+		name: "C4 the GC threshold passes the watermark", test: "TestOutcomeIsKeptWhileAnotherShardHoldsBackTheWatermark",
 		original:    `max(kv.Timestamp(limit), 1)-1`,
 		replacement: `kv.Timestamp(limit)|kv.MaxTimestamp`,
 	},
@@ -211,7 +211,7 @@ var mutants = []mutant{
 		replacement: `kv.Timestamp(progress.GetWatermark())`,
 	},
 	{
-		name: "S1 a read below the checkpoint succeeds", test: "TestOutcomesOutliveRestartUntilTheHorizon",
+		name: "S1 a read below the checkpoint succeeds", test: "TestOutcomesOutliveRestartUntilTheGCThreshold",
 		original:    `if at < s.checkpointTimestamp { return nil, 0, Expired }`,
 		replacement: `at = max(at, s.checkpointTimestamp)`,
 	},

@@ -159,7 +159,7 @@ func (c *Collector) advanceSources() {
 	now, activeCount := c.env.Now(), 0
 	for _, s := range c.sources {
 		if s.requestID != 0 && now >= s.nextStep {
-			// Let the other sources have a turn.
+			// Continue with the other sources.
 			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, retryDelay), maxFetchBackoff)
 			s.requestID, s.nextStep = 0, now+s.backoff
 		}

@@ -81,7 +81,7 @@ func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
 	for shard := range participants.All() {
 		if !slices.Contains(completeShards, shard) {
 			entry.Complete = false
-			// A row that was rescued from a base names the control group, which has no part.
+			// A row that was exported from a base names the control group, which has no part.
 			if shard != kv.ControlGroup {
 				entry.MissingShards = append(entry.MissingShards, uint32(shard))
 			}

@@ -82,7 +82,7 @@ func TestEntryIsIncompleteUntilEveryShardHasReported(t *testing.T) {
 	}
 }
 
-func TestRescuedRowIsIncomplete(t *testing.T) {
+func TestRowExportedFromBaseIsIncomplete(t *testing.T) {
 	store := testStore{}
 	store.merge(t, 0, 1, 100, newCommit(101, []byte("v"), kv.ControlGroup))
 	if entry := store.requireOneEntry(t); entry.Complete || len(entry.Mutations) != 1 {

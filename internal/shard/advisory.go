@@ -115,7 +115,7 @@ func (l *primaryLeader) isWaiting(wait *advisoryWait) bool {
 	return l.advisoryWaits[wait.Owner.Token] == wait
 }
 
-// cancelAdvisoryWait gives up the turn of wait, and answers its request.
+// cancelAdvisoryWait removes wait from its queue, and answers its request.
 func (l *primaryLeader) cancelAdvisoryWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
 	l.advisory.Cancel(wait.key, &wait.Waiter)
 	delete(l.advisoryWaits, wait.Owner.Token)
@@ -127,7 +127,7 @@ func (l *primaryLeader) refuseLock(received lockRequest, failure wire.Failure, f
 }
 
 // expireAdvisoryWaits refuses the waiters whose queue was slower than estimated, so
-// that no turn goes to a caller that is about to time out.
+// that no lock grant goes to a caller that is about to time out.
 func (l *primaryLeader) expireAdvisoryWaits() {
 	l.advisoryWaitOrder = slices.DeleteFunc(l.advisoryWaitOrder, func(wait *advisoryWait) bool {
 		if l.isWaiting(wait) && wait.deadline <= l.env.Now() {
@@ -143,8 +143,8 @@ func (l *primaryLeader) resumeLater(resume func()) {
 	l.replica.markDirty()
 }
 
-// expediteTurn keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
-func (l *primaryLeader) expediteTurn(t *transaction) {
+// expediteGrant keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
+func (l *primaryLeader) expediteGrant(t *transaction) {
 	if owner := t.request.GetLockOwner(); owner != 0 && l.advisory.IsAwaited(owner) {
 		l.isEntryUrgent = true
 	}
@@ -158,7 +158,7 @@ func (l *primaryLeader) expediteTurn(t *transaction) {
 // That transaction therefore waits only if it has failed before and the key has a
 // queue, which a retry would meet again.
 func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
-	// A transaction that has had its turn goes ahead.
+	// A transaction that has had its lock grant goes ahead.
 	if l.advisory.IsEmpty() || t.hasQueued {
 		return false
 	}
@@ -169,15 +169,15 @@ func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 		}
 		if t.request.LockOwner != 0 {
 			// The older owner may be waiting for one of t's locks.
-			l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
 			return true
 		}
 		if t.isCrossShard() {
 			if isRetry := kv.Timestamp(t.request.Priority).Epoch() < t.id.Epoch(); !isRetry || !l.advisory.HasWaiters(name) {
-				l.refuse(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
+				l.voteNo(t, wire.Failure_FAILURE_CONFLICT, mutation.Key)
 				return true
 			}
-			l.turnWaits = append(l.turnWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
+			l.grantWaits = append(l.grantWaits, lockWait{t, l.env.Now() + timing.CrossShardGrantTimeout})
 		}
 		t.hasQueued = true
 		l.startLockWait(t, mutation.Key)

@@ -43,8 +43,8 @@ func startWithQueue(t *testing.T, lastOwner uint64) (*testCluster, *testNode) {
 	return c, leader
 }
 
-// requireTurns releases the lock of each of owners, and requires that the next one gets it.
-func (c *testCluster) requireTurns(leader *testNode, owners ...uint64) {
+// requireGrants releases the lock of each of owners, and requires that the next one gets it.
+func (c *testCluster) requireGrants(leader *testNode, owners ...uint64) {
 	c.t.Helper()
 	for index, next := range owners[1:] {
 		c.unlockKey(leader, owners[index])
@@ -56,7 +56,7 @@ func TestQueueIsOrderedByAgeAndThenByArrival(t *testing.T) {
 	c, leader := startWithQueue(t, 3)
 	c.lockKey(leader, &wire.Lock{Owner: 5, Priority: 25})
 	c.lockKey(leader, &wire.Lock{Owner: 4, Priority: 25})
-	c.requireTurns(leader, 1, 2, 5, 4, 3)
+	c.requireGrants(leader, 1, 2, 5, 4, 3)
 }
 
 func TestOwnerOfOtherLocksWaitsOnlyAsOldestSuccessorOfYoungerOwner(t *testing.T) {
@@ -72,7 +72,7 @@ func TestOwnerOfOtherLocksWaitsOnlyAsOldestSuccessorOfYoungerOwner(t *testing.T)
 	c.requireLockAnswer(4, conflict)
 	c.advance(400 * time.Millisecond)
 	c.requireNoResult()
-	c.requireTurns(leader, 1, 6, 2)
+	c.requireGrants(leader, 1, 6, 2)
 }
 
 func TestOwnerWithSuccessorIsWoundedAndGetsNoFurtherLock(t *testing.T) {
@@ -91,8 +91,8 @@ func TestOwnerWithSuccessorIsWoundedAndGetsNoFurtherLock(t *testing.T) {
 func TestQueueThatTakesTooLongIsNotJoined(t *testing.T) {
 	c, leader := startWithQueue(t, 12)
 	c.advance(200 * time.Millisecond)
-	c.requireTurns(leader, 1, 2)
-	// Ten turns of 200 ms are queued.
+	c.requireGrants(leader, 1, 2)
+	// Ten grants of 200 ms are queued.
 	c.lockKey(leader, &wire.Lock{Owner: 20, Priority: 200, TimeoutMs: lockTimeoutMs - 1})
 	c.requireLockAnswer(20, queueFull)
 	c.lockKey(leader, &wire.Lock{Owner: 21, Priority: 200})
@@ -104,14 +104,14 @@ func TestQueueThatTakesTooLongIsNotJoined(t *testing.T) {
 	}
 }
 
-func TestWaiterIsRefusedAtItsTimeoutAndGetsNoTurn(t *testing.T) {
+func TestWaiterIsRefusedAtItsTimeoutAndGetsNoGrant(t *testing.T) {
 	c, leader := startWithQueue(t, 1)
 	c.lockKey(leader, &wire.Lock{Owner: 2})
 	c.lockKey(leader, &wire.Lock{Owner: 3, TimeoutMs: 100})
 	c.lockKey(leader, &wire.Lock{Owner: 4})
 	c.advance(100 * time.Millisecond)
 	c.requireLockAnswer(3, queueFull)
-	c.requireTurns(leader, 1, 2, 4)
+	c.requireGrants(leader, 1, 2, 4)
 }
 
 func TestBlindAddRunsBetweenTwoOwnersAndNextOwnerReadsIt(t *testing.T) {
@@ -126,7 +126,7 @@ func TestBlindAddRunsBetweenTwoOwnersAndNextOwnerReadsIt(t *testing.T) {
 	c.requireResult("11")
 }
 
-func TestRetriedCrossShardWriteWaitsBrieflyForItsTurn(t *testing.T) {
+func TestRetriedCrossShardWriteWaitsBrieflyForItsGrant(t *testing.T) {
 	c, leader := startWithQueue(t, 3)
 	first := c.newCrossShardPrepare(newPut("key", "1"))
 	c.requireVote(c.requestVote(first), aborted, conflict)

@@ -35,7 +35,7 @@ func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
 }
 
 // extendVoteLimit makes a read of a key with an advisory lock wait, once, for the
-// writes that were let through before this turn. They may have waited for the same writer.
+// writes that were let through before this lock grant. They may have waited for the same writer.
 func (rd *read) extendVoteLimit(key []byte, voteLimit kv.Timestamp) kv.Timestamp {
 	if rd.hasExtendedLimit || !rd.leader.advisory.IsHeld(key) {
 		return voteLimit

@@ -99,9 +99,9 @@ func TestBoundReadWaitsForEarlierAddsOnly(t *testing.T) {
 func TestTransactionsFollowPendingWrites(t *testing.T) {
 	c, leader := startWithRow(t)
 	c.dropReplication()
-	first, rival := c.readAndPrepare(leader, c.announcePendingRead(leader), "0", "1"), c.readAndPrepare(leader, c.announcePendingRead(leader), "0", "lost update")
+	first, contender := c.readAndPrepare(leader, c.announcePendingRead(leader), "0", "1"), c.readAndPrepare(leader, c.announcePendingRead(leader), "0", "lost update")
 	c.send(leader, first)
-	c.send(leader, rival)
+	c.send(leader, contender)
 	c.send(leader, c.readAndPrepare(leader, c.announcePendingRead(leader), "1", "2"))
 	c.send(leader, c.readAndPrepare(leader, c.announcePendingRead(leader), "2", "3"))
 	c.drops = nil

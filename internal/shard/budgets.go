@@ -40,7 +40,7 @@ type budgets struct {
 	rowCacheBytes int
 
 	usedDeltaBytes int
-	// outcomeBytes grows for as long as the watermark stands still.
+	// outcomeBytes grows for as long as the watermark does not advance.
 	outcomeBytes   int
 	isDiskSpaceLow bool
 	// pinningShards keep the shared log over its budget.

@@ -154,7 +154,7 @@ func TestLostCommitsShrinkTheOtherBudgetsUntilDiscarded(t *testing.T) {
 	c.requireEqualReplicas(2*lostCount, 4, 1, 2, 3)
 }
 
-func TestRefusalsStopWhileWatermarkIsHeldBack(t *testing.T) {
+func TestAbortRecordsStopWhileWatermarkIsHeldBack(t *testing.T) {
 	const memoryBytes, batchCount, batchSize = 1 << 20, 60, 500
 	c := newCluster(t, 1)
 	for _, n := range c.primary.nodes {

@@ -138,7 +138,7 @@ func (r *replica) findPinnedCheckpoint(limit kv.Timestamp) (kv.Timestamp, bool) 
 
 // getReleasableIndex returns how much of the log the replica can do without. One
 // that waits for a row diff cannot checkpoint, and pins the log of all shards. It
-// gives up its entries before the disk fills; a restart then makes it a learner.
+// discards its entries before the disk fills; a restart then makes it a learner.
 func (r *replica) getReleasableIndex() uint64 {
 	if _, needsDiff := r.raft.GetSnapshotSource(); needsDiff && r.worker.budgets.isDiskSpaceLow && !r.state.IsStale() {
 		return r.raft.AppliedPosition().Index

@@ -13,7 +13,7 @@ import (
 // can release. They take at least 2.5 s, and cover the round trip to the standby.
 const maxUnusedCloseCount = 128
 
-// epochRequests is a worker's conversation with the gateway's epoch fetcher.
+// epochRequests is the state of a worker's requests to the gateway's epoch fetcher.
 type epochRequests struct {
 	sequence uint64
 	// lastClose is when the latest fetch for close records is or was due.

@@ -8,7 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// requireLogStopsGrowing waits until the horizon has reached the watermark, and then expects no further entry.
+// requireLogStopsGrowing waits until the GC threshold has reached the watermark, and then expects no further entry.
 func (c *testCluster) requireLogStopsGrowing() {
 	c.t.Helper()
 	c.advance(time.Minute)

@@ -220,8 +220,8 @@ func (c *testCluster) route(from *testNode, to kv.NodeID, message wire.Message) 
 				FetchWallTime: from.env.WallTime().UnixNano(),
 			})
 		}
-	case *wire.ReformTermRequest:
-		from.worker.Receive(to, &wire.ReformTerm{Shard: message.Shard, Nonce: message.Nonce, Term: uint64(c.issueTimestamp())})
+	case *wire.QuorumRecoveryTermRequest:
+		from.worker.Receive(to, &wire.QuorumRecoveryTerm{Shard: message.Shard, Nonce: message.Nonce, Term: uint64(c.issueTimestamp())})
 	case *wire.ShardReports:
 		if report := message.Reports[0]; report.Shard == 0 {
 			from.report, from.reportAt = report, c.now
@@ -255,14 +255,14 @@ func (c *testCluster) advance(duration time.Duration) {
 func (c *testCluster) publishProgress() {
 	primary, standby := c.primary.progress.CloneVT(), c.standby.progress.CloneVT()
 	if n := c.findLeader(c.standby); n != nil && n.report.Timeline == standby.Timeline && !n.report.BaseStale && !c.isCutFrozen {
-		standby.Cut, standby.Watermark = max(standby.Cut, n.report.CompleteTimestamp), max(standby.Watermark, n.report.AppliedTimestamp)
+		standby.Cut, standby.Watermark = max(standby.Cut, n.report.ResolvedTimestamp), max(standby.Watermark, n.report.AppliedTimestamp)
 		if !c.isBelowFloor {
 			standby.VisibleCut = standby.Watermark
 		}
 	}
 	standby.RefillsStaged, standby.RefillTimestamp = !c.isRefillHeld, uint64(c.refillTimestamp)
 	if n := c.findLeader(c.primary); n != nil && n.report.Timeline == primary.Timeline && !c.isWatermarkFrozen {
-		primary.Watermark = max(primary.Watermark, n.report.CompleteTimestamp)
+		primary.Watermark = max(primary.Watermark, n.report.ResolvedTimestamp)
 	}
 	if primary.Timeline == standby.Timeline {
 		primary.Cut, primary.VisibleCut = standby.Cut, standby.VisibleCut

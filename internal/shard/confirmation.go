@@ -37,7 +37,7 @@ func (l *primaryLeader) receiveReadNotice(notice *wire.ReadNotice) {
 func (l *primaryLeader) requestConfirmation(request *wire.Read) uint64 {
 	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
 	// Every later leader applies this log, and so votes above its closed timestamp and its last commit.
-	isSettled := timestamp <= max(l.replica.state.Complete(), l.replica.state.Closed(), l.replica.state.LastCommit())
+	isSettled := timestamp <= max(l.replica.state.ResolvedTimestamp(), l.replica.state.Closed(), l.replica.state.LastCommit())
 	if isSettled || request.PendingFetch != 0 || !l.replica.isOnTimeline(request.Timeline) {
 		return 0
 	}

@@ -29,7 +29,7 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
 			l.appendRecords().AddDecision(id, commitTimestamp)
-			l.expediteTurn(t)
+			l.expediteGrant(t)
 			if commitTimestamp != 0 {
 				l.publishPendingWrites(t, commitTimestamp)
 			}
@@ -55,8 +55,8 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	}
 }
 
-// forceVote refuses an ID that has no applied record, unless its vote is
-// already on its way through the log.
+// forceVote aborts an ID that has no applied record, unless its vote is
+// already in replication.
 func (l *primaryLeader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction {
 	t, _ := l.transactions.Get(id)
 	if t == nil {
@@ -64,7 +64,7 @@ func (l *primaryLeader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *tran
 		l.transactions.Put(id, t)
 	}
 	if t.phase == phaseWaiting {
-		l.refuse(t, wire.Failure_FAILURE_NONE, nil)
+		l.voteNo(t, wire.Failure_FAILURE_NONE, nil)
 	}
 	return t
 }

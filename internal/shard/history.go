@@ -100,6 +100,6 @@ func (l *standbyLeader) receiveHistoryMismatch(mismatch *wire.HistoryMismatch) {
 // removeDivergedPins ends the snapshots that the fork has kept, and that a rollback has just invalidated.
 func (r *replica) removeDivergedPins() {
 	r.worker.pins.removeFunc(func(p *pin) bool {
-		return kv.Timestamp(p.Timestamp) > r.state.Complete() && p.Timestamp <= r.state.Mode().ForkTimestamp
+		return kv.Timestamp(p.Timestamp) > r.state.ResolvedTimestamp() && p.Timestamp <= r.state.Mode().ForkTimestamp
 	})
 }

@@ -43,7 +43,7 @@ func (l *primaryLeader) waitForIntents(t *transaction) bool {
 		return false
 	case t.isCrossShard():
 		// The holder for which older waits may be waiting for t on another shard.
-		l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
+		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 	default:
 		l.startLockWait(t, key)
 		l.waitForRelease(older, func() { l.tryVote(t, nil) })

@@ -26,9 +26,9 @@ type leader struct {
 	// mode is the newest Mode in the log or in entry.
 	mode *wire.Mode
 
-	// horizon is the highest that this leader has appended, and nextHorizon when it considers a higher one.
-	horizon     kv.Timestamp
-	nextHorizon time.Duration
+	// gcThreshold is the highest that this leader has appended, and nextGCThreshold when it considers a higher one.
+	gcThreshold     kv.Timestamp
+	nextGCThreshold time.Duration
 
 	// requestCount decays with each wire.Load. It ranks the shards for shedding.
 	requestCount int
@@ -65,7 +65,7 @@ func (l *leader) maybeProposeMode() {
 		return
 	}
 	// The version of a promotion's Mode is above every term that the standby has had, even on a disk
-	// that returns later. A node that has left the site may lead a rival group, which must stay below.
+	// that returns later. A node that has left the site may lead a competing group, which must stay below.
 	isPromotion := isFork && mode.Role.IsPrimary() && l.mode.Role == wire.Role_ROLE_FENCED_STANDBY
 	if w := l.replica.worker; isPromotion && w.site.FindMember(uint32(w.config.Node)) != nil && l.replica.raft.RaiseTerm(mode.Version) {
 		return
@@ -79,6 +79,6 @@ func (l *leader) isInRole(role wire.Role) bool {
 	return l.mode.Role == role && l.replica.state.Mode().Role == role && !l.isForking()
 }
 
-// isForking reports whether a fork record is on its way. Nothing may follow it
+// isForking reports whether a fork record is in flight. Nothing may follow it
 // in the log until it is applied, which replaces the leader.
 func (l *leader) isForking() bool { return l.mode.Timeline != l.replica.state.Mode().Timeline }

@@ -179,12 +179,12 @@ func (w *Worker) deleteRemovedReplicas() {
 	}
 }
 
-// reformLostGroups re-forms the groups that have lost their majority for good. A
+// recoverLostQuorums recovers the groups that have lost their majority for good. A
 // standby does so by itself, and then refills the shard from the primary.
-func (w *Worker) reformLostGroups() {
+func (w *Worker) recoverLostQuorums() {
 	isStandby := w.site.GetMode().GetRole().IsStandby()
 	for _, r := range w.replicas {
-		if r.catchUp != nil && !r.isInstallingRefill() || !r.raft.ShouldReform(isStandby) {
+		if r.catchUp != nil && !r.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
 			continue
 		}
 		if r.catchUp != nil {
@@ -205,7 +205,7 @@ func (w *Worker) reformLostGroups() {
 		firstEntry := entry.Finish(&w.scratch)
 		w.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
 		r.close(func() error { return nil }, func() {
-			w.host.Reform(r.raft, firstEntry, func() { w.openInBackground(r.shard) })
+			w.host.RecoverQuorum(r.raft, firstEntry, func() { w.openInBackground(r.shard) })
 		})
 	}
 }

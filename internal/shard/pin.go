@@ -28,7 +28,7 @@ func (w *Worker) maintainPins() {
 	w.tickRetiredReplicas()
 }
 
-// releasePinsForSpace gives up this worker's copies of all snapshots, because their files keep writes refused.
+// releasePinsForSpace releases this worker's copies of all snapshots, because their files keep writes refused.
 func (w *Worker) releasePinsForSpace() {
 	if count := len(w.pins.pins); count > 0 {
 		w.env.Logger().Warn("releasing pinned snapshots because disk space is low", "count", count)

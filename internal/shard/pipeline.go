@@ -53,7 +53,7 @@ func (l *primaryLeader) waitForLocks(t *transaction) bool {
 	holder, key, found := l.locks.FindConflict(&t.claim)
 	if found && holder.commitTimestamp != 0 && len(t.claim.ReadRanges) == 0 && len(t.claim.ReadKeys) <= maxPipelinedKeyCount {
 		if key, isStale := l.findOverwrittenRead(t); isStale {
-			l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
+			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 			return true
 		}
 		holder, key, found = l.findBlockingLock(t, holder, key)

@@ -13,8 +13,8 @@ const (
 	maxUnproposedBytes = 8 << 20
 	// maxWaiterCount bounds the requests that wait on one shard.
 	maxWaiterCount = 50_000
-	// maxUnappliedCount bounds the transactions that have no applied record. Even a
-	// refusal needs the log, so further requests are dropped, and gateways repeat them.
+	// maxUnappliedCount bounds the transactions that have no applied record. Even an
+	// abort record needs the log, so further requests are dropped, and gateways repeat them.
 	maxUnappliedCount = 2 * maxWaiterCount
 )
 
@@ -43,8 +43,8 @@ type primaryLeader struct {
 	advisoryWaits map[uint64]*advisoryWait
 	// advisoryWaitOrder has them in arrival order, and those that have ended since the last tick.
 	advisoryWaitOrder []*advisoryWait
-	// lockWaits and turnWaits, the cross-shard waits for an advisory lock, are in deadline order.
-	lockWaits, turnWaits []lockWait
+	// lockWaits and grantWaits, the cross-shard waits for an advisory lock, are in deadline order.
+	lockWaits, grantWaits []lockWait
 	// resumable has the waiters of released locks. They run after the entry is applied.
 	resumable   []func()
 	waiterCount int
@@ -67,7 +67,7 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
 		advisoryWaits:  map[uint64]*advisoryWait{},
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
-		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.Complete()),
+		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.ResolvedTimestamp()),
 	}
 }
 
@@ -107,7 +107,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 func (l *primaryLeader) tick() {
 	l.advisory.Expire(l.env.Now())
 	l.expireAdvisoryWaits()
-	l.lockWaits, l.turnWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.turnWaits)
+	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)
 	if r := l.replica; !r.state.IsStale() && !r.isShippingHeld() {
 		l.sender.Tick()
 	}

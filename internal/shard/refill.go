@@ -148,7 +148,7 @@ func (r *replica) tickRefill(c *catchUp) {
 // installRefill is called while the entry that made the base stale is applied.
 func (r *replica) installRefill(c *catchUp) {
 	isOwnRecord := c.refill.phase == refillProposed && c.refill.leader == r.standby &&
-		r.state.Mode().Timeline == c.refill.timeline && r.state.Complete() == c.target.Timestamp()
+		r.state.Mode().Timeline == c.refill.timeline && r.state.ResolvedTimestamp() == c.target.Timestamp()
 	if !isOwnRecord {
 		return
 	}

@@ -8,8 +8,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// Unchanged reports and leader announcements are repeated, because they can be lost.
-
 type reportingState struct {
 	// isDue makes the next Flush look for changes.
 	isDue            bool
@@ -81,7 +79,7 @@ func (r *replica) getRoleProgress() roleProgress {
 func (r *replica) isReportDue() bool {
 	l, last, state, role := r.leader, r.leader.lastReport, r.state, r.getRoleProgress()
 	return last == nil || l.env.Now() >= l.nextReport ||
-		last.CompleteTimestamp != uint64(state.Complete()) || last.AppliedTimestamp != uint64(state.Applied()) ||
+		last.ResolvedTimestamp != uint64(state.ResolvedTimestamp()) || last.AppliedTimestamp != uint64(state.Applied()) ||
 		last.BaseStale != state.IsStale() || last.Refill != role.refill || last.HistoryCheck != role.historyCheck ||
 		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount
 }
@@ -90,8 +88,8 @@ func (r *replica) buildReport() *wire.ShardReport {
 	l, state, role := r.leader, r.state, r.getRoleProgress()
 	report := &wire.ShardReport{
 		Shard: uint32(r.shard), Term: r.raft.Term(), ModeVersion: state.Mode().Version, Timeline: state.Mode().Timeline,
-		CompleteTimestamp: uint64(state.Complete()), AppliedTimestamp: uint64(state.Applied()),
-		EarliestWallTime: state.GetEarliestWallTime(state.Complete()), CompleteWallTime: state.GetLatestWallTime(),
+		ResolvedTimestamp: uint64(state.ResolvedTimestamp()), AppliedTimestamp: uint64(state.Applied()),
+		EarliestWallTime: state.GetEarliestWallTime(state.ResolvedTimestamp()), ResolvedWallTime: state.GetLatestWallTime(),
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: role.inDoubtCount, BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: r.primary != nil && r.primary.closing.isPaused(), HistoryCheck: role.historyCheck,

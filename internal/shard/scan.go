@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// maxJobCount refuses scans while a replica's background jobs pile up.
+	// maxJobCount refuses scans while a replica's background jobs accumulate.
 	maxJobCount = 1024
 	// Short scans that arrive together share a job. A scan across shards reads a few
 	// rows from each, which costs little more than starting the job.

@@ -108,7 +108,7 @@ func TestNewLeaderResumesStreamWithoutHearingFromStandby(t *testing.T) {
 	c.advance(100 * time.Millisecond)
 	timestamp := c.commit(newPut("key", "1"))
 	c.waitUntil("the commit to reach the standby", time.Second, func() bool {
-		return kv.Timestamp(c.getNode(4).report.CompleteTimestamp) >= timestamp
+		return kv.Timestamp(c.getNode(4).report.ResolvedTimestamp) >= timestamp
 	})
 }
 
@@ -117,7 +117,7 @@ func TestStandbyAppliesOnlyUpToCut(t *testing.T) {
 	c.isCutFrozen = true
 	timestamp := c.commit(newPut("key", "1"))
 	c.advance(time.Second)
-	if report := c.getNode(4).report; kv.Timestamp(report.CompleteTimestamp) < timestamp || report.AppliedTimestamp != c.standby.progress.Cut {
+	if report := c.getNode(4).report; kv.Timestamp(report.ResolvedTimestamp) < timestamp || report.AppliedTimestamp != c.standby.progress.Cut {
 		t.Fatalf("report is {%v} with the cut frozen at %d and a commit at %d", report, c.standby.progress.Cut, timestamp)
 	}
 	read := c.newRead("key", timestamp)
@@ -243,7 +243,7 @@ func TestRefillReachesItsRoundsTimestampWithoutThePrimary(t *testing.T) {
 	c.start(standby)
 	c.advance(3 * time.Second)
 	c.requireCatchUpBytes(standby, 0)
-	oldCut := standby.report.CompleteTimestamp
+	oldCut := standby.report.ResolvedTimestamp
 
 	// The fetch is delayed until the primary has a new leader, and has checkpointed past the round.
 	c.drops = func(_ *testNode, message wire.Message) bool {
@@ -261,7 +261,7 @@ func TestRefillReachesItsRoundsTimestampWithoutThePrimary(t *testing.T) {
 	}
 	c.drops = nil
 	c.waitUntil("the diff is staged", time.Minute, func() bool { return standby.report.Refill == wire.Refill_REFILL_STAGED })
-	if standby.report.CompleteTimestamp != oldCut || standby.report.BaseStale {
+	if standby.report.ResolvedTimestamp != oldCut || standby.report.BaseStale {
 		t.Fatalf("the report is {%v}, expected the old cut %d", standby.report, oldCut)
 	}
 
@@ -294,19 +294,19 @@ func TestRefilledShardReportsWallTimesWithoutChangeBatch(t *testing.T) {
 	c.advance(7 * time.Minute)
 	leader := c.waitForLeader(c.standby)
 	refilled := leader.report
-	minWallTime := before.CompleteWallTime + int64(time.Minute)
-	if refilled.CompleteTimestamp <= before.CompleteTimestamp || min(refilled.EarliestWallTime, refilled.AppliedWallTime) < minWallTime ||
-		refilled.CompleteWallTime < refilled.AppliedWallTime {
+	minWallTime := before.ResolvedWallTime + int64(time.Minute)
+	if refilled.ResolvedTimestamp <= before.ResolvedTimestamp || min(refilled.EarliestWallTime, refilled.AppliedWallTime) < minWallTime ||
+		refilled.ResolvedWallTime < refilled.AppliedWallTime {
 		t.Fatalf("the report is {%v} after the refill, and was {%v} before it", refilled, before)
 	}
 	c.crash(leader)
 	c.advance(time.Second)
-	if successor := c.waitForLeader(c.standby).report; successor.CompleteWallTime != refilled.CompleteWallTime {
+	if successor := c.waitForLeader(c.standby).report; successor.ResolvedWallTime != refilled.ResolvedWallTime {
 		t.Fatalf("the next leader reports {%v}, expected the wall times of {%v}", successor, refilled)
 	}
 }
 
-func TestWipedStandbyReformsFromPrimary(t *testing.T) {
+func TestWipedStandbyRecoversQuorumFromPrimary(t *testing.T) {
 	c := newCluster(t, 1)
 	c.writeRows(0, 200)
 	c.truncateLogs()

@@ -17,7 +17,7 @@ type standbyLeader struct {
 func newStandbyLeader(r *replica) *standbyLeader {
 	l := &standbyLeader{leader: newLeader(r)}
 	if l.mode.Role.IsStandby() {
-		l.receiver = changestream.NewReceiver(l.env, r.shard, l.mode.Timeline, r.state.Complete(), r.describeHistoryEnd())
+		l.receiver = changestream.NewReceiver(l.env, r.shard, l.mode.Timeline, r.state.ResolvedTimestamp(), r.describeHistoryEnd())
 	}
 	return l
 }
@@ -53,7 +53,7 @@ func (l *standbyLeader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBat
 
 func (l *standbyLeader) tick() {
 	r, w := l.replica, l.replica.worker
-	// A node that was removed while it was down must not take the stream from the re-formed shard.
+	// A node that was removed while it was down must not take the stream from the recovered shard.
 	if w.site.FindMember(uint32(w.config.Node)) == nil || l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
 		return
 	}

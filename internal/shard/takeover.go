@@ -22,19 +22,19 @@ const (
 )
 
 type takeoverState struct {
-	// replica is the one whose turn it is, or nil.
-	replica    *replica
-	isIndexing bool
-	nextTurn   time.Duration
+	// replica is the one that may take over now, or nil.
+	replica      *replica
+	isIndexing   bool
+	nextTakeover time.Duration
 }
 
 // paceTakeovers decides which replicas accept an offered leadership.
 func (w *Worker) paceTakeovers() {
 	state, now := &w.takeover, w.env.Now()
 	if r := state.replica; r != nil && !r.isAwaitingTakeover() {
-		state.replica, state.nextTurn = nil, now+timing.TakeoverInterval
+		state.replica, state.nextTakeover = nil, now+timing.TakeoverInterval
 	}
-	if state.replica == nil && now >= state.nextTurn {
+	if state.replica == nil && now >= state.nextTakeover {
 		if index := slices.IndexFunc(w.replicas, (*replica).isAwaitingTakeover); index >= 0 {
 			state.replica = w.replicas[index]
 		}

@@ -18,11 +18,11 @@ type phase uint8
 const (
 	// phaseWaiting has no record and no lock: it waits for a lock, a row or an epoch.
 	phaseWaiting phase = iota
-	// phaseVoting has a vote or a refusal on its way through the log.
+	// phaseVoting has a vote or an abort record in replication.
 	phaseVoting
 	// phasePrepared has an applied yes vote and no decision.
 	phasePrepared
-	// phaseDeciding has a decision on its way through the log.
+	// phaseDeciding has a decision in replication.
 	phaseDeciding
 	phaseFinished
 )
@@ -32,7 +32,7 @@ type transaction struct {
 	id          kv.TxnID
 	fingerprint kv.Fingerprint
 	phase       phase
-	// request is nil if an earlier leader voted, or if there is only a refusal.
+	// request is nil if an earlier leader voted, or if there is only an abort record.
 	request *wire.Prepare
 	claim   locks.Claim
 	// vote is not zero exactly while the transaction holds locks.

@@ -22,7 +22,7 @@ func TestRepeatedPrepareCommitsOnceAcrossLeaders(t *testing.T) {
 	c.requireValue("counter", "5")
 }
 
-func TestRefusalRejectsLatePrepare(t *testing.T) {
+func TestAbortRecordRejectsLatePrepare(t *testing.T) {
 	c := newCluster(t, 1)
 	queried, abandoned := c.newCrossShardPrepare(newPut("a", "1")), c.newCrossShardPrepare(newPut("b", "1"))
 	c.requireVote(c.requestVote(newQuery(queried)), aborted, noFailure)
@@ -219,7 +219,7 @@ func TestAdvisoryLockSkipsRepeatedAndCanceledRequests(t *testing.T) {
 	}
 }
 
-func TestOutcomesOutliveRestartUntilTheHorizon(t *testing.T) {
+func TestOutcomesOutliveRestartUntilTheGCThreshold(t *testing.T) {
 	c := newCluster(t, 1)
 	request := c.newPrepare(newAdd("counter", kv.UnboundedOperand(1)), newPut("padding", string(make([]byte, 100<<10))))
 	timestamp := c.requireVote(c.requestVote(request), committed, noFailure)
@@ -244,7 +244,7 @@ func TestOutcomesOutliveRestartUntilTheHorizon(t *testing.T) {
 	}
 }
 
-func TestUndecidedPrepareHoldsBackCutAndHorizon(t *testing.T) {
+func TestUndecidedPrepareHoldsBackCutAndGCThreshold(t *testing.T) {
 	c := newCluster(t, 1)
 	request := c.newCrossShardPrepare(newPut("key", "1"))
 	vote := c.requireVote(c.requestVote(request), prepared, noFailure)

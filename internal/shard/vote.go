@@ -78,11 +78,11 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		return
 	}
 	if failure := l.checkAdmission(t); failure != wire.Failure_FAILURE_NONE {
-		l.refuse(t, failure, nil)
+		l.voteNo(t, failure, nil)
 		return
 	}
 	if failure, key := l.validateReads(t); failure != wire.Failure_FAILURE_NONE {
-		l.refuse(t, failure, key)
+		l.voteNo(t, failure, key)
 		return
 	}
 	if l.waitForIntents(t) || l.waitForLocks(t) {
@@ -107,7 +107,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.waitForEpoch(t)
 	case result.failure != wire.Failure_FAILURE_NONE:
 		l.maxTimestamp = vote
-		l.refuse(t, result.failure, result.key)
+		l.voteNo(t, result.failure, result.key)
 	default:
 		l.voteYes(t, vote)
 	}
@@ -144,7 +144,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.grant = l.locks.Acquire(t)
 	t.stageStart, l.unproposed = l.env.Now(), append(l.unproposed, t)
 	l.closing.unusedCount = 0
-	l.expediteTurn(t)
+	l.expediteGrant(t)
 	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.replica.worker.site)
 	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
@@ -152,18 +152,18 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 		return
 	}
 	l.appendRecords().AddCommit(commit)
-	// A horizon record ahead in the log is all that can override this vote (C4).
-	if t.id.Epoch().Timestamp() > max(l.horizon, l.replica.state.Horizon()) {
+	// A GC threshold record ahead in the log is all that can override this vote (C4).
+	if t.id.Epoch().Timestamp() > max(l.gcThreshold, l.replica.state.GCThreshold()) {
 		l.publishPendingWrites(t, vote)
 	}
 }
 
-// refuse replicates a no vote, so that no duplicate of the request can get a yes
+// voteNo replicates an abort record, so that no duplicate of the request can get a yes
 // (C1). Its commit also confirms the leadership for a failed condition.
-func (l *primaryLeader) refuse(t *transaction, failure wire.Failure, key []byte) {
+func (l *primaryLeader) voteNo(t *transaction, failure wire.Failure, key []byte) {
 	l.intents.remove(t)
 	l.scheduleWaiters(t)
-	// A refusal that waits for a slow log must not retain the request.
+	// An abort record that waits for a slow log must not retain the request.
 	t.phase, t.failure, t.failedKey, t.request, t.claim = phaseVoting, failure, bytes.Clone(key), nil, locks.Claim{}
 	if !l.isForking() {
 		l.appendRecords().AddDecision(t.id, 0)
@@ -176,7 +176,7 @@ func (l *primaryLeader) refuse(t *transaction, failure wire.Failure, key []byte)
 func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 	canDeadlock := t.isCrossShard() && holder.isCrossShard() && holder.request != nil && holder.phase != phaseDeciding
 	if canDeadlock && !isOlder(t, holder) {
-		l.refuse(t, wire.Failure_FAILURE_CONFLICT, key)
+		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 		return
 	}
 	if t.hasWaited {
@@ -207,7 +207,7 @@ func (l *primaryLeader) expireLockWaits(waits []lockWait) []lockWait {
 		t := waits[0].transaction
 		waits[0] = lockWait{}
 		if t.phase == phaseWaiting {
-			l.refuse(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
+			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, t.failedKey)
 		}
 	}
 	return waits

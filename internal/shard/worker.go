@@ -8,7 +8,7 @@
 // Invariants, with the rule names of docs/architecture.md:
 //   - A leader votes above every timestamp that it has read at, voted or closed,
 //     and only after it has fetched a fresh epoch (T2, T3).
-//   - A vote or refusal is reported only once its record has been applied (C3).
+//   - A vote or an abort is reported only once its record has been applied (C3).
 //   - A read above the closed timestamp and the last commit is answered only after a majority has
 //     confirmed the leader's term, unless its client does that (T6).
 //   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
@@ -290,12 +290,12 @@ func (w *Worker) runMaintenance() {
 			r.primary.sweepInDoubt()
 		}
 		if r.leader != nil {
-			r.leader.maybeRaiseHorizon()
+			r.leader.maybeRaiseGCThreshold()
 		}
 	}
 	w.scheduleCheckpoints()
 	w.deleteRemovedReplicas()
-	w.reformLostGroups()
+	w.recoverLostQuorums()
 }
 
 // Flush implements actor.Actor.

@@ -30,18 +30,18 @@ func (s *State) BacklogBytes() int { return s.backlog.byteCount }
 
 // applyChangeBatch extends the gap-free run of received batches.
 func (s *State) applyChangeBatch(batch *wire.ChangeBatch) {
-	isNext := kv.Timestamp(batch.After) <= s.complete && s.complete < kv.Timestamp(batch.UpTo)
+	isNext := kv.Timestamp(batch.After) <= s.resolved && s.resolved < kv.Timestamp(batch.UpTo)
 	if s.mode.Role != wire.Role_ROLE_STANDBY || batch.Timeline != s.mode.Timeline || !isNext {
 		return
 	}
-	batch.After = uint64(s.complete)
-	s.complete = kv.Timestamp(batch.UpTo)
+	batch.After = uint64(s.resolved)
+	s.resolved = kv.Timestamp(batch.UpTo)
 	if s.staleness != nil {
 		// The log is replayed once the base has been replaced.
 		return
 	}
 	s.incarnations, batch.History = s.incarnations.Extend(kv.Timestamp(batch.After), batch.History), nil
-	s.wallTimes = append(s.wallTimes, wallTimeSample{s.complete, batch.EarliestWallTime, batch.WallTime})
+	s.wallTimes = append(s.wallTimes, wallTimeSample{s.resolved, batch.EarliestWallTime, batch.WallTime})
 	s.backlog.batches = append(s.backlog.batches, batch)
 	s.backlog.byteCount += len(batch.Commits) + batchOverheadBytes
 }

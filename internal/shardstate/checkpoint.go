@@ -100,10 +100,10 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 		return nil, err
 	}
 	s.mode, s.lastLostSequence = state.Mode, state.LastLostSequence
-	s.closed, s.complete = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.CompleteTimestamp)
-	s.lastCommit, s.horizon = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.Horizon)
-	s.applied = s.complete
-	s.wallTimes = []wallTimeSample{{s.complete, state.EarliestWallTime, state.WallTime}}
+	s.closed, s.resolved = kv.Timestamp(state.ClosedTimestamp), kv.Timestamp(state.ResolvedTimestamp)
+	s.lastCommit, s.gcThreshold = kv.Timestamp(state.LastCommitTimestamp), kv.Timestamp(state.GcThreshold)
+	s.applied = s.resolved
+	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
 	for _, body := range state.Prepares {
 		if _, err := s.prepares.add(body); err != nil {
@@ -121,15 +121,15 @@ func (s *State) AddMark(position *wire.LogPosition) {
 	if s.mode.Version == 0 || s.staleness != nil || len(s.marks) >= maxMarkCount {
 		return
 	}
-	s.marks = append(s.marks, &mark{timestamp: max(s.closed, s.complete, s.lastCommit), lost: s.lost, state: s.describe(position)})
+	s.marks = append(s.marks, &mark{timestamp: max(s.closed, s.resolved, s.lastCommit), lost: s.lost, state: s.describe(position)})
 	s.sealMarks()
 }
 
 func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 	state := &wire.ShardCheckpoint{
 		Position: position, Mode: s.mode,
-		ClosedTimestamp: uint64(s.closed), CompleteTimestamp: uint64(s.complete), Horizon: uint64(s.horizon),
-		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.complete), EarliestWallTime: s.GetEarliestWallTime(s.complete),
+		ClosedTimestamp: uint64(s.closed), ResolvedTimestamp: uint64(s.resolved), GcThreshold: uint64(s.gcThreshold),
+		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.resolved), EarliestWallTime: s.GetEarliestWallTime(s.resolved),
 		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations,
 	}
 	for prepare := range s.ListPrepares() {
@@ -212,7 +212,7 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 	}
 	s.persisted.timeline = newest.state.Mode.Timeline
 	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
-	metadata = s.persisted.outcomeChunks.removeExpired(metadata, kv.Timestamp(newest.state.Horizon))
+	metadata = s.persisted.outcomeChunks.removeExpired(metadata, kv.Timestamp(newest.state.GcThreshold))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
 	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))
 	// A mark from the replay after a restart can be below the checkpoint that it started from.

@@ -67,9 +67,9 @@ func (s *State) applyMode(mode *wire.Mode) error {
 		if err := s.fork(forkTimestamp, mode.Role); err != nil {
 			return err
 		}
-		if mode.Role.IsPrimary() && s.complete < forkTimestamp {
+		if mode.Role.IsPrimary() && s.resolved < forkTimestamp {
 			// The shard lost its disk during the promotion.
-			s.markStale(s.complete)
+			s.markStale(s.resolved)
 		}
 	}
 	s.mode = mode
@@ -107,7 +107,7 @@ func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
 	if s.mode.Role.IsPrimary() {
 		s.resetTimestamps(forkTimestamp)
 	} else {
-		s.resetTimestamps(min(s.complete, forkTimestamp))
+		s.resetTimestamps(min(s.resolved, forkTimestamp))
 	}
 	return nil
 }
@@ -122,16 +122,16 @@ func (s *State) removeCommitsAbove(timestamp kv.Timestamp) []kv.Commit {
 	return removed
 }
 
-// resetTimestamps makes complete the end of the shard's history.
-func (s *State) resetTimestamps(complete kv.Timestamp) {
+// resetTimestamps makes resolved the end of the shard's history.
+func (s *State) resetTimestamps(resolved kv.Timestamp) {
 	s.backlog = backlog{}
-	s.complete, s.closed, s.lastCommit = complete, complete, min(s.lastCommit, complete)
+	s.resolved, s.closed, s.lastCommit = resolved, resolved, min(s.lastCommit, resolved)
 	s.incarnations = s.incarnations.Truncate(s.getHistoryEnd())
 	if s.staleness == nil {
-		s.applied = s.complete
+		s.applied = s.resolved
 	}
-	atFork := wallTimeSample{s.complete, s.GetEarliestWallTime(s.complete), s.GetWallTime(s.complete)}
-	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.complete })
+	atFork := wallTimeSample{s.resolved, s.GetEarliestWallTime(s.resolved), s.GetWallTime(s.resolved)}
+	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.resolved })
 	s.wallTimes = append(s.wallTimes, atFork)
 }
 

@@ -24,7 +24,7 @@ func (s *State) getHistoryEnd() kv.Timestamp {
 	if s.staleness != nil {
 		return s.staleness.historyEnd
 	}
-	return s.complete
+	return s.resolved
 }
 
 // beginIncarnation starts the last of announced at the resolved timestamp. The others are its
@@ -35,8 +35,8 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 	}
 	s.updateResolved()
 	predecessors, next := announced[:len(announced)-1], announced[len(announced)-1]
-	next.Start, next.InheritedUpTo = uint64(s.complete), uint64(max(s.closed, s.lastCommit))
-	for commit := range s.ListCommits(max(s.complete, s.CheckpointTimestamp()), kv.MaxTimestamp) {
+	next.Start, next.InheritedUpTo = uint64(s.resolved), uint64(max(s.closed, s.lastCommit))
+	for commit := range s.ListCommits(max(s.resolved, s.CheckpointTimestamp()), kv.MaxTimestamp) {
 		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(commit))
 	}
 	for prepare := range s.ListPrepares() {
@@ -59,7 +59,7 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 		return nil
 	}
 	// The replicas have applied different parts of the backlog, and must form the same lost batches.
-	if err := s.ApplyUpTo(s.complete, math.MaxInt); err != nil {
+	if err := s.ApplyUpTo(s.resolved, math.MaxInt); err != nil {
 		return err
 	}
 	lost := slices.DeleteFunc(s.removeCommitsAbove(common), func(commit kv.Commit) bool {
@@ -73,7 +73,7 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 			s.staleness.LostTimeline, s.staleness.IsDiverged = rollback.Timeline, true
 		}
 	}
-	s.resetTimestamps(min(s.complete, common))
+	s.resetTimestamps(min(s.resolved, common))
 	s.rollbackCount++
 	return nil
 }

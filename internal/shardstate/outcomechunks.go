@@ -50,13 +50,13 @@ func (chunks *outcomeChunks) restore(meta storage.Meta, table *outcomeTable) err
 	return err
 }
 
-// removeExpired appends the deletions of the chunks that lie wholly below horizon.
-func (chunks *outcomeChunks) removeExpired(metadata []storage.Meta, horizon kv.Timestamp) []storage.Meta {
+// removeExpired appends the deletions of the chunks that lie wholly below gcThreshold.
+func (chunks *outcomeChunks) removeExpired(metadata []storage.Meta, gcThreshold kv.Timestamp) []storage.Meta {
 	*chunks = slices.DeleteFunc(*chunks, func(chunk outcomeChunk) bool {
-		if chunk.highest < horizon {
+		if chunk.highest < gcThreshold {
 			metadata = append(metadata, storage.Meta{Key: chunk.key})
 		}
-		return chunk.highest < horizon
+		return chunk.highest < gcThreshold
 	})
 	return metadata
 }

@@ -30,12 +30,12 @@ func (o outcome) getStatus() Status {
 	return Status{wire.TxnState_TXN_STATE_COMMITTED, o.commitTimestamp, o.fingerprint}
 }
 
-// outcomeTable remembers decided transactions until they pass the horizon. It is
+// outcomeTable remembers decided transactions until they pass the GC threshold. It is
 // partitioned by the epoch of the ID, so a lookup probes one small and usually
 // recent map, and forgetting drops whole maps.
 //
 // Replicas may forget at different moments. That cannot change what they apply:
-// a vote for an ID at or below the horizon is rejected with or without a record.
+// a vote for an ID at or below the GC threshold is rejected with or without a record.
 type outcomeTable struct {
 	// buckets ascend by firstEpoch. The first also takes all lower epochs.
 	buckets       []outcomeBucket
@@ -64,7 +64,7 @@ func (s *State) OutcomeBytes() int {
 	return byteCount
 }
 
-// getExpiry returns the timestamp that the horizon must pass before an outcome is forgotten.
+// getExpiry returns the timestamp that the GC threshold must pass before an outcome is forgotten.
 func getExpiry(id kv.TxnID, result outcome) kv.Timestamp {
 	return max(id.Epoch().Timestamp(), result.commitTimestamp)
 }
@@ -103,9 +103,9 @@ func (t *outcomeTable) insert(id kv.TxnID, result outcome) {
 	t.highestExpiry = max(t.highestExpiry, bucket.highest)
 }
 
-// forget drops the buckets that lie wholly below horizon.
-func (t *outcomeTable) forget(horizon kv.Timestamp) {
-	for len(t.buckets) > 0 && t.buckets[0].highest < horizon {
+// forget drops the buckets that lie wholly below gcThreshold.
+func (t *outcomeTable) forget(gcThreshold kv.Timestamp) {
+	for len(t.buckets) > 0 && t.buckets[0].highest < gcThreshold {
 		t.buckets = slices.Delete(t.buckets, 0, 1)
 	}
 }

@@ -25,7 +25,7 @@ const (
 	recordPrepare     byte = 2   // length, then: commit (with the vote as its timestamp), read keys, read ranges
 	recordDecision    byte = 3   // ID, commit timestamp or zero
 	recordClose       byte = 4   // timestamp, wall times before and after its epoch was issued
-	recordHorizon     byte = 5   // timestamp
+	recordGCThreshold byte = 5   // timestamp
 	recordMode        byte = 6   // length, wire.Mode
 	recordChangeBatch byte = 7   // length, wire.ChangeBatch
 	recordDiscardLost byte = 8   // sequence
@@ -68,7 +68,7 @@ func (b *EntryBuilder) AddPrepare(commit kv.Commit, claim *locks.Claim) {
 }
 
 // AddDecision adds a decision. A zero commitTimestamp aborts the transaction or,
-// if the shard has no record of it, refuses it.
+// if the shard has no record of it, is its abort record.
 func (b *EntryBuilder) AddDecision(id kv.TxnID, commitTimestamp kv.Timestamp) {
 	b.records = binary.BigEndian.AppendUint64(id.Append(append(b.records, recordDecision)), uint64(commitTimestamp))
 }
@@ -80,8 +80,10 @@ func (b *EntryBuilder) AddClose(timestamp kv.Timestamp, earliestWallTime, wallTi
 	b.records = binary.BigEndian.AppendUint64(b.records, uint64(wallTime))
 }
 
-// AddHorizon adds a record that raises the outcome horizon (C4).
-func (b *EntryBuilder) AddHorizon(horizon kv.Timestamp) { b.addInteger(recordHorizon, uint64(horizon)) }
+// AddGCThreshold adds a record that raises the GC threshold (C4).
+func (b *EntryBuilder) AddGCThreshold(gcThreshold kv.Timestamp) {
+	b.addInteger(recordGCThreshold, uint64(gcThreshold))
+}
 
 // AddMode adds a fence record or, if the timeline changes, a fork record.
 func (b *EntryBuilder) AddMode(mode *wire.Mode) {

@@ -29,7 +29,7 @@ func (s *State) GetStaleness() *Staleness { return s.staleness }
 func (s *State) IsStale() bool { return s.staleness != nil }
 
 func (s *State) markStale(validUpTo kv.Timestamp) {
-	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.complete}
+	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.resolved}
 	if s.staleness != nil {
 		staleness = *s.staleness
 	}
@@ -41,14 +41,14 @@ func (s *State) applyRefill(timestamp kv.Timestamp) {
 	s.markStale(kv.MaxTimestamp)
 	s.prepares = prepareTable{}
 	// The outcomes up to timestamp are unknown here, so they count as forgotten.
-	s.closed, s.complete, s.horizon = timestamp, timestamp, max(s.horizon, timestamp)
+	s.closed, s.resolved, s.gcThreshold = timestamp, timestamp, max(s.gcThreshold, timestamp)
 }
 
 // BuildRefillMetadata returns the metadata for a base that has every commit up
-// to Complete(). position must be that of the refill record.
+// to ResolvedTimestamp(). position must be that of the refill record.
 func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History) []storage.Meta {
 	state := s.describe(position)
-	state.LastCommitTimestamp, state.Incarnations = uint64(s.complete), history.GetIncarnations()
+	state.LastCommitTimestamp, state.Incarnations = uint64(s.resolved), history.GetIncarnations()
 	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
 	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
 	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()

@@ -5,11 +5,11 @@
 // checkpoints and, on a standby, when it applies the batches that it has logged.
 //
 // Invariants:
-//   - Per transaction ID, the first vote or refusal in log order wins (C3). A yes
+//   - Per transaction ID, the first vote or abort record in log order wins (C3). A yes
 //     vote keeps the fingerprint of its request, also in a standby's outcomes (C7).
 //   - Votes ascend in log order, and are above the closed timestamp before them.
 //   - Unless it is stale, the store has every commit at or below Applied(), and
-//     Applied() <= Complete().
+//     Applied() <= ResolvedTimestamp().
 package shardstate
 
 import (
@@ -44,12 +44,12 @@ type State struct {
 	store   *storage.Store
 	scratch *wire.Scratch
 
-	mode       *wire.Mode
-	closed     kv.Timestamp
-	complete   kv.Timestamp
-	applied    kv.Timestamp
-	lastCommit kv.Timestamp
-	horizon    kv.Timestamp
+	mode        *wire.Mode
+	closed      kv.Timestamp
+	resolved    kv.Timestamp
+	applied     kv.Timestamp
+	lastCommit  kv.Timestamp
+	gcThreshold kv.Timestamp
 	// wallTimes ascend by timestamp, and reach back to the checkpoint.
 	wallTimes []wallTimeSample
 	// refillWallTime is the primary's wall time at the start of the last refill, or zero.
@@ -79,9 +79,9 @@ func (s *State) Mode() *wire.Mode { return s.mode }
 // Closed returns the timestamp at or below which no further vote can be.
 func (s *State) Closed() kv.Timestamp { return s.closed }
 
-// Complete returns the timestamp up to which the log has every commit: the
+// ResolvedTimestamp returns the timestamp up to which the log has every commit: the
 // resolved timestamp on a primary, the received timestamp on a standby.
-func (s *State) Complete() kv.Timestamp { return s.complete }
+func (s *State) ResolvedTimestamp() kv.Timestamp { return s.resolved }
 
 // Applied returns the timestamp up to which the store has every commit.
 func (s *State) Applied() kv.Timestamp { return s.applied }
@@ -89,8 +89,8 @@ func (s *State) Applied() kv.Timestamp { return s.applied }
 // LastCommit returns the highest commit timestamp in the store.
 func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
 
-// Horizon returns the outcome horizon (C4).
-func (s *State) Horizon() kv.Timestamp { return s.horizon }
+// GCThreshold returns the GC threshold (C4).
+func (s *State) GCThreshold() kv.Timestamp { return s.gcThreshold }
 
 // InDoubtCount returns the number of undecided prepares.
 func (s *State) InDoubtCount() int { return s.prepares.byID.Len() }
@@ -107,7 +107,7 @@ func (s *State) GetStatus(id kv.TxnID) Status {
 	if result, ok := s.outcomes.get(id); ok {
 		return result.getStatus()
 	}
-	if id.Epoch().Timestamp() <= s.horizon {
+	if id.Epoch().Timestamp() <= s.gcThreshold {
 		return Status{State: wire.TxnState_TXN_STATE_FORGOTTEN}
 	}
 	return Status{}
@@ -160,9 +160,9 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		observe(id, s.applyDecision(id, reader.readTimestamp()))
 	case recordClose:
 		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
-	case recordHorizon:
-		s.horizon = max(s.horizon, reader.readTimestamp())
-		s.outcomes.forget(s.horizon)
+	case recordGCThreshold:
+		s.gcThreshold = max(s.gcThreshold, reader.readTimestamp())
+		s.outcomes.forget(s.gcThreshold)
 	case recordMode:
 		mode := &wire.Mode{}
 		if err := mode.UnmarshalVT(reader.readField()); err != nil {
@@ -229,8 +229,8 @@ func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status 
 	prepare := s.prepares.decide(id)
 	if prepare == nil {
 		status := s.GetStatus(id)
-		isRefusal := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
-		if !isRefusal {
+		isAbortRecord := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
+		if !isAbortRecord {
 			return status
 		}
 	} else if commitTimestamp == 0 {
@@ -271,8 +271,8 @@ func (s *State) updateResolved() {
 	if oldest != nil {
 		resolved = min(resolved, oldest.Timestamp-1)
 	}
-	s.complete = max(s.complete, resolved)
-	s.applied = max(s.applied, s.complete)
+	s.resolved = max(s.resolved, resolved)
+	s.applied = max(s.applied, s.resolved)
 }
 
 // CheckpointTimestamp returns the timestamp above which ListCommits has every commit.

@@ -48,10 +48,10 @@ func apply(t *testing.T, state *shardstate.State, build func(*shardstate.EntryBu
 
 func TestFirstRecordOfEachIDWins(t *testing.T) {
 	id, vote := kv.NewTxnID(5, 0, 1), kv.Epoch(5).Timestamp()+1
-	refuse := func(b *shardstate.EntryBuilder) { b.AddDecision(id, 0) }
+	abortRecord := func(b *shardstate.EntryBuilder) { b.AddDecision(id, 0) }
 	commit := func(b *shardstate.EntryBuilder) { b.AddCommit(kv.Commit{Timestamp: vote, ID: id}) }
 	prepare := func(b *shardstate.EntryBuilder) { b.AddPrepare(kv.Commit{Timestamp: vote + 1, ID: id}, &locks.Claim{}) }
-	raiseHorizon := func(b *shardstate.EntryBuilder) { b.AddHorizon(id.Epoch().Timestamp()) }
+	raiseGCThreshold := func(b *shardstate.EntryBuilder) { b.AddGCThreshold(id.Epoch().Timestamp()) }
 	fence := func(b *shardstate.EntryBuilder) {
 		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_FENCED_PRIMARY, Timeline: 1})
 	}
@@ -59,13 +59,13 @@ func TestFirstRecordOfEachIDWins(t *testing.T) {
 		first, second func(*shardstate.EntryBuilder)
 		expected      wire.TxnState
 	}{
-		"refusal before prepare": {refuse, prepare, wire.TxnState_TXN_STATE_ABORTED},
-		"refusal before commit":  {refuse, commit, wire.TxnState_TXN_STATE_ABORTED},
-		"commit before refusal":  {commit, refuse, wire.TxnState_TXN_STATE_COMMITTED},
-		"commit before prepare":  {commit, prepare, wire.TxnState_TXN_STATE_COMMITTED},
-		"horizon before prepare": {raiseHorizon, prepare, wire.TxnState_TXN_STATE_FORGOTTEN},
-		"prepare before horizon": {prepare, raiseHorizon, wire.TxnState_TXN_STATE_PREPARED},
-		"fence before commit":    {fence, commit, wire.TxnState_TXN_STATE_ABORTED},
+		"abort record before prepare": {abortRecord, prepare, wire.TxnState_TXN_STATE_ABORTED},
+		"abort record before commit":  {abortRecord, commit, wire.TxnState_TXN_STATE_ABORTED},
+		"commit before abort record":  {commit, abortRecord, wire.TxnState_TXN_STATE_COMMITTED},
+		"commit before prepare":       {commit, prepare, wire.TxnState_TXN_STATE_COMMITTED},
+		"GC threshold before prepare": {raiseGCThreshold, prepare, wire.TxnState_TXN_STATE_FORGOTTEN},
+		"prepare before GC threshold": {prepare, raiseGCThreshold, wire.TxnState_TXN_STATE_PREPARED},
+		"fence before commit":         {fence, commit, wire.TxnState_TXN_STATE_ABORTED},
 	} {
 		state := openPrimary(t)
 		apply(t, state, test.first)
@@ -76,8 +76,8 @@ func TestFirstRecordOfEachIDWins(t *testing.T) {
 	}
 }
 
-func TestOutcomesAboveHorizonAreKept(t *testing.T) {
-	const count, horizonEpoch = 20_000, 12_000
+func TestOutcomesAboveGCThresholdAreKept(t *testing.T) {
+	const count, gcThresholdEpoch = 20_000, 12_000
 	state := openPrimary(t)
 	// Each ID is older than its commit, and every tenth is far older.
 	newID := func(epoch kv.Epoch) kv.TxnID {
@@ -90,15 +90,15 @@ func TestOutcomesAboveHorizonAreKept(t *testing.T) {
 		for epoch := kv.Epoch(2); epoch < count; epoch++ {
 			b.AddCommit(kv.Commit{Timestamp: epoch.Timestamp(), ID: newID(epoch)})
 		}
-		b.AddHorizon(kv.Epoch(horizonEpoch).Timestamp())
+		b.AddGCThreshold(kv.Epoch(gcThresholdEpoch).Timestamp())
 	})
-	for epoch := kv.Epoch(horizonEpoch); epoch < count; epoch++ {
+	for epoch := kv.Epoch(gcThresholdEpoch); epoch < count; epoch++ {
 		if status := state.GetStatus(newID(epoch)); status.Timestamp != epoch.Timestamp() {
 			t.Fatalf("the commit in epoch %d has status %v", epoch, status)
 		}
 	}
 	if status := state.GetStatus(newID(3)); status.State != wire.TxnState_TXN_STATE_FORGOTTEN {
-		t.Errorf("an outcome far below the horizon has status %v", status)
+		t.Errorf("an outcome far below the GC threshold has status %v", status)
 	}
 }
 
@@ -174,8 +174,8 @@ func FuzzApply(f *testing.F) {
 		for prepare := range state.ListPrepares() {
 			prepare.DecodeClaim()
 		}
-		if state.Applied() > state.Complete() {
-			t.Fatalf("applied %v is above complete %v", state.Applied(), state.Complete())
+		if state.Applied() > state.ResolvedTimestamp() {
+			t.Fatalf("applied %v is above resolved %v", state.Applied(), state.ResolvedTimestamp())
 		}
 	})
 }

@@ -60,8 +60,8 @@ func (s *State) GetWallTime(timestamp kv.Timestamp) int64 {
 }
 
 // GetLatestWallTime returns a wall time after the issue of every timestamp that the shard has had,
-// or zero. One that it had before a lost disk can be above Complete, but precedes the refill.
-func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.complete), s.refillWallTime) }
+// or zero. One that it had before a lost disk can be above ResolvedTimestamp, but precedes the refill.
+func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.resolved), s.refillWallTime) }
 
 // estimateCommitTime returns the wall time of a commit. The next close record can be
 // from after a crash, but a leader that resumes appends one before it votes again.

@@ -144,7 +144,7 @@ func (s *simulation) readFinalState(p *process) (final finalState) {
 			s.waitUntil(p, "progress of leaders", func() error { return s.checkLeadersReturned(site.Name) })
 		}
 	}
-	// A request that is still on its way would commit after the final state was read.
+	// A request that is still in flight would commit after the final state was read.
 	s.waitUntil(p, "progress of resolution", func() error { return s.resolveUnknownOutcomes(c) })
 	s.waitUntil(p, "progress of the export", func() error { return s.checkExportFinished(p) })
 	s.waitUntil(p, "progress of snapshots", func() (err error) {

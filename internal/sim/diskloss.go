@@ -69,7 +69,7 @@ func (s *simulation) loseDisk() bool {
 	s.faults.mayLackRedundancy[site.Name] = true
 	restart := func() {
 		if site.Name == west && s.faults.hasLostStandbyData && s.faults.hasChangedRoles {
-			// The site may be the primary by now, with groups that were re-formed from this disk alone.
+			// The site may be the primary by now, with groups that were recovered from this disk alone.
 			s.deferDiskLoss(loss)
 			return
 		}
@@ -124,7 +124,7 @@ func (s *simulation) injectLateDiskLosses(p *process) {
 		p.sleep(reportExpiryTime)
 	}
 	if len(s.faults.deferredLosses) > 0 {
-		// An operator's request that is still on its way could change the roles.
+		// An operator's request that is still in flight could change the roles.
 		p.sleep(max(reportExpiryTime-(s.now-s.faults.healTime), 0))
 		s.waitUntil(p, "progress of requests", s.checkRequestsAnswered)
 	}

@@ -94,7 +94,7 @@ func (s *simulation) drawFaultKinds(candidates []faultKind) (kinds []faultKind) 
 	for share := drawElement(s, 0.2, 0.4, 0.8); len(kinds) < 2; {
 		kinds = slices.DeleteFunc(slices.Clone(candidates), func(faultKind) bool { return !s.drawChance(share) })
 	}
-	// Checkpoints and the outcome horizon need more time than a run has.
+	// Checkpoints and the GC threshold need more time than a run has.
 	if s.drawChance(0.6) {
 		kinds = append(kinds, slices.Repeat([]faultKind{{"time skip", (*simulation).skipTime}}, len(kinds)/3+1)...)
 	}
@@ -243,7 +243,7 @@ func (s *simulation) degradeNetwork() bool {
 func (s *simulation) degradeMessageKind() bool {
 	kind := drawElement[wire.Message](s,
 		&wire.Prepare{}, &wire.Prepare{}, &wire.Vote{}, &wire.Decide{}, &wire.Decide{}, &wire.Query{}, &wire.Read{}, &wire.Raft{},
-		&wire.EpochResponse{}, &wire.Leaders{}, &wire.ChangeBatch{}, &wire.Beacon{}, &wire.SiteUpdate{}, &wire.NodeReports{}).Kind()
+		&wire.EpochResponse{}, &wire.Leaders{}, &wire.ChangeBatch{}, &wire.CrossSiteHeartbeat{}, &wire.SiteUpdate{}, &wire.NodeReports{}).Kind()
 	target, affectsAll := s.drawTarget(), s.drawChance(0.5)
 	target.logger.Info("selecting messages", "kind", kind, "affects_all_nodes", affectsAll)
 	rule := s.drawUnreliableRule(0, 0, 0.5, 1)

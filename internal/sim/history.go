@@ -28,7 +28,7 @@ type history struct {
 	assignedIDs []kv.TxnID
 	// requestCounts has the number of transactions with each ID.
 	requestCounts map[kv.TxnID]int
-	// isClosed drops the commit requests that are still on their way.
+	// isClosed drops the commit requests that are still in flight.
 	isClosed bool
 }
 

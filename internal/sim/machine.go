@@ -188,7 +188,7 @@ func (l *loop) startBatch() {
 	}
 }
 
-// continueBatch looks up each cost when the event's turn comes, so that a batch does not outlast an overload.
+// continueBatch looks up each cost when the event runs, so that a batch does not outlast an overload.
 func (l *loop) continueBatch(index, eventCount int) {
 	for ; index < eventCount; index++ {
 		if cost := l.getCost(l.mailbox[index].message); cost > 0 {

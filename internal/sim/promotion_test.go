@@ -57,7 +57,7 @@ func TestPromotionAwaitsMajorityAfterRefill(t *testing.T) {
 	})
 }
 
-func TestPromotionAwaitsMajorityAfterReform(t *testing.T) {
+func TestPromotionAwaitsMajorityAfterQuorumRecovery(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		allowCopies := s.dropMessages(isDiffWithinStandby)
 		s.wipeDisks(s.listMachines(west)...)
@@ -81,7 +81,7 @@ func TestPromotionWithOneStandbyNodeDownDoesNotWait(t *testing.T) {
 	})
 }
 
-// A standby re-forms from a node that has missed the cut from which the primary measures its lag.
+// A standby recovers its quorums from a node that has missed the cut from which the primary measures its lag.
 // Its shards restart from the primary's checkpoints, and it is promoted before it has regained that cut.
 func TestLossWindowCoversCutThatWasLostWithDisks(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {

@@ -15,7 +15,7 @@ import (
 // exportedMarker is a transaction's marker in the reconciliation log.
 type exportedMarker struct {
 	entry *pb.LostTransaction
-	// isRow means that the entry is a single row, rescued from a base that was past the fork.
+	// isRow means that the entry is a single row, exported from a base that was past the fork.
 	isRow bool
 }
 
@@ -47,7 +47,7 @@ func (s *simulation) indexExportedMarkers(final finalState) map[string]exportedM
 			if !isMarker(mutation.Key) {
 				continue
 			}
-			// The standby can hold the whole transaction of a row that the old primary rescues.
+			// The standby can hold the whole transaction of a row that the old primary exports.
 			if other, isRepeated := markers[string(mutation.Key)]; isRepeated && other.isRow == isRow {
 				s.fail("P8 export", "%q is in the entries {%v} and {%v}", mutation.Key, other.entry, entry)
 			} else if !isRepeated || !isRow {

@@ -27,8 +27,8 @@ func (s *simulation) blockCopiesTo(m *machine) (allowCopies func()) {
 	})
 }
 
-// reformWithTwoVoters re-forms the standby's groups. Its last node gets no base until the returned function is called.
-func (s *simulation) reformWithTwoVoters(p *process) (allowCopies func()) {
+// recoverQuorumsWithTwoVoters recovers the standby's groups. Its last node gets no base until the returned function is called.
+func (s *simulation) recoverQuorumsWithTwoVoters(p *process) (allowCopies func()) {
 	machines := s.listMachines(west)
 	allowCopies = s.blockCopiesTo(machines[2])
 	s.wipeDisks(machines[1:]...)
@@ -58,11 +58,11 @@ func (s *simulation) growStandby(p *process) *pb.ProcedureRequest {
 	return &pb.ProcedureRequest{Kind: pb.ProcedureKind_SET_REPLICA_COUNT, ReplicaCount: 3}
 }
 
-func TestPromotedSiteSurvivesDiskLossAfterReform(t *testing.T) {
+func TestPromotedSiteSurvivesDiskLossAfterQuorumRecovery(t *testing.T) {
 	for lostIndex := range 2 {
 		t.Run(fmt.Sprint("disk ", lostIndex), func(t *testing.T) {
 			runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
-				s.schedule(thirdVoterDelay, s.reformWithTwoVoters(p))
+				s.schedule(thirdVoterDelay, s.recoverQuorumsWithTwoVoters(p))
 				s.promoteWithoutLink(p)
 				s.wipeDisks(s.listMachines(west)[lostIndex])
 			})
@@ -70,7 +70,7 @@ func TestPromotedSiteSurvivesDiskLossAfterReform(t *testing.T) {
 	}
 }
 
-func TestPromotedSiteSurvivesDiskLossAfterReformOfControlGroup(t *testing.T) {
+func TestPromotedSiteSurvivesDiskLossAfterQuorumRecoveryOfControlGroup(t *testing.T) {
 	runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		allowJoin := s.dropMessages(func(from, _ *machine, message wire.Message) bool {
@@ -108,7 +108,7 @@ func TestPromotionDoesNotWaitForVoterOnFailedNode(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
-				defer s.reformWithTwoVoters(p)()
+				defer s.recoverQuorumsWithTwoVoters(p)()
 				failed := s.listMachines(west)[2]
 				injectFault(failed)
 				defer failed.start()
@@ -123,7 +123,7 @@ func TestPromotionDoesNotWaitForVoterOnFailedNode(t *testing.T) {
 // A membership change must not lower the number of voters that a promotion waits for.
 func TestPromotedSiteSurvivesDiskLossDuringMembershipChange(t *testing.T) {
 	runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
-		allowCopies := s.reformWithTwoVoters(p)
+		allowCopies := s.recoverQuorumsWithTwoVoters(p)
 		s.schedule(thirdVoterDelay, allowCopies)
 		s.startProcedure(west, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SET_REPLICA_COUNT, ReplicaCount: 3})
 		s.promoteWithoutLink(p)
@@ -139,9 +139,9 @@ func TestSwitchoverIsRefusedWithoutThirdVoter(t *testing.T) {
 			s.fail("refusal", "got {%v} and the mode {%v}", procedure, mode)
 		}
 	}
-	t.Run("re-formed", func(t *testing.T) {
+	t.Run("recovered", func(t *testing.T) {
 		runOnDeployments(t, 1, siteShape{3, 3}, func(s *simulation, p *process) {
-			defer s.reformWithTwoVoters(p)()
+			defer s.recoverQuorumsWithTwoVoters(p)()
 			p.sleep(thirdVoterDelay)
 			requireRefusal(s, p)
 		})

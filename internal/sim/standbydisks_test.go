@@ -122,7 +122,7 @@ func (s *simulation) restartMachines(machines []*machine) {
 
 // repairSteps select the messages that mark the steps of a standby's repair. The last selects none.
 var repairSteps = []func(wire.Message) bool{
-	isMessageOfType[*wire.ReformTerm], isMessageOfType[*wire.DiffResponse], isMessageOfType[*wire.Removal], isMessageOfType[*wire.ControlSnapshot],
+	isMessageOfType[*wire.QuorumRecoveryTerm], isMessageOfType[*wire.DiffResponse], isMessageOfType[*wire.Removal], isMessageOfType[*wire.ControlSnapshot],
 	isVoteRequest, isMembershipChange, isMembershipChange, isMembershipChange,
 	func(wire.Message) bool { return false },
 }

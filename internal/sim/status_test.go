@@ -10,7 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// While the cut stands still, the primary's shards pause their close records at different timestamps.
+// While the cut does not advance, the primary's shards pause their close records at different timestamps.
 func TestStatusNamesCauseOfLongOutage(t *testing.T) {
 	const detectionTime, outageTime = 2 * time.Second, 20 * time.Second
 	isSentAcrossFrom := func(site string) func(from, to *machine, message wire.Message) bool {

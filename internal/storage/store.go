@@ -40,7 +40,7 @@ type Store struct {
 	checkpointTimestamp kv.Timestamp
 	delta               delta
 	// versions is built by an IndexBuild or the first point read, and dropped after a checkpoint
-	// interval without one, so followers do not pay for it.
+	// interval without one, so followers avoid its cost.
 	versions     *versionIndex
 	versionsUsed bool
 	// indexBuild is the running build whose segments are still the delta's, or nil.

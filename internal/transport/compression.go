@@ -10,7 +10,7 @@ import (
 	"github.com/klauspost/compress/flate"
 )
 
-// Under a light load, most bytes between the sites are beacons, acknowledgments and batch
+// Under a light load, most bytes between the sites are cross-site heartbeats, acknowledgments and batch
 // headers that repeat their predecessors, and there is CPU time to spare. Frames are then
 // compressed with DEFLATE, with the socket's previous ones as the dictionary. Stateless calls
 // keep the memory of a socket at dictionaryBytes. See journal/rejoin-bytes.md.

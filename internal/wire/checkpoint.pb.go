@@ -29,15 +29,15 @@ type ShardCheckpoint struct {
 	Position            *LogPosition           `protobuf:"bytes,2,opt,name=position,proto3" json:"position,omitempty"`
 	Mode                *Mode                  `protobuf:"bytes,3,opt,name=mode,proto3" json:"mode,omitempty"`
 	ClosedTimestamp     uint64                 `protobuf:"varint,4,opt,name=closed_timestamp,json=closedTimestamp,proto3" json:"closed_timestamp,omitempty"`
-	CompleteTimestamp   uint64                 `protobuf:"varint,5,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
+	ResolvedTimestamp   uint64                 `protobuf:"varint,5,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
 	LastCommitTimestamp uint64                 `protobuf:"varint,6,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
-	Horizon             uint64                 `protobuf:"varint,7,opt,name=horizon,proto3" json:"horizon,omitempty"`
+	GcThreshold         uint64                 `protobuf:"varint,7,opt,name=gc_threshold,json=gcThreshold,proto3" json:"gc_threshold,omitempty"`
 	// The undecided prepare records, in log order.
 	Prepares         [][]byte `protobuf:"bytes,8,rep,name=prepares,proto3" json:"prepares,omitempty"`
 	LastLostSequence uint64   `protobuf:"varint,9,opt,name=last_lost_sequence,json=lastLostSequence,proto3" json:"last_lost_sequence,omitempty"`
-	// The primary's wall time at about complete_timestamp, in Unix nanoseconds.
+	// The primary's wall time at about resolved_timestamp, in Unix nanoseconds.
 	WallTime int64 `protobuf:"varint,10,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// No commit above complete_timestamp was made before this wall time.
+	// No commit above resolved_timestamp was made before this wall time.
 	EarliestWallTime int64 `protobuf:"varint,12,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
 	// The primary's wall time at the start of the shard's last refill, or zero.
 	RefillWallTime int64 `protobuf:"varint,13,opt,name=refill_wall_time,json=refillWallTime,proto3" json:"refill_wall_time,omitempty"`
@@ -105,9 +105,9 @@ func (x *ShardCheckpoint) GetClosedTimestamp() uint64 {
 	return 0
 }
 
-func (x *ShardCheckpoint) GetCompleteTimestamp() uint64 {
+func (x *ShardCheckpoint) GetResolvedTimestamp() uint64 {
 	if x != nil {
-		return x.CompleteTimestamp
+		return x.ResolvedTimestamp
 	}
 	return 0
 }
@@ -119,9 +119,9 @@ func (x *ShardCheckpoint) GetLastCommitTimestamp() uint64 {
 	return 0
 }
 
-func (x *ShardCheckpoint) GetHorizon() uint64 {
+func (x *ShardCheckpoint) GetGcThreshold() uint64 {
 	if x != nil {
-		return x.Horizon
+		return x.GcThreshold
 	}
 	return 0
 }
@@ -172,15 +172,15 @@ var File_internal_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xc0\x04\n" +
+	"\x1einternal/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1binternal/wire/history.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\xc9\x04\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
 	"\x04mode\x18\x03 \x01(\v2\x13.plimsoll.wire.ModeR\x04mode\x12)\n" +
 	"\x10closed_timestamp\x18\x04 \x01(\x04R\x0fclosedTimestamp\x12-\n" +
-	"\x12complete_timestamp\x18\x05 \x01(\x04R\x11completeTimestamp\x122\n" +
-	"\x15last_commit_timestamp\x18\x06 \x01(\x04R\x13lastCommitTimestamp\x12\x18\n" +
-	"\ahorizon\x18\a \x01(\x04R\ahorizon\x12\x1a\n" +
+	"\x12resolved_timestamp\x18\x05 \x01(\x04R\x11resolvedTimestamp\x122\n" +
+	"\x15last_commit_timestamp\x18\x06 \x01(\x04R\x13lastCommitTimestamp\x12!\n" +
+	"\fgc_threshold\x18\a \x01(\x04R\vgcThreshold\x12\x1a\n" +
 	"\bprepares\x18\b \x03(\fR\bprepares\x12,\n" +
 	"\x12last_lost_sequence\x18\t \x01(\x04R\x10lastLostSequence\x12\x1b\n" +
 	"\twall_time\x18\n" +

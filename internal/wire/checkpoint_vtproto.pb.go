@@ -28,9 +28,9 @@ func (m *ShardCheckpoint) CloneVT() *ShardCheckpoint {
 	r.Position = m.Position.CloneVT()
 	r.Mode = m.Mode.CloneVT()
 	r.ClosedTimestamp = m.ClosedTimestamp
-	r.CompleteTimestamp = m.CompleteTimestamp
+	r.ResolvedTimestamp = m.ResolvedTimestamp
 	r.LastCommitTimestamp = m.LastCommitTimestamp
-	r.Horizon = m.Horizon
+	r.GcThreshold = m.GcThreshold
 	r.LastLostSequence = m.LastLostSequence
 	r.WallTime = m.WallTime
 	r.EarliestWallTime = m.EarliestWallTime
@@ -135,8 +135,8 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x42
 		}
 	}
-	if m.Horizon != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Horizon))
+	if m.GcThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GcThreshold))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -145,8 +145,8 @@ func (m *ShardCheckpoint) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.CompleteTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteTimestamp))
+	if m.ResolvedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedTimestamp))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -203,14 +203,14 @@ func (m *ShardCheckpoint) SizeVT() (n int) {
 	if m.ClosedTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClosedTimestamp))
 	}
-	if m.CompleteTimestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteTimestamp))
+	if m.ResolvedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolvedTimestamp))
 	}
 	if m.LastCommitTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastCommitTimestamp))
 	}
-	if m.Horizon != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Horizon))
+	if m.GcThreshold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GcThreshold))
 	}
 	if len(m.Prepares) > 0 {
 		for _, b := range m.Prepares {
@@ -381,9 +381,9 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
 			}
-			m.CompleteTimestamp = 0
+			m.ResolvedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -393,7 +393,7 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteTimestamp |= uint64(b&0x7F) << shift
+				m.ResolvedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -419,9 +419,9 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
 			}
-			m.Horizon = 0
+			m.GcThreshold = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -431,7 +431,7 @@ func (m *ShardCheckpoint) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Horizon |= uint64(b&0x7F) << shift
+				m.GcThreshold |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -741,9 +741,9 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
 			}
-			m.CompleteTimestamp = 0
+			m.ResolvedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -753,7 +753,7 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteTimestamp |= uint64(b&0x7F) << shift
+				m.ResolvedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -779,9 +779,9 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Horizon", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field GcThreshold", wireType)
 			}
-			m.Horizon = 0
+			m.GcThreshold = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -791,7 +791,7 @@ func (m *ShardCheckpoint) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.Horizon |= uint64(b&0x7F) << shift
+				m.GcThreshold |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -86,8 +86,8 @@ type ControlRecord struct {
 	Cut          uint64     `protobuf:"varint,4,opt,name=cut,proto3" json:"cut,omitempty"`
 	// With cut: the record has no effect under another Mode.
 	ModeVersion uint64 `protobuf:"varint,5,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
-	// The state replaces any older one. The first record of a re-formed group sets this and all other fields.
-	Reforms bool `protobuf:"varint,6,opt,name=reforms,proto3" json:"reforms,omitempty"`
+	// The state replaces any older one. The first record after quorum recovery sets this and all other fields.
+	RecoversQuorum bool `protobuf:"varint,6,opt,name=recovers_quorum,json=recoversQuorum,proto3" json:"recovers_quorum,omitempty"`
 	// The versions of the state and its Mode rise to this value, above those that only lost disks had.
 	MinStateVersion uint64 `protobuf:"varint,7,opt,name=min_state_version,json=minStateVersion,proto3" json:"min_state_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -159,9 +159,9 @@ func (x *ControlRecord) GetModeVersion() uint64 {
 	return 0
 }
 
-func (x *ControlRecord) GetReforms() bool {
+func (x *ControlRecord) GetRecoversQuorum() bool {
 	if x != nil {
-		return x.Reforms
+		return x.RecoversQuorum
 	}
 	return false
 }
@@ -307,7 +307,7 @@ type Heartbeat struct {
 	Dead []uint32 `protobuf:"varint,8,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	// The sender's verdict on the receiver.
 	PartitionRole PartitionRole `protobuf:"varint,9,opt,name=partition_role,json=partitionRole,proto3,enum=plimsoll.wire.PartitionRole" json:"partition_role,omitempty"`
-	// The sender has recently had a beacon directly from the other site.
+	// The sender has recently had a heartbeat directly from the other site.
 	HearsOtherSite bool `protobuf:"varint,10,opt,name=hears_other_site,json=hearsOtherSite,proto3" json:"hears_other_site,omitempty"`
 	// The sender drains because its disk is much slower than its peers'.
 	SlowDisk  bool       `protobuf:"varint,15,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
@@ -812,8 +812,8 @@ func (x *SiteUpdate) GetModeVersion() uint64 {
 	return 0
 }
 
-// Beacon goes from a site's control leader to the other site.
-type Beacon struct {
+// CrossSiteHeartbeat goes from a site's control leader to the other site.
+type CrossSiteHeartbeat struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Site  string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"`
 	// Often has only its version, once the other site has reported that as known_summary_version.
@@ -823,7 +823,7 @@ type Beacon struct {
 	Progress            *SiteProgress `protobuf:"bytes,3,opt,name=progress,proto3" json:"progress,omitempty"`
 	EpochCeiling        uint64        `protobuf:"varint,4,opt,name=epoch_ceiling,json=epochCeiling,proto3" json:"epoch_ceiling,omitempty"`
 	// Sometimes set.
-	Details *BeaconDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
+	Details *CrossSiteDetails `protobuf:"bytes,5,opt,name=details,proto3" json:"details,omitempty"`
 	// From a standby: the groups that have no leader in the current Mode, or lack redundancy.
 	UnreadyGroupCount uint32 `protobuf:"varint,6,opt,name=unready_group_count,json=unreadyGroupCount,proto3" json:"unready_group_count,omitempty"`
 	// The sender has heard nothing from the receiver's site for the link's timeout.
@@ -834,20 +834,20 @@ type Beacon struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Beacon) Reset() {
-	*x = Beacon{}
+func (x *CrossSiteHeartbeat) Reset() {
+	*x = CrossSiteHeartbeat{}
 	mi := &file_internal_wire_control_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Beacon) String() string {
+func (x *CrossSiteHeartbeat) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Beacon) ProtoMessage() {}
+func (*CrossSiteHeartbeat) ProtoMessage() {}
 
-func (x *Beacon) ProtoReflect() protoreflect.Message {
+func (x *CrossSiteHeartbeat) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_control_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -859,76 +859,76 @@ func (x *Beacon) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Beacon.ProtoReflect.Descriptor instead.
-func (*Beacon) Descriptor() ([]byte, []int) {
+// Deprecated: Use CrossSiteHeartbeat.ProtoReflect.Descriptor instead.
+func (*CrossSiteHeartbeat) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Beacon) GetSite() string {
+func (x *CrossSiteHeartbeat) GetSite() string {
 	if x != nil {
 		return x.Site
 	}
 	return ""
 }
 
-func (x *Beacon) GetSummary() *SiteSummary {
+func (x *CrossSiteHeartbeat) GetSummary() *SiteSummary {
 	if x != nil {
 		return x.Summary
 	}
 	return nil
 }
 
-func (x *Beacon) GetKnownSummaryVersion() uint64 {
+func (x *CrossSiteHeartbeat) GetKnownSummaryVersion() uint64 {
 	if x != nil {
 		return x.KnownSummaryVersion
 	}
 	return 0
 }
 
-func (x *Beacon) GetProgress() *SiteProgress {
+func (x *CrossSiteHeartbeat) GetProgress() *SiteProgress {
 	if x != nil {
 		return x.Progress
 	}
 	return nil
 }
 
-func (x *Beacon) GetEpochCeiling() uint64 {
+func (x *CrossSiteHeartbeat) GetEpochCeiling() uint64 {
 	if x != nil {
 		return x.EpochCeiling
 	}
 	return 0
 }
 
-func (x *Beacon) GetDetails() *BeaconDetails {
+func (x *CrossSiteHeartbeat) GetDetails() *CrossSiteDetails {
 	if x != nil {
 		return x.Details
 	}
 	return nil
 }
 
-func (x *Beacon) GetUnreadyGroupCount() uint32 {
+func (x *CrossSiteHeartbeat) GetUnreadyGroupCount() uint32 {
 	if x != nil {
 		return x.UnreadyGroupCount
 	}
 	return 0
 }
 
-func (x *Beacon) GetLinkSilent() bool {
+func (x *CrossSiteHeartbeat) GetLinkSilent() bool {
 	if x != nil {
 		return x.LinkSilent
 	}
 	return false
 }
 
-func (x *Beacon) GetEmpty() bool {
+func (x *CrossSiteHeartbeat) GetEmpty() bool {
 	if x != nil {
 		return x.Empty
 	}
 	return false
 }
 
-// BeaconDetails is the large, slowly changing part of a Beacon.
-type BeaconDetails struct {
+// CrossSiteDetails is the large, slowly changing part of a CrossSiteHeartbeat.
+type CrossSiteDetails struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sometimes set: the nodes of the sender's site.
 	Members []*Member `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
@@ -941,20 +941,20 @@ type BeaconDetails struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BeaconDetails) Reset() {
-	*x = BeaconDetails{}
+func (x *CrossSiteDetails) Reset() {
+	*x = CrossSiteDetails{}
 	mi := &file_internal_wire_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeaconDetails) String() string {
+func (x *CrossSiteDetails) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeaconDetails) ProtoMessage() {}
+func (*CrossSiteDetails) ProtoMessage() {}
 
-func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
+func (x *CrossSiteDetails) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -966,33 +966,33 @@ func (x *BeaconDetails) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeaconDetails.ProtoReflect.Descriptor instead.
-func (*BeaconDetails) Descriptor() ([]byte, []int) {
+// Deprecated: Use CrossSiteDetails.ProtoReflect.Descriptor instead.
+func (*CrossSiteDetails) Descriptor() ([]byte, []int) {
 	return file_internal_wire_control_proto_rawDescGZIP(), []int{9}
 }
 
-func (x *BeaconDetails) GetMembers() []*Member {
+func (x *CrossSiteDetails) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
 	}
 	return nil
 }
 
-func (x *BeaconDetails) GetPin() *CutPin {
+func (x *CrossSiteDetails) GetPin() *CutPin {
 	if x != nil {
 		return x.Pin
 	}
 	return nil
 }
 
-func (x *BeaconDetails) GetLostSources() []*LostSource {
+func (x *CrossSiteDetails) GetLostSources() []*LostSource {
 	if x != nil {
 		return x.LostSources
 	}
 	return nil
 }
 
-func (x *BeaconDetails) GetSettings() []*NodeSettings {
+func (x *CrossSiteDetails) GetSettings() []*NodeSettings {
 	if x != nil {
 		return x.Settings
 	}
@@ -1551,14 +1551,14 @@ var File_internal_wire_control_proto protoreflect.FileDescriptor
 
 const file_internal_wire_control_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x86\x02\n" +
+	"\x1binternal/wire/control.proto\x12\rplimsoll.wire\x1a\x1aapi/plimsollv1/admin.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x18internal/wire/raft.proto\x1a\x18internal/wire/site.proto\"\x95\x02\n" +
 	"\rControlRecord\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12.\n" +
 	"\x05state\x18\x02 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x03 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x04 \x01(\x04R\x03cut\x12!\n" +
-	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12\x18\n" +
-	"\areforms\x18\x06 \x01(\bR\areforms\x12*\n" +
+	"\fmode_version\x18\x05 \x01(\x04R\vmodeVersion\x12'\n" +
+	"\x0frecovers_quorum\x18\x06 \x01(\bR\x0erecoversQuorum\x12*\n" +
 	"\x11min_state_version\x18\a \x01(\x04R\x0fminStateVersion\"\xd7\x01\n" +
 	"\x0fControlSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
@@ -1620,20 +1620,20 @@ const file_internal_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x89\x03\n" +
-	"\x06Beacon\x12\x12\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x98\x03\n" +
+	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
 	"\x15known_summary_version\x18\n" +
 	" \x01(\x04R\x13knownSummaryVersion\x127\n" +
 	"\bprogress\x18\x03 \x01(\v2\x1b.plimsoll.wire.SiteProgressR\bprogress\x12#\n" +
-	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x126\n" +
-	"\adetails\x18\x05 \x01(\v2\x1c.plimsoll.wire.BeaconDetailsR\adetails\x12.\n" +
+	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x129\n" +
+	"\adetails\x18\x05 \x01(\v2\x1f.plimsoll.wire.CrossSiteDetailsR\adetails\x12.\n" +
 	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
-	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xe6\x01\n" +
-	"\rBeaconDetails\x12/\n" +
+	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xe9\x01\n" +
+	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
 	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x127\n" +
@@ -1713,8 +1713,8 @@ var file_internal_wire_control_proto_goTypes = []any{
 	(*DiskUsage)(nil),                   // 6: plimsoll.wire.DiskUsage
 	(*NodeReports)(nil),                 // 7: plimsoll.wire.NodeReports
 	(*SiteUpdate)(nil),                  // 8: plimsoll.wire.SiteUpdate
-	(*Beacon)(nil),                      // 9: plimsoll.wire.Beacon
-	(*BeaconDetails)(nil),               // 10: plimsoll.wire.BeaconDetails
+	(*CrossSiteHeartbeat)(nil),          // 9: plimsoll.wire.CrossSiteHeartbeat
+	(*CrossSiteDetails)(nil),            // 10: plimsoll.wire.CrossSiteDetails
 	(*StandbyOutage)(nil),               // 11: plimsoll.wire.StandbyOutage
 	(*CutPin)(nil),                      // 12: plimsoll.wire.CutPin
 	(*LostSource)(nil),                  // 13: plimsoll.wire.LostSource
@@ -1746,13 +1746,13 @@ var file_internal_wire_control_proto_depIdxs = []int32{
 	23, // 8: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
 	24, // 9: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
 	19, // 10: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	25, // 11: plimsoll.wire.Beacon.summary:type_name -> plimsoll.wire.SiteSummary
-	24, // 12: plimsoll.wire.Beacon.progress:type_name -> plimsoll.wire.SiteProgress
-	10, // 13: plimsoll.wire.Beacon.details:type_name -> plimsoll.wire.BeaconDetails
-	21, // 14: plimsoll.wire.BeaconDetails.members:type_name -> plimsoll.wire.Member
-	12, // 15: plimsoll.wire.BeaconDetails.pin:type_name -> plimsoll.wire.CutPin
-	13, // 16: plimsoll.wire.BeaconDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 17: plimsoll.wire.BeaconDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	25, // 11: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	24, // 12: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	10, // 13: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	21, // 14: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	12, // 15: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	13, // 16: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 17: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
 	13, // 18: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
 	26, // 19: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	13, // 20: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource

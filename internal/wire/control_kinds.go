@@ -7,7 +7,7 @@ func init() {
 	register[NodeReports](ToAgent, ControlLane)
 	register[SiteUpdate](ToAgent, ControlLane)
 	register[StandbyOutage](ToAgent, ControlLane)
-	register[Beacon](ToAgent, ControlLane)
+	register[CrossSiteHeartbeat](ToAgent, ControlLane)
 	register[ProcedureCall](ToAgent, ControlLane)
 	register[ProcedureReply](ToAgent, ControlLane)
 	register[ControlSnapshotRequest](ToAgent, ControlLane)
@@ -15,8 +15,8 @@ func init() {
 	register[LostSources](ToGateway, LocalLane)
 	register[MergeProgress](ToAgent, LocalLane)
 	register[StateConfirmed](ToWorkers, LocalLane)
-	register[ReformTermRequest](ToAgent, ControlLane)
-	register[ReformTerm](ToReplica, ControlLane)
+	register[QuorumRecoveryTermRequest](ToAgent, ControlLane)
+	register[QuorumRecoveryTerm](ToReplica, ControlLane)
 }
 
 // Kind implements Message.
@@ -29,7 +29,7 @@ func (*NodeReports) Kind() Kind { return 65 }
 func (*SiteUpdate) Kind() Kind { return 66 }
 
 // Kind implements Message.
-func (*Beacon) Kind() Kind { return 67 }
+func (*CrossSiteHeartbeat) Kind() Kind { return 67 }
 
 // Kind implements Message.
 func (*ProcedureCall) Kind() Kind { return 68 }
@@ -50,10 +50,10 @@ func (*LostSources) Kind() Kind { return 72 }
 func (*MergeProgress) Kind() Kind { return 73 }
 
 // Kind implements Message.
-func (*ReformTermRequest) Kind() Kind { return 80 }
+func (*QuorumRecoveryTermRequest) Kind() Kind { return 80 }
 
 // Kind implements Message.
-func (*ReformTerm) Kind() Kind { return 81 }
+func (*QuorumRecoveryTerm) Kind() Kind { return 81 }
 
 // Kind implements Message.
 func (*StateConfirmed) Kind() Kind { return 82 }

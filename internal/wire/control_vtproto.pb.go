@@ -32,7 +32,7 @@ func (m *ControlRecord) CloneVT() *ControlRecord {
 	r.EpochCeiling = m.EpochCeiling
 	r.Cut = m.Cut
 	r.ModeVersion = m.ModeVersion
-	r.Reforms = m.Reforms
+	r.RecoversQuorum = m.RecoversQuorum
 	r.MinStateVersion = m.MinStateVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -223,11 +223,11 @@ func (m *SiteUpdate) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *Beacon) CloneVT() *Beacon {
+func (m *CrossSiteHeartbeat) CloneVT() *CrossSiteHeartbeat {
 	if m == nil {
-		return (*Beacon)(nil)
+		return (*CrossSiteHeartbeat)(nil)
 	}
-	r := new(Beacon)
+	r := new(CrossSiteHeartbeat)
 	r.Site = m.Site
 	r.Summary = m.Summary.CloneVT()
 	r.KnownSummaryVersion = m.KnownSummaryVersion
@@ -244,15 +244,15 @@ func (m *Beacon) CloneVT() *Beacon {
 	return r
 }
 
-func (m *Beacon) CloneMessageVT() proto.Message {
+func (m *CrossSiteHeartbeat) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *BeaconDetails) CloneVT() *BeaconDetails {
+func (m *CrossSiteDetails) CloneVT() *CrossSiteDetails {
 	if m == nil {
-		return (*BeaconDetails)(nil)
+		return (*CrossSiteDetails)(nil)
 	}
-	r := new(BeaconDetails)
+	r := new(CrossSiteDetails)
 	r.Pin = m.Pin.CloneVT()
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*Member, len(rhs))
@@ -282,7 +282,7 @@ func (m *BeaconDetails) CloneVT() *BeaconDetails {
 	return r
 }
 
-func (m *BeaconDetails) CloneMessageVT() proto.Message {
+func (m *CrossSiteDetails) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -517,9 +517,9 @@ func (m *ControlRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.Reforms {
+	if m.RecoversQuorum {
 		i--
-		if m.Reforms {
+		if m.RecoversQuorum {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1146,7 +1146,7 @@ func (m *SiteUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
+func (m *CrossSiteHeartbeat) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1159,12 +1159,12 @@ func (m *Beacon) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *Beacon) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CrossSiteHeartbeat) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CrossSiteHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1251,7 +1251,7 @@ func (m *Beacon) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *BeaconDetails) MarshalVT() (dAtA []byte, err error) {
+func (m *CrossSiteDetails) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1264,12 +1264,12 @@ func (m *BeaconDetails) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *BeaconDetails) MarshalToVT(dAtA []byte) (int, error) {
+func (m *CrossSiteDetails) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *BeaconDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *CrossSiteDetails) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1861,7 +1861,7 @@ func (m *ControlRecord) SizeVT() (n int) {
 	if m.ModeVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ModeVersion))
 	}
-	if m.Reforms {
+	if m.RecoversQuorum {
 		n += 2
 	}
 	if m.MinStateVersion != 0 {
@@ -2096,7 +2096,7 @@ func (m *SiteUpdate) SizeVT() (n int) {
 	return n
 }
 
-func (m *Beacon) SizeVT() (n int) {
+func (m *CrossSiteHeartbeat) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2137,7 +2137,7 @@ func (m *Beacon) SizeVT() (n int) {
 	return n
 }
 
-func (m *BeaconDetails) SizeVT() (n int) {
+func (m *CrossSiteDetails) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -2509,7 +2509,7 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reforms", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoversQuorum", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2526,7 +2526,7 @@ func (m *ControlRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.Reforms = bool(v != 0)
+			m.RecoversQuorum = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinStateVersion", wireType)
@@ -3992,7 +3992,7 @@ func (m *SiteUpdate) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beacon) UnmarshalVT(dAtA []byte) error {
+func (m *CrossSiteHeartbeat) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4015,10 +4015,10 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beacon: wiretype end group for non-group")
+			return fmt.Errorf("proto: CrossSiteHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beacon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CrossSiteHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -4174,7 +4174,7 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Details == nil {
-				m.Details = &BeaconDetails{}
+				m.Details = &CrossSiteDetails{}
 			}
 			if err := m.Details.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -4280,7 +4280,7 @@ func (m *Beacon) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *BeaconDetails) UnmarshalVT(dAtA []byte) error {
+func (m *CrossSiteDetails) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -4303,10 +4303,10 @@ func (m *BeaconDetails) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: BeaconDetails: wiretype end group for non-group")
+			return fmt.Errorf("proto: CrossSiteDetails: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: BeaconDetails: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CrossSiteDetails: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5738,7 +5738,7 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Reforms", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoversQuorum", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -5755,7 +5755,7 @@ func (m *ControlRecord) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.Reforms = bool(v != 0)
+			m.RecoversQuorum = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field MinStateVersion", wireType)
@@ -7222,7 +7222,7 @@ func (m *SiteUpdate) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *CrossSiteHeartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7245,10 +7245,10 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: Beacon: wiretype end group for non-group")
+			return fmt.Errorf("proto: CrossSiteHeartbeat: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Beacon: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CrossSiteHeartbeat: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -7408,7 +7408,7 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			if m.Details == nil {
-				m.Details = &BeaconDetails{}
+				m.Details = &CrossSiteDetails{}
 			}
 			if err := m.Details.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
@@ -7514,7 +7514,7 @@ func (m *Beacon) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *BeaconDetails) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *CrossSiteDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -7537,10 +7537,10 @@ func (m *BeaconDetails) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: BeaconDetails: wiretype end group for non-group")
+			return fmt.Errorf("proto: CrossSiteDetails: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: BeaconDetails: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: CrossSiteDetails: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

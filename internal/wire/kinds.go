@@ -11,7 +11,7 @@ func init() {
 	register[JoinRequest](ToReplica, DataLane)
 	register[Removal](ToReplica, DataLane)
 	register[LogTruncated](ToReplica, DataLane)
-	register[ReformGroups](ToAllActors, LocalLane)
+	register[QuorumRecoveryOrder](ToAllActors, LocalLane)
 	register[Read](ToReplica, DataLane)
 	register[ReadNotice](ToReplica, DataLane)
 	register[FetchResult](ToWorkers, LocalLane)
@@ -160,7 +160,7 @@ func (*DiffRequest) Kind() Kind { return 34 }
 func (*DiffResponse) Kind() Kind { return 35 }
 
 // Kind implements Message.
-func (*ReformGroups) Kind() Kind { return 36 }
+func (*QuorumRecoveryOrder) Kind() Kind { return 36 }
 
 // Kind implements Message.
 func (*Load) Kind() Kind { return 49 }

@@ -812,15 +812,15 @@ type Removal struct {
 	Shard uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	To    uint64                 `protobuf:"fixed64,2,opt,name=to,proto3" json:"to,omitempty"`
 	Term  uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	// The replica has applied entries that the group lost when it was re-formed.
+	// The replica has applied entries that the group lost when it was restarted by quorum recovery.
 	Diverged bool `protobuf:"varint,4,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// The end of the leader's log, at which the replica is no member.
 	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// With diverged: the entry of the replica that the leader's log contradicts.
 	ContradictedIndex uint64 `protobuf:"varint,6,opt,name=contradicted_index,json=contradictedIndex,proto3" json:"contradicted_index,omitempty"`
 	ContradictedTerm  uint64 `protobuf:"varint,7,opt,name=contradicted_term,json=contradictedTerm,proto3" json:"contradicted_term,omitempty"`
-	// With diverged: the term in which the replica has led a rival group.
-	RivalTerm     uint64 `protobuf:"varint,8,opt,name=rival_term,json=rivalTerm,proto3" json:"rival_term,omitempty"`
+	// With diverged: the term in which the replica has led a competing group.
+	CompetingTerm uint64 `protobuf:"varint,8,opt,name=competing_term,json=competingTerm,proto3" json:"competing_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -904,9 +904,9 @@ func (x *Removal) GetContradictedTerm() uint64 {
 	return 0
 }
 
-func (x *Removal) GetRivalTerm() uint64 {
+func (x *Removal) GetCompetingTerm() uint64 {
 	if x != nil {
-		return x.RivalTerm
+		return x.CompetingTerm
 	}
 	return 0
 }
@@ -998,29 +998,29 @@ func (x *LogTruncated) GetApplied() *LogPosition {
 	return nil
 }
 
-// ReformGroups is an operator's order to a node's actors: for a limited time,
-// re-form each group that has no majority outside lost_nodes from its best survivor.
-type ReformGroups struct {
+// QuorumRecoveryOrder is an operator's order to a node's actors: for a limited time,
+// recover each group that has no majority outside lost_nodes from its best survivor.
+type QuorumRecoveryOrder struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LostNodes     []uint32               `protobuf:"varint,1,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReformGroups) Reset() {
-	*x = ReformGroups{}
+func (x *QuorumRecoveryOrder) Reset() {
+	*x = QuorumRecoveryOrder{}
 	mi := &file_internal_wire_raft_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReformGroups) String() string {
+func (x *QuorumRecoveryOrder) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReformGroups) ProtoMessage() {}
+func (*QuorumRecoveryOrder) ProtoMessage() {}
 
-func (x *ReformGroups) ProtoReflect() protoreflect.Message {
+func (x *QuorumRecoveryOrder) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_raft_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1032,20 +1032,20 @@ func (x *ReformGroups) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReformGroups.ProtoReflect.Descriptor instead.
-func (*ReformGroups) Descriptor() ([]byte, []int) {
+// Deprecated: Use QuorumRecoveryOrder.ProtoReflect.Descriptor instead.
+func (*QuorumRecoveryOrder) Descriptor() ([]byte, []int) {
 	return file_internal_wire_raft_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *ReformGroups) GetLostNodes() []uint32 {
+func (x *QuorumRecoveryOrder) GetLostNodes() []uint32 {
 	if x != nil {
 		return x.LostNodes
 	}
 	return nil
 }
 
-// ReformTermRequest goes from a standby that has to re-form a group to the primary's control leader.
-type ReformTermRequest struct {
+// QuorumRecoveryTermRequest goes from a standby that has to recover a group to the primary's control leader.
+type QuorumRecoveryTermRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1053,20 +1053,20 @@ type ReformTermRequest struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReformTermRequest) Reset() {
-	*x = ReformTermRequest{}
+func (x *QuorumRecoveryTermRequest) Reset() {
+	*x = QuorumRecoveryTermRequest{}
 	mi := &file_internal_wire_raft_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReformTermRequest) String() string {
+func (x *QuorumRecoveryTermRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReformTermRequest) ProtoMessage() {}
+func (*QuorumRecoveryTermRequest) ProtoMessage() {}
 
-func (x *ReformTermRequest) ProtoReflect() protoreflect.Message {
+func (x *QuorumRecoveryTermRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_raft_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1078,27 +1078,27 @@ func (x *ReformTermRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReformTermRequest.ProtoReflect.Descriptor instead.
-func (*ReformTermRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use QuorumRecoveryTermRequest.ProtoReflect.Descriptor instead.
+func (*QuorumRecoveryTermRequest) Descriptor() ([]byte, []int) {
 	return file_internal_wire_raft_proto_rawDescGZIP(), []int{12}
 }
 
-func (x *ReformTermRequest) GetShard() uint32 {
+func (x *QuorumRecoveryTermRequest) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ReformTermRequest) GetNonce() uint64 {
+func (x *QuorumRecoveryTermRequest) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-// ReformTerm answers a ReformTermRequest with a term that is far above every one granted before the request.
-type ReformTerm struct {
+// QuorumRecoveryTerm answers a QuorumRecoveryTermRequest with a term that is far above every one granted before the request.
+type QuorumRecoveryTerm struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Nonce         uint64                 `protobuf:"fixed64,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -1107,20 +1107,20 @@ type ReformTerm struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *ReformTerm) Reset() {
-	*x = ReformTerm{}
+func (x *QuorumRecoveryTerm) Reset() {
+	*x = QuorumRecoveryTerm{}
 	mi := &file_internal_wire_raft_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *ReformTerm) String() string {
+func (x *QuorumRecoveryTerm) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*ReformTerm) ProtoMessage() {}
+func (*QuorumRecoveryTerm) ProtoMessage() {}
 
-func (x *ReformTerm) ProtoReflect() protoreflect.Message {
+func (x *QuorumRecoveryTerm) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_wire_raft_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1132,26 +1132,26 @@ func (x *ReformTerm) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use ReformTerm.ProtoReflect.Descriptor instead.
-func (*ReformTerm) Descriptor() ([]byte, []int) {
+// Deprecated: Use QuorumRecoveryTerm.ProtoReflect.Descriptor instead.
+func (*QuorumRecoveryTerm) Descriptor() ([]byte, []int) {
 	return file_internal_wire_raft_proto_rawDescGZIP(), []int{13}
 }
 
-func (x *ReformTerm) GetShard() uint32 {
+func (x *QuorumRecoveryTerm) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *ReformTerm) GetNonce() uint64 {
+func (x *QuorumRecoveryTerm) GetNonce() uint64 {
 	if x != nil {
 		return x.Nonce
 	}
 	return 0
 }
 
-func (x *ReformTerm) GetTerm() uint64 {
+func (x *QuorumRecoveryTerm) GetTerm() uint64 {
 	if x != nil {
 		return x.Term
 	}
@@ -1231,7 +1231,7 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\xf9\x01\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\x81\x02\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1240,9 +1240,8 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
 	"\x12contradicted_index\x18\x06 \x01(\x04R\x11contradictedIndex\x12+\n" +
-	"\x11contradicted_term\x18\a \x01(\x04R\x10contradictedTerm\x12\x1d\n" +
-	"\n" +
-	"rival_term\x18\b \x01(\x04R\trivalTerm\"\xb3\x01\n" +
+	"\x11contradicted_term\x18\a \x01(\x04R\x10contradictedTerm\x12%\n" +
+	"\x0ecompeting_term\x18\b \x01(\x04R\rcompetingTerm\"\xb3\x01\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1250,15 +1249,14 @@ const file_internal_wire_raft_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x124\n" +
-	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"-\n" +
-	"\fReformGroups\x12\x1d\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"4\n" +
+	"\x13QuorumRecoveryOrder\x12\x1d\n" +
 	"\n" +
-	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"?\n" +
-	"\x11ReformTermRequest\x12\x14\n" +
+	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"G\n" +
+	"\x19QuorumRecoveryTermRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
-	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"L\n" +
-	"\n" +
-	"ReformTerm\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"T\n" +
+	"\x12QuorumRecoveryTerm\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04termB2Z0github.com/jinhai-freight/plimsoll/internal/wireb\x06proto3"
@@ -1277,20 +1275,20 @@ func file_internal_wire_raft_proto_rawDescGZIP() []byte {
 
 var file_internal_wire_raft_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_wire_raft_proto_goTypes = []any{
-	(*Raft)(nil),              // 0: plimsoll.wire.Raft
-	(*RaftEntry)(nil),         // 1: plimsoll.wire.RaftEntry
-	(*TermQuery)(nil),         // 2: plimsoll.wire.TermQuery
-	(*TermConfirmation)(nil),  // 3: plimsoll.wire.TermConfirmation
-	(*LogPosition)(nil),       // 4: plimsoll.wire.LogPosition
-	(*TermEnd)(nil),           // 5: plimsoll.wire.TermEnd
-	(*LogQuery)(nil),          // 6: plimsoll.wire.LogQuery
-	(*LogReport)(nil),         // 7: plimsoll.wire.LogReport
-	(*JoinRequest)(nil),       // 8: plimsoll.wire.JoinRequest
-	(*Removal)(nil),           // 9: plimsoll.wire.Removal
-	(*LogTruncated)(nil),      // 10: plimsoll.wire.LogTruncated
-	(*ReformGroups)(nil),      // 11: plimsoll.wire.ReformGroups
-	(*ReformTermRequest)(nil), // 12: plimsoll.wire.ReformTermRequest
-	(*ReformTerm)(nil),        // 13: plimsoll.wire.ReformTerm
+	(*Raft)(nil),                      // 0: plimsoll.wire.Raft
+	(*RaftEntry)(nil),                 // 1: plimsoll.wire.RaftEntry
+	(*TermQuery)(nil),                 // 2: plimsoll.wire.TermQuery
+	(*TermConfirmation)(nil),          // 3: plimsoll.wire.TermConfirmation
+	(*LogPosition)(nil),               // 4: plimsoll.wire.LogPosition
+	(*TermEnd)(nil),                   // 5: plimsoll.wire.TermEnd
+	(*LogQuery)(nil),                  // 6: plimsoll.wire.LogQuery
+	(*LogReport)(nil),                 // 7: plimsoll.wire.LogReport
+	(*JoinRequest)(nil),               // 8: plimsoll.wire.JoinRequest
+	(*Removal)(nil),                   // 9: plimsoll.wire.Removal
+	(*LogTruncated)(nil),              // 10: plimsoll.wire.LogTruncated
+	(*QuorumRecoveryOrder)(nil),       // 11: plimsoll.wire.QuorumRecoveryOrder
+	(*QuorumRecoveryTermRequest)(nil), // 12: plimsoll.wire.QuorumRecoveryTermRequest
+	(*QuorumRecoveryTerm)(nil),        // 13: plimsoll.wire.QuorumRecoveryTerm
 }
 var file_internal_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry

@@ -259,7 +259,7 @@ func (m *Removal) CloneVT() *Removal {
 	r.LastIndex = m.LastIndex
 	r.ContradictedIndex = m.ContradictedIndex
 	r.ContradictedTerm = m.ContradictedTerm
-	r.RivalTerm = m.RivalTerm
+	r.CompetingTerm = m.CompetingTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -293,11 +293,11 @@ func (m *LogTruncated) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReformGroups) CloneVT() *ReformGroups {
+func (m *QuorumRecoveryOrder) CloneVT() *QuorumRecoveryOrder {
 	if m == nil {
-		return (*ReformGroups)(nil)
+		return (*QuorumRecoveryOrder)(nil)
 	}
-	r := new(ReformGroups)
+	r := new(QuorumRecoveryOrder)
 	if rhs := m.LostNodes; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -310,15 +310,15 @@ func (m *ReformGroups) CloneVT() *ReformGroups {
 	return r
 }
 
-func (m *ReformGroups) CloneMessageVT() proto.Message {
+func (m *QuorumRecoveryOrder) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReformTermRequest) CloneVT() *ReformTermRequest {
+func (m *QuorumRecoveryTermRequest) CloneVT() *QuorumRecoveryTermRequest {
 	if m == nil {
-		return (*ReformTermRequest)(nil)
+		return (*QuorumRecoveryTermRequest)(nil)
 	}
-	r := new(ReformTermRequest)
+	r := new(QuorumRecoveryTermRequest)
 	r.Shard = m.Shard
 	r.Nonce = m.Nonce
 	if len(m.unknownFields) > 0 {
@@ -328,15 +328,15 @@ func (m *ReformTermRequest) CloneVT() *ReformTermRequest {
 	return r
 }
 
-func (m *ReformTermRequest) CloneMessageVT() proto.Message {
+func (m *QuorumRecoveryTermRequest) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (m *ReformTerm) CloneVT() *ReformTerm {
+func (m *QuorumRecoveryTerm) CloneVT() *QuorumRecoveryTerm {
 	if m == nil {
-		return (*ReformTerm)(nil)
+		return (*QuorumRecoveryTerm)(nil)
 	}
-	r := new(ReformTerm)
+	r := new(QuorumRecoveryTerm)
 	r.Shard = m.Shard
 	r.Nonce = m.Nonce
 	r.Term = m.Term
@@ -347,7 +347,7 @@ func (m *ReformTerm) CloneVT() *ReformTerm {
 	return r
 }
 
-func (m *ReformTerm) CloneMessageVT() proto.Message {
+func (m *QuorumRecoveryTerm) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1033,8 +1033,8 @@ func (m *Removal) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.RivalTerm != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RivalTerm))
+	if m.CompetingTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompetingTerm))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -1152,7 +1152,7 @@ func (m *LogTruncated) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReformGroups) MarshalVT() (dAtA []byte, err error) {
+func (m *QuorumRecoveryOrder) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1165,12 +1165,12 @@ func (m *ReformGroups) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReformGroups) MarshalToVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryOrder) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReformGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryOrder) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1205,7 +1205,7 @@ func (m *ReformGroups) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReformTermRequest) MarshalVT() (dAtA []byte, err error) {
+func (m *QuorumRecoveryTermRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1218,12 +1218,12 @@ func (m *ReformTermRequest) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReformTermRequest) MarshalToVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryTermRequest) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReformTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1249,7 +1249,7 @@ func (m *ReformTermRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *ReformTerm) MarshalVT() (dAtA []byte, err error) {
+func (m *QuorumRecoveryTerm) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
 	}
@@ -1262,12 +1262,12 @@ func (m *ReformTerm) MarshalVT() (dAtA []byte, err error) {
 	return dAtA[:n], nil
 }
 
-func (m *ReformTerm) MarshalToVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryTerm) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
 }
 
-func (m *ReformTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+func (m *QuorumRecoveryTerm) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m == nil {
 		return 0, nil
 	}
@@ -1589,8 +1589,8 @@ func (m *Removal) SizeVT() (n int) {
 	if m.ContradictedTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ContradictedTerm))
 	}
-	if m.RivalTerm != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RivalTerm))
+	if m.CompetingTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompetingTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1625,7 +1625,7 @@ func (m *LogTruncated) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReformGroups) SizeVT() (n int) {
+func (m *QuorumRecoveryOrder) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1642,7 +1642,7 @@ func (m *ReformGroups) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReformTermRequest) SizeVT() (n int) {
+func (m *QuorumRecoveryTermRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -1658,7 +1658,7 @@ func (m *ReformTermRequest) SizeVT() (n int) {
 	return n
 }
 
-func (m *ReformTerm) SizeVT() (n int) {
+func (m *QuorumRecoveryTerm) SizeVT() (n int) {
 	if m == nil {
 		return 0
 	}
@@ -3397,9 +3397,9 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RivalTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingTerm", wireType)
 			}
-			m.RivalTerm = 0
+			m.CompetingTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3409,7 +3409,7 @@ func (m *Removal) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RivalTerm |= uint64(b&0x7F) << shift
+				m.CompetingTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3600,7 +3600,7 @@ func (m *LogTruncated) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformGroups) UnmarshalVT(dAtA []byte) error {
+func (m *QuorumRecoveryOrder) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3623,10 +3623,10 @@ func (m *ReformGroups) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformGroups: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryOrder: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformGroups: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryOrder: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3727,7 +3727,7 @@ func (m *ReformGroups) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformTermRequest) UnmarshalVT(dAtA []byte) error {
+func (m *QuorumRecoveryTermRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3750,10 +3750,10 @@ func (m *ReformTermRequest) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformTermRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryTermRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -3807,7 +3807,7 @@ func (m *ReformTermRequest) UnmarshalVT(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformTerm) UnmarshalVT(dAtA []byte) error {
+func (m *QuorumRecoveryTerm) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -3830,10 +3830,10 @@ func (m *ReformTerm) UnmarshalVT(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformTerm: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryTerm: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformTerm: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryTerm: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5620,9 +5620,9 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RivalTerm", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CompetingTerm", wireType)
 			}
-			m.RivalTerm = 0
+			m.CompetingTerm = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -5632,7 +5632,7 @@ func (m *Removal) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.RivalTerm |= uint64(b&0x7F) << shift
+				m.CompetingTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5823,7 +5823,7 @@ func (m *LogTruncated) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformGroups) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *QuorumRecoveryOrder) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5846,10 +5846,10 @@ func (m *ReformGroups) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformGroups: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryOrder: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformGroups: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryOrder: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -5950,7 +5950,7 @@ func (m *ReformGroups) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformTermRequest) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *QuorumRecoveryTermRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -5973,10 +5973,10 @@ func (m *ReformTermRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformTermRequest: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryTermRequest: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryTermRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:
@@ -6030,7 +6030,7 @@ func (m *ReformTermRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 	}
 	return nil
 }
-func (m *ReformTerm) UnmarshalVTUnsafe(dAtA []byte) error {
+func (m *QuorumRecoveryTerm) UnmarshalVTUnsafe(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0
 	for iNdEx < l {
@@ -6053,10 +6053,10 @@ func (m *ReformTerm) UnmarshalVTUnsafe(dAtA []byte) error {
 		fieldNum := int32(wire >> 3)
 		wireType := int(wire & 0x7)
 		if wireType == 4 {
-			return fmt.Errorf("proto: ReformTerm: wiretype end group for non-group")
+			return fmt.Errorf("proto: QuorumRecoveryTerm: wiretype end group for non-group")
 		}
 		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ReformTerm: illegal tag %d (wire type %d)", fieldNum, wire)
+			return fmt.Errorf("proto: QuorumRecoveryTerm: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
 		case 1:

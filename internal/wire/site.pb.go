@@ -1353,7 +1353,7 @@ type SiteProgress struct {
 	RefillTimestamp uint64 `protobuf:"varint,31,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
 	// On a primary that has just started: some shard has not accepted its standby's history, so none ships.
 	AwaitsHistoryCheck bool `protobuf:"varint,100,opt,name=awaits_history_check,json=awaitsHistoryCheck,proto3" json:"awaits_history_check,omitempty"`
-	// In a primary's beacon: the shards in which the standby has commits that the primary lacks.
+	// In a primary's cross-site heartbeat: the shards in which the standby has commits that the primary lacks.
 	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// Within a primary's node: not every shard has accepted that history since the process started, so the node does not ship.
 	IsProcessUnchecked bool `protobuf:"varint,102,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
@@ -1981,14 +1981,14 @@ type ShardReport struct {
 	ModeVersion uint64                 `protobuf:"varint,3,opt,name=mode_version,json=modeVersion,proto3" json:"mode_version,omitempty"`
 	Timeline    uint64                 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The resolved timestamp on a primary, the received timestamp on a standby.
-	CompleteTimestamp uint64 `protobuf:"varint,5,opt,name=complete_timestamp,json=completeTimestamp,proto3" json:"complete_timestamp,omitempty"`
+	ResolvedTimestamp uint64 `protobuf:"varint,5,opt,name=resolved_timestamp,json=resolvedTimestamp,proto3" json:"resolved_timestamp,omitempty"`
 	// On a standby: how far commits are applied, and the primary's wall time there.
 	AppliedTimestamp uint64 `protobuf:"varint,6,opt,name=applied_timestamp,json=appliedTimestamp,proto3" json:"applied_timestamp,omitempty"`
 	AppliedWallTime  int64  `protobuf:"varint,7,opt,name=applied_wall_time,json=appliedWallTime,proto3" json:"applied_wall_time,omitempty"`
-	// The primary's wall times before every commit above complete_timestamp, and after
+	// The primary's wall times before every commit above resolved_timestamp, and after
 	// the issue of that timestamp and of any that the shard had before a refill.
 	EarliestWallTime    int64  `protobuf:"varint,15,opt,name=earliest_wall_time,json=earliestWallTime,proto3" json:"earliest_wall_time,omitempty"`
-	CompleteWallTime    int64  `protobuf:"varint,16,opt,name=complete_wall_time,json=completeWallTime,proto3" json:"complete_wall_time,omitempty"`
+	ResolvedWallTime    int64  `protobuf:"varint,16,opt,name=resolved_wall_time,json=resolvedWallTime,proto3" json:"resolved_wall_time,omitempty"`
 	LastCommitTimestamp uint64 `protobuf:"varint,8,opt,name=last_commit_timestamp,json=lastCommitTimestamp,proto3" json:"last_commit_timestamp,omitempty"`
 	// Without the prepares that only a destroyed shard could resolve.
 	InDoubtCount uint32   `protobuf:"varint,9,opt,name=in_doubt_count,json=inDoubtCount,proto3" json:"in_doubt_count,omitempty"`
@@ -1999,7 +1999,7 @@ type ShardReport struct {
 	BacklogBytes uint64 `protobuf:"varint,13,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"`
 	// The number of LostBatch values that the shard holds.
 	LostBatchCount uint32 `protobuf:"varint,14,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
-	// On a primary: complete_timestamp stands still because the cut or the watermark does.
+	// On a primary: resolved_timestamp is stalled because the cut or the watermark is.
 	ClosingPaused bool `protobuf:"varint,17,opt,name=closing_paused,json=closingPaused,proto3" json:"closing_paused,omitempty"`
 	// On a standby.
 	Refill Refill `protobuf:"varint,30,opt,name=refill,proto3,enum=plimsoll.wire.Refill" json:"refill,omitempty"`
@@ -2076,9 +2076,9 @@ func (x *ShardReport) GetTimeline() uint64 {
 	return 0
 }
 
-func (x *ShardReport) GetCompleteTimestamp() uint64 {
+func (x *ShardReport) GetResolvedTimestamp() uint64 {
 	if x != nil {
-		return x.CompleteTimestamp
+		return x.ResolvedTimestamp
 	}
 	return 0
 }
@@ -2104,9 +2104,9 @@ func (x *ShardReport) GetEarliestWallTime() int64 {
 	return 0
 }
 
-func (x *ShardReport) GetCompleteWallTime() int64 {
+func (x *ShardReport) GetResolvedWallTime() int64 {
 	if x != nil {
-		return x.CompleteWallTime
+		return x.ResolvedWallTime
 	}
 	return 0
 }
@@ -2483,11 +2483,11 @@ const file_internal_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
 	"\fmode_version\x18\x03 \x01(\x04R\vmodeVersion\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12-\n" +
-	"\x12complete_timestamp\x18\x05 \x01(\x04R\x11completeTimestamp\x12+\n" +
+	"\x12resolved_timestamp\x18\x05 \x01(\x04R\x11resolvedTimestamp\x12+\n" +
 	"\x11applied_timestamp\x18\x06 \x01(\x04R\x10appliedTimestamp\x12*\n" +
 	"\x11applied_wall_time\x18\a \x01(\x03R\x0fappliedWallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\x0f \x01(\x03R\x10earliestWallTime\x12,\n" +
-	"\x12complete_wall_time\x18\x10 \x01(\x03R\x10completeWallTime\x122\n" +
+	"\x12resolved_wall_time\x18\x10 \x01(\x03R\x10resolvedWallTime\x122\n" +
 	"\x15last_commit_timestamp\x18\b \x01(\x04R\x13lastCommitTimestamp\x12$\n" +
 	"\x0ein_doubt_count\x18\t \x01(\rR\finDoubtCount\x12\x16\n" +
 	"\x06voters\x18\n" +

@@ -549,11 +549,11 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.Term = m.Term
 	r.ModeVersion = m.ModeVersion
 	r.Timeline = m.Timeline
-	r.CompleteTimestamp = m.CompleteTimestamp
+	r.ResolvedTimestamp = m.ResolvedTimestamp
 	r.AppliedTimestamp = m.AppliedTimestamp
 	r.AppliedWallTime = m.AppliedWallTime
 	r.EarliestWallTime = m.EarliestWallTime
-	r.CompleteWallTime = m.CompleteWallTime
+	r.ResolvedWallTime = m.ResolvedWallTime
 	r.LastCommitTimestamp = m.LastCommitTimestamp
 	r.InDoubtCount = m.InDoubtCount
 	r.BacklogBytes = m.BacklogBytes
@@ -2349,8 +2349,8 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x88
 	}
-	if m.CompleteWallTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteWallTime))
+	if m.ResolvedWallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedWallTime))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -2451,8 +2451,8 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x30
 	}
-	if m.CompleteTimestamp != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CompleteTimestamp))
+	if m.ResolvedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResolvedTimestamp))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -3162,8 +3162,8 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.Timeline != 0 {
 		n += 9
 	}
-	if m.CompleteTimestamp != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CompleteTimestamp))
+	if m.ResolvedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResolvedTimestamp))
 	}
 	if m.AppliedTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedTimestamp))
@@ -3207,8 +3207,8 @@ func (m *ShardReport) SizeVT() (n int) {
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
-	if m.CompleteWallTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.CompleteWallTime))
+	if m.ResolvedWallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResolvedWallTime))
 	}
 	if m.ClosingPaused {
 		n += 3
@@ -7350,9 +7350,9 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
 			}
-			m.CompleteTimestamp = 0
+			m.ResolvedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7362,7 +7362,7 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteTimestamp |= uint64(b&0x7F) << shift
+				m.ResolvedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7730,9 +7730,9 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteWallTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedWallTime", wireType)
 			}
-			m.CompleteWallTime = 0
+			m.ResolvedWallTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7742,7 +7742,7 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteWallTime |= int64(b&0x7F) << shift
+				m.ResolvedWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12137,9 +12137,9 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx += 8
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteTimestamp", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedTimestamp", wireType)
 			}
-			m.CompleteTimestamp = 0
+			m.ResolvedTimestamp = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12149,7 +12149,7 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteTimestamp |= uint64(b&0x7F) << shift
+				m.ResolvedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12517,9 +12517,9 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 16:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CompleteWallTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ResolvedWallTime", wireType)
 			}
-			m.CompleteWallTime = 0
+			m.ResolvedWallTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12529,7 +12529,7 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CompleteWallTime |= int64(b&0x7F) << shift
+				m.ResolvedWallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

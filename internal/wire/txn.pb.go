@@ -113,7 +113,7 @@ const (
 	TxnState_TXN_STATE_PREPARED  TxnState = 1
 	TxnState_TXN_STATE_COMMITTED TxnState = 2
 	TxnState_TXN_STATE_ABORTED   TxnState = 3
-	// No record, and the ID is at or below the outcome horizon. Undecided
+	// No record, and the ID is at or below the GC threshold. Undecided
 	// participants must abort; a client is told that the outcome is unknown (C4).
 	TxnState_TXN_STATE_FORGOTTEN TxnState = 4
 )
@@ -1248,7 +1248,7 @@ func (x *Prepare) GetPendingFetch() uint64 {
 }
 
 // Query asks for a transaction's replicated state. A shard without a record
-// first replicates a refusal. The leader answers with a Vote.
+// first replicates an abort record. The leader answers with a Vote.
 type Query struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1626,7 +1626,7 @@ type Leaders struct {
 	Shards []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	Terms  []uint64               `protobuf:"varint,2,rep,packed,name=terms,proto3" json:"terms,omitempty"`
 	// Why these shards would refuse a prepare with mutations, and one without.
-	// Every refusal of a shard is recorded, so gateways refuse in their place.
+	// A shard logs an abort record for each prepare that it rejects, so gateways reject them first.
 	WriteFailure      Failure `protobuf:"varint,3,opt,name=write_failure,json=writeFailure,proto3,enum=plimsoll.wire.Failure" json:"write_failure,omitempty"`
 	ValidationFailure Failure `protobuf:"varint,4,opt,name=validation_failure,json=validationFailure,proto3,enum=plimsoll.wire.Failure" json:"validation_failure,omitempty"`
 	// write_failure does not apply to a prepare whose mutations are all deletes.

@@ -23,7 +23,7 @@ const (
 	divergedStandby    violationKind = "diverged standby"
 )
 
-// maxDescriptionsPerKind keeps a flood of one kind from hiding the others.
+// maxDescriptionsPerKind keeps a frequent kind from hiding the others.
 const maxDescriptionsPerKind = 5
 
 // violationLog counts violations and keeps the first descriptions of each kind.

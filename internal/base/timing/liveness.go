@@ -27,7 +27,7 @@ const (
 	DiskStallThreshold = 500 * time.Millisecond
 	// MinStallReportTime is how long a stall is reported after its end, beyond its own duration.
 	MinStallReportTime = 400 * time.Millisecond
-	// A disk or network is slow if its latency is at least MinSlowLatency, and slowRatio
+	// A disk or network is slow if its latency is at least MinSlowLatency, and several
 	// times that of its peers. It recovers below half of either limit.
 	MinSlowLatency = 20 * time.Millisecond
 	// SlowVerdictTimeout is how long it must be slow. That exceeds the time by which

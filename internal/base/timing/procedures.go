@@ -8,16 +8,16 @@ const (
 	ProcedureCallTimeout       = 5 * time.Second
 	// ProcedureReadinessTimeout is how long a call waits for the end of a failover.TransientError.
 	ProcedureReadinessTimeout = 5 * time.Second
-	// ControlWarmUpTime is how long a new leader collects reports and beacons before it refuses a procedure.
+	// ControlWarmUpTime is how long a new leader collects reports and cross-site heartbeats before it refuses a procedure.
 	ControlWarmUpTime = 1500 * time.Millisecond
 
 	// FenceTimeout is how long a promotion waits for the old primary to fence and
 	// ship its last commits.
 	FenceTimeout = 400 * time.Millisecond
-	// PrimarySilenceTimeout ends that wait early. A live primary sends a beacon every 100 ms.
+	// PrimarySilenceTimeout ends that wait early. A live primary sends a cross-site heartbeat every 100 ms.
 	PrimarySilenceTimeout = 250 * time.Millisecond
 	// RoleChangeTimeout bounds the wait for a standby shard that may have lost its majority.
-	// Without the primary it cannot re-form, and the fenced standby serves nothing.
+	// Without the primary it cannot recover its quorum, and the fenced standby serves nothing.
 	RoleChangeTimeout = 30 * time.Second
 	// RejoinResolutionTimeout ends the wait for a shard whose base is stale, and which therefore resolves nothing.
 	RejoinResolutionTimeout = 10 * time.Second

@@ -2,13 +2,14 @@ package timing
 
 import "time"
 
-// The way of a timestamp from a close record, through reports and the watermark, to a checkpoint.
+// Close records, shard reports, the watermark and checkpoints.
 const (
 	// A leader closes a timestamp at ActiveCloseInterval for WriteActivityTimeout after
 	// its worker saw a write, and otherwise at IdleCloseInterval.
 	ActiveCloseInterval  = 20 * time.Millisecond
 	IdleCloseInterval    = 80 * time.Millisecond
 	WriteActivityTimeout = time.Second
+	// ReportRepeatInterval repeats an unchanged report, because it can be lost.
 	ReportRepeatInterval = 200 * time.Millisecond
 
 	// IdleFetchInterval keeps the lag measurement current without traffic. It equals
@@ -22,13 +23,13 @@ const (
 	// ShardReportTimeout is the age at which a report no longer shows that its shard has a leader.
 	ShardReportTimeout = 2 * time.Second
 	// ReportReorderWindow is the time for which a report outranks those that look older.
-	// After it, they show that the shard has lost its disk or was re-formed.
+	// After it, they show that the shard has lost its disk or was restarted by quorum recovery.
 	ReportReorderWindow = time.Second
 	// BacklogAge is how far a shard must be behind the others to count as a backlog.
 	BacklogAge = 250 * time.Millisecond
 	// PrimaryUpdateInterval paces a primary's progress, on which no request waits.
 	PrimaryUpdateInterval = 10 * time.Millisecond
-	// MaxUpdateInterval is the longest gap between a leader's updates or beacons.
+	// MaxUpdateInterval is the longest gap between a leader's updates or cross-site heartbeats.
 	MaxUpdateInterval = 100 * time.Millisecond
 	// ControlLeaderTimeout is the silence after which a node has no control leader.
 	ControlLeaderTimeout = time.Second
@@ -38,6 +39,6 @@ const (
 	CheckpointInterval = 10 * time.Second
 	// SmallDeltaCheckpointInterval applies while the delta is small beside the base.
 	SmallDeltaCheckpointInterval = 40 * time.Second
-	// A shard with less than idleDeltaBytes checkpoints only to release its log.
+	// IdleCheckpointInterval applies to a nearly empty delta, whose checkpoint only releases the log.
 	IdleCheckpointInterval = 60 * time.Second
 )

@@ -30,8 +30,8 @@ const (
 	LogHoldTimeout = 10 * time.Second
 	// TruncationNoticeExpiry ends a follower's need for a snapshot once the leader stops reporting it.
 	TruncationNoticeExpiry = time.Second
-	// ReformOrderLifetime is how long a wire.ReformGroups order is obeyed.
-	ReformOrderLifetime = 10 * time.Second
+	// QuorumRecoveryOrderLifetime is how long a wire.QuorumRecoveryOrder is obeyed.
+	QuorumRecoveryOrderLifetime = 10 * time.Second
 
 	LogSurveyInterval = 500 * time.Millisecond
 	LogQueryInterval  = 50 * time.Millisecond

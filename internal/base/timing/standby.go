@@ -4,10 +4,10 @@ import "time"
 
 // The link between the sites, its change streams and row diffs.
 const (
-	// BeaconInterval paces a standby's beacons while its cut advances.
-	BeaconInterval = 8 * time.Millisecond
+	// CrossSiteHeartbeatInterval paces a standby's cross-site heartbeats while its cut advances.
+	CrossSiteHeartbeatInterval = 8 * time.Millisecond
 	// SummaryResetTimeout is how long only older summaries must arrive before the
-	// other site counts as re-created, and not its beacons as reordered.
+	// other site counts as re-created, and not its cross-site heartbeats as reordered.
 	SummaryResetTimeout = 2 * time.Second
 
 	// LinkTimeout is the silence after which the other site counts as unreachable.

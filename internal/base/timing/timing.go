@@ -1,5 +1,5 @@
-// Package timing holds the protocol's timeouts and intervals: those that another node or
-// package relies on. ordering.go states their relations, which the compiler checks.
+// Package timing holds the timeouts and intervals of the protocols between nodes.
+// ordering.go states their relations, which the compiler checks.
 //
 // A duration that only tunes one component, such as a pacer, is declared with that component.
 package timing

@@ -21,10 +21,10 @@ const (
 	ReadWaitTimeout = 2 * time.Second
 	// LockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
 	LockRenewalAge = 100 * time.Millisecond
-	// TransactionIDLifetime leaves at least 20 s of the outcome horizon for Resolve (C4).
+	// TransactionIDLifetime leaves at least 20 s of OutcomeRetention for Resolve (C4).
 	TransactionIDLifetime = 10 * time.Second
 	// AnnouncementLifetime is how long a leader's term excludes lower ones. Terms
-	// start again when a group is re-formed.
+	// start again when a group is restarted by quorum recovery.
 	AnnouncementLifetime = 3 * time.Second
 
 	// Announcements go to every node, so their interval grows with the site.
@@ -41,9 +41,9 @@ const (
 	// ResolutionDelay is the age at which a prepare with a live coordinator is
 	// reported as in doubt, and the interval between further reports.
 	ResolutionDelay = 300 * time.Millisecond
-	// OutcomeRetention is the minimum age of the outcome horizon (C4).
-	OutcomeRetention = 30 * time.Second
-	HorizonInterval  = 2 * time.Second
+	// OutcomeRetention is the minimum age of the GC threshold (C4).
+	OutcomeRetention    = 30 * time.Second
+	GCThresholdInterval = 2 * time.Second
 	// SlowReadLifetime exceeds the time for which a gateway repeats a read.
 	SlowReadLifetime = 6 * time.Second
 	// FetchResultRetention exceeds the lifetime of a snapshot on a shard with writes.

@@ -35,7 +35,7 @@ import (
 //	receive, send  a Raft message type and a wire.Raft
 //	join           a wire.JoinRequest
 //	order          a wire.Removal
-//	grant          a wire.ReformTerm
+//	grant          a wire.QuorumRecoveryTerm
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		var s script
@@ -243,7 +243,7 @@ func (s *script) passMessage(command, line string) {
 		s.machine.ReceiveRebuildOrder(v, order)
 		s.addOutput(fmt.Sprint("has diverged: ", s.machine.HasDiverged()))
 	case "grant":
-		answer := &wire.ReformTerm{}
+		answer := &wire.QuorumRecoveryTerm{}
 		s.parseMessage(line, answer)
 		answer.Nonce = cmp.Or(answer.Nonce, s.grantNonce)
 		s.machine.ReceiveTermGrant(answer)
@@ -294,7 +294,7 @@ func (s *script) applyEffects(effects Effects) {
 		switch message := envelope.Message.(type) {
 		case *wire.LogQuery:
 			s.queryNonce = message.Nonce
-		case *wire.ReformTermRequest:
+		case *wire.QuorumRecoveryTermRequest:
 			s.grantNonce = message.Nonce
 		}
 		s.addOutput(fmt.Sprintf("to node %d: %T %[2]v", envelope.To, envelope.Message))

@@ -27,9 +27,9 @@ func (m *Machine) ReceiveRebuildOrder(v *View, order *wire.Removal) bool {
 	case order.ContradictedTerm != 0:
 		term, err := v.Log.Term(order.ContradictedIndex)
 		m.hasDiverged = err == nil && term == order.ContradictedTerm && order.ContradictedIndex <= v.Applied.Index
-	case order.RivalTerm != 0:
+	case order.CompetingTerm != 0:
 		// Raft cannot tell the entries of two leaders of one term apart, so that evidence never expires.
-		m.hasDiverged = order.RivalTerm == v.Term || order.RivalTerm == order.Term
+		m.hasDiverged = order.CompetingTerm == v.Term || order.CompetingTerm == order.Term
 	default:
 		// The first release sends no evidence.
 		m.hasDiverged = order.Term >= v.Term
@@ -94,10 +94,10 @@ func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Ef
 	return m.verifyEntry(v, response.From, EntryID{response.LogTerm, response.Index}, effects)
 }
 
-// outranksRival detects a node that has returned with the disk it had before quorum
+// outranksCompetingLeader detects a node that has returned with the disk it had before quorum
 // recovery. Its replica leads a group of its own, so it never asks to join. Raft deposes
-// a rival whose group shares a member with this one, unless both lead in the same term.
-func outranksRival(v *View, report *wire.LogReport) bool {
+// a competing leader whose group shares a member with this one, unless both lead in the same term.
+func outranksCompetingLeader(v *View, report *wire.LogReport) bool {
 	isSeparate := !v.Applied.HasMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), v.Applied.HasMember)
 	outranks := v.IsLeading && report.Term < v.Term && isSeparate || v.IsRaftLeader && report.Term == v.Term && report.From < v.ID
 	return report.IsLeader && outranks

@@ -122,8 +122,8 @@ func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogRepo
 	m.recordClaimantReport(v, report, &effects)
 	m.recordConflictReport(v, from, report, &effects)
 	// A new term ends this replica's leadership.
-	if effects.Term == 0 && outranksRival(v, report) {
-		orderRebuild(v, &wire.Removal{To: report.From, RivalTerm: report.Term}, &effects)
+	if effects.Term == 0 && outranksCompetingLeader(v, report) {
+		orderRebuild(v, &wire.Removal{To: report.From, CompetingTerm: report.Term}, &effects)
 	}
 	m.survey.recordReport(from, report)
 	return effects

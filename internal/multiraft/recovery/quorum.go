@@ -86,7 +86,7 @@ func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, e
 func (m *Machine) ResetSurvey() { m.survey = survey{} }
 
 // ReceiveTermGrant handles the primary site's answer.
-func (m *Machine) ReceiveTermGrant(answer *wire.ReformTerm) { m.survey.grant.Record(answer) }
+func (m *Machine) ReceiveTermGrant(answer *wire.QuorumRecoveryTerm) { m.survey.grant.Record(answer) }
 
 // PlanQuorumRecovery returns the membership changes that make the replica the only voter,
 // and their term, which is above the site's state version too. PollQuorum must have returned true.

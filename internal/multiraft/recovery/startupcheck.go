@@ -192,7 +192,7 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 		// An empty log may be the old disk of a replica that has become a voter since.
 		return false
 	case v.Applied.HasMember(v.ID) && !c.membership.HasMember(v.ID):
-		// The group has recovered without this replica, or has removed it. Its old voters must not elect a rival leader.
+		// The group has recovered without this replica, or has removed it. Its old voters must not elect a competing leader.
 		return false
 	case v.isSoleVoter(c.membership) && !c.hasSiteAnswered(v):
 		return false

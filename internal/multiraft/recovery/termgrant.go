@@ -17,18 +17,18 @@ type TermGrant struct {
 }
 
 // BuildRequest returns the message for the primary's nodes, or nil once the term has arrived. It must be repeated.
-func (g *TermGrant) BuildRequest(group kv.ShardID, random func() uint64) *wire.ReformTermRequest {
+func (g *TermGrant) BuildRequest(group kv.ShardID, random func() uint64) *wire.QuorumRecoveryTermRequest {
 	if g.Term != 0 {
 		return nil
 	}
 	if g.nonce == 0 {
 		g.nonce = random() | 1
 	}
-	return &wire.ReformTermRequest{Shard: uint32(group), Nonce: g.nonce}
+	return &wire.QuorumRecoveryTermRequest{Shard: uint32(group), Nonce: g.nonce}
 }
 
 // Record ignores the answer to any other grant's request, which may precede an earlier recovery.
-func (g *TermGrant) Record(answer *wire.ReformTerm) {
+func (g *TermGrant) Record(answer *wire.QuorumRecoveryTerm) {
 	if g.Term == 0 && answer.Nonce == g.nonce {
 		g.Term = answer.Term
 	}

@@ -26,7 +26,7 @@ type base struct {
 	// compactionFailure is the result of the last background step.
 	compactionFailure atomic.Pointer[error]
 
-	// closing tells long jobs to give up useMutex.
+	// closing tells long jobs to release useMutex.
 	closing atomic.Bool
 	// useMutex is held for reading during every use of tree and levels, and for writing by Close.
 	useMutex sync.RWMutex

@@ -192,7 +192,7 @@ func (version *Version) planMerge() mergePlan {
 	return mergePlan{}
 }
 
-// choosePartition returns the index of the partition whose full merge pays best.
+// choosePartition returns the index of the partition whose full merge has the best ratio of benefit to cost.
 //
 // For a given budget, the fewest bytes are rewritten if each partition's share is proportional
 // to the square root of its bottom times its write rate. That holds if this score is the same at every merge.

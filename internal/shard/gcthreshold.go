@@ -7,19 +7,19 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
-// maybeRaiseHorizon lets the shard forget outcomes that are old and that no
+// maybeRaiseGCThreshold lets the shard forget outcomes that are old and that no
 // participant can still be waiting for (C4).
-func (l *leader) maybeRaiseHorizon() {
+func (l *leader) maybeRaiseGCThreshold() {
 	r, now := l.replica, l.env.Now()
-	if now < l.nextHorizon || l.isForking() {
+	if now < l.nextGCThreshold || l.isForking() {
 		return
 	}
-	l.nextHorizon = now + timing.HorizonInterval
+	l.nextGCThreshold = now + timing.GCThresholdInterval
 	limit := r.getProgress().GetWatermark()
 	// Strictly below: a transaction may have its commit timestamp at the limit.
-	if horizon := min(r.history.getTimestampAt(now-timing.OutcomeRetention), max(kv.Timestamp(limit), 1)-1); horizon > r.state.Horizon() {
-		l.horizon = max(l.horizon, horizon)
-		l.appendRecords().AddHorizon(horizon)
+	if gcThreshold := min(r.history.getTimestampAt(now-timing.OutcomeRetention), max(kv.Timestamp(limit), 1)-1); gcThreshold > r.state.GCThreshold() {
+		l.gcThreshold = max(l.gcThreshold, gcThreshold)
+		l.appendRecords().AddGCThreshold(gcThreshold)
 	}
 }
 

@@ -12,11 +12,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
-// reformEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
-const reformEpochGap = 256 * epochRangeSize
+// quorumRecoveryEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
+const quorumRecoveryEpochGap = 256 * epochRangeSize
 
 // ReformGroups reports the groups that have no majority without request.LostNodes
-// and, unless this is a dry run, lets the node's replicas re-form them.
+// and, unless this is a dry run, lets the node's replicas recover them.
 func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsResponse, error) {
 	if !a.hasState {
 		return nil, fmt.Errorf("node %d has an empty disk and has not heard from its site", a.config.Self)
@@ -39,8 +39,8 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	}
 	if !request.DryRun {
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
-		a.lifecycle.orderExpiry = a.env.Now() + timing.ReformOrderLifetime
-		a.env.Send(a.config.Self, &wire.ReformGroups{LostNodes: request.LostNodes})
+		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
+		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes})
 		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
 			a.createGroup()
 		}
@@ -48,24 +48,24 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 	return response, nil
 }
 
-// maybeReformGroup restarts the control group from this replica. Every node has
+// maybeRecoverQuorum restarts the control group from this replica. Every node has
 // the state, so an empty replica will do. A standby needs no order: it has
 // issued no epochs, and its cut follows from its shards.
-func (a *Agent) maybeReformGroup() {
+func (a *Agent) maybeRecoverQuorum() {
 	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
-	if a.group == nil || !a.group.replica.ShouldReform(isAllowed) {
+	if a.group == nil || !a.group.replica.ShouldRecoverQuorum(isAllowed) {
 		return
 	}
 	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
 	replica := a.group.replica
-	record := &wire.ControlRecord{FormatVersion: formatVersion, Reforms: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetReformTerm()}
+	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	if a.state.Mode.Role.IsPrimary() {
-		record.EpochCeiling = uint64(a.findHighestEpoch() + reformEpochGap)
+		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
 	}
 	a.closeGroup()
-	a.host.WaitForWrites(func() { a.host.Reform(replica, wire.Marshal(record), a.reopenGroup) })
+	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.reopenGroup) })
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.
@@ -75,7 +75,7 @@ func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() 
 // site's other nodes have. A primary's group must not do so: it lacks the epochs that were reserved since.
 func (l *leader) maybeProposeAdoptedState() {
 	if known := l.group.machine.State; l.state.Version > known.Version && isStandby(l.state) && isStandby(known) && !l.isProposingState {
-		l.isProposingState = l.group.propose(&wire.ControlRecord{Reforms: true, State: l.state})
+		l.isProposingState = l.group.propose(&wire.ControlRecord{RecoversQuorum: true, State: l.state})
 	}
 }
 
@@ -97,19 +97,19 @@ func (l *leader) maybeRaiseStateVersion() {
 
 // findHighestEpoch returns the highest epoch that this node has evidence of.
 func (a *Agent) findHighestEpoch() kv.Epoch {
-	timestamp := max(a.progress.Watermark, a.link.beacon.GetProgress().GetCut())
+	timestamp := max(a.progress.Watermark, a.link.heartbeat.GetProgress().GetCut())
 	for _, report := range a.reporter.reports {
-		timestamp = max(timestamp, report.GetCompleteTimestamp())
+		timestamp = max(timestamp, report.GetResolvedTimestamp())
 	}
 	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
 }
 
 // maybeRestartAsStandby gives a state to a site that has lost all of its disks,
 // once the other site is the primary. Only the node with the lowest ID does this.
-func (a *Agent) maybeRestartAsStandby(from kv.NodeID, beacon *wire.Beacon) {
+func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
 	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
-	timelines := beacon.Summary.GetTimelines()
-	if beacon.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || beacon.Details == nil || beacon.Site == a.state.Site ||
+	timelines := heartbeat.Summary.GetTimelines()
+	if heartbeat.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || heartbeat.Details == nil || heartbeat.Site == a.state.Site ||
 		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < timing.EmptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
 		return
 	}
@@ -119,14 +119,14 @@ func (a *Agent) maybeRestartAsStandby(from kv.NodeID, beacon *wire.Beacon) {
 		a.lifecycle.restartGrant.Request(a.env, kv.ControlGroup, from)
 		return
 	}
-	if len(beacon.Details.Members) == 0 {
+	if len(heartbeat.Details.Members) == 0 {
 		return
 	}
-	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", beacon.Site)
+	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", heartbeat.Site)
 	a.adoptState(&wire.SiteState{
 		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
 		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},
-		Members: slices.Concat(a.state.ListMembers(true), beacon.Details.Members),
+		Members: slices.Concat(a.state.ListMembers(true), heartbeat.Details.Members),
 		Shards:  a.state.Shards, Control: a.state.Control, ReplicaCount: a.state.ReplicaCount,
 	})
 }

@@ -16,8 +16,8 @@ func isJoinRequest(_ *testNode, message wire.Message) bool {
 	return matches
 }
 
-// The replica has the ID of a current voter, and has applied entries that the re-formed group lacks.
-func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
+// The replica has the ID of a current voter, and has applied entries that the recovered group lacks.
+func TestOldDiskFromBeforeQuorumRecoveryIsRebuilt(t *testing.T) {
 	c := newCluster(t, 1)
 	first, second := c.getNode(4), c.getNode(5)
 	setPlacement := func(nodes ...uint32) {
@@ -47,7 +47,7 @@ func TestOldDiskFromBeforeReformIsRebuilt(t *testing.T) {
 	c.requireEqualReplicas(10, 1, first.id, second.id)
 }
 
-func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
+func TestPrimaryRecoversQuorumOnlyOnOperatorsOrder(t *testing.T) {
 	c := newCluster(t, 1)
 	c.commit(newPut("key", "1"))
 	c.advance(time.Second)
@@ -60,7 +60,7 @@ func TestPrimaryReformsOnlyOnOperatorsOrder(t *testing.T) {
 		t.Fatalf("node %d leads without a majority or an order", leader.id)
 	}
 	for _, id := range []kv.NodeID{1, 3} {
-		c.send(c.getNode(id), &wire.ReformGroups{LostNodes: []uint32{2}})
+		c.send(c.getNode(id), &wire.QuorumRecoveryOrder{LostNodes: []uint32{2}})
 	}
 	c.waitForVoters(c.primary, 1, 3)
 	c.requireValue("key", "1")
@@ -72,7 +72,7 @@ func TestRepeatedOrderDoesNotSplitRecoveredGroup(t *testing.T) {
 	for _, id := range []kv.NodeID{1, 2} {
 		c.wipe(c.getNode(id))
 	}
-	survivor, order := c.getNode(3), &wire.ReformGroups{LostNodes: []uint32{1, 2}}
+	survivor, order := c.getNode(3), &wire.QuorumRecoveryOrder{LostNodes: []uint32{1, 2}}
 	c.send(survivor, order)
 	c.waitForVoters(c.primary, 3)
 	c.start(c.getNode(1))
@@ -87,7 +87,7 @@ func TestRepeatedOrderDoesNotSplitRecoveredGroup(t *testing.T) {
 }
 
 // The old log is longer than the new one, and no append reveals that they differ.
-func TestOldDiskFromBeforeReformIsRebuiltInIdleGroup(t *testing.T) {
+func TestOldDiskFromBeforeQuorumRecoveryIsRebuiltInIdleGroup(t *testing.T) {
 	c := newCluster(t, 2)
 	first, second := c.getNode(4), c.getNode(5)
 	restoreEarly := c.saveDisk(second)
@@ -119,7 +119,7 @@ func TestOldDiskFromBeforeReformIsRebuiltInIdleGroup(t *testing.T) {
 }
 
 // The restored voters are a majority, but vote for nobody who is behind the learner.
-func TestLearnerReformsGroupWhoseVotersAreBehindIt(t *testing.T) {
+func TestLearnerRecoversGroupWhoseVotersAreBehindIt(t *testing.T) {
 	c := newCluster(t, 3)
 	c.writeRows(0, 10)
 	survivor, learner, third := c.getNode(4), c.getNode(5), c.getNode(6)
@@ -140,8 +140,8 @@ func TestLearnerReformsGroupWhoseVotersAreBehindIt(t *testing.T) {
 	c.requireEqualReplicas(10, 1, 4, 5, 6)
 }
 
-// The refill record can never commit, and must not keep the leader from re-forming the group.
-func TestLeaderReformsWhileItsRefillIsProposed(t *testing.T) {
+// The refill record can never commit, and must not keep the leader from recovering the group.
+func TestLeaderRecoversQuorumWhileItsRefillIsProposed(t *testing.T) {
 	c := newCluster(t, 3)
 	c.commit(newPut("key", "1"))
 	for _, n := range c.standby.nodes {
@@ -169,7 +169,7 @@ func TestLeaderReformsWhileItsRefillIsProposed(t *testing.T) {
 }
 
 // The best survivor does not campaign behind the log of a learner that is gone, and the others not behind its own.
-func TestGroupIsReformedWhenRestoredVotersBlockEachOther(t *testing.T) {
+func TestGroupIsRecoveredWhenRestoredVotersBlockEachOther(t *testing.T) {
 	c := newCluster(t, 3)
 	survivor, second, third := c.getNode(4), c.getNode(5), c.getNode(6)
 	restoreSecond, restoreThird := c.saveDisk(second), c.saveDisk(third)
@@ -195,12 +195,12 @@ func TestGroupIsReformedWhenRestoredVotersBlockEachOther(t *testing.T) {
 	c.requireEqualReplicas(10, 1, 4, 5, 6)
 }
 
-// The group cannot elect a leader for a while, but has lost no disk. Re-forming would cost the site its cut.
-func TestIntactGroupWithoutLeaderIsNotReformed(t *testing.T) {
+// The group cannot elect a leader for a while, but has lost no disk. Quorum recovery would cost the site its cut.
+func TestIntactGroupWithoutLeaderIsNotRecovered(t *testing.T) {
 	c := newCluster(t, 3)
 	c.drops = func(from *testNode, message wire.Message) bool {
-		if _, isRequest := message.(*wire.ReformTermRequest); isRequest {
-			t.Errorf("node %d requests a term to re-form the group", from.id)
+		if _, isRequest := message.(*wire.QuorumRecoveryTermRequest); isRequest {
+			t.Errorf("node %d requests a term to recover the group", from.id)
 		}
 		_, isRaft := message.(*wire.Raft)
 		return isRaft && from.site == c.standby
@@ -244,8 +244,8 @@ func TestRolledBackGroupRepeatsNoTerm(t *testing.T) {
 	}
 }
 
-// Only the report of a lost voter keeps the restored voter from electing the third one, until a learner re-forms the group.
-func TestVotersOfReformedGroupElectNoRivalLeader(t *testing.T) {
+// Only the report of a lost voter keeps the restored voter from electing the third one, until a learner recovers the group.
+func TestVotersOfRecoveredGroupElectNoCompetingLeader(t *testing.T) {
 	c := newCluster(t, 3)
 	restored, learner := c.getNode(4), c.getNode(5)
 	c.writeRows(0, 10)
@@ -269,15 +269,15 @@ func TestVotersOfReformedGroupElectNoRivalLeader(t *testing.T) {
 	}
 	c.advance(10 * time.Second)
 	if len(leaders) != 1 {
-		t.Fatalf("nodes %v have led, expected only the one that has re-formed the group", leaders)
+		t.Fatalf("nodes %v have led, expected only the one that has recovered the group", leaders)
 	}
 	c.drops = nil
 	c.waitForVoters(c.standby, 4, 5, 6)
 	c.requireEqualReplicas(10, 1, 4, 5, 6)
 }
 
-// The followers could still elect a rival leader when the network returns.
-func TestLeaderReformsWhenRestoredFollowersDoNotCatchUp(t *testing.T) {
+// The followers could still elect a competing leader when the network returns.
+func TestLeaderRecoversQuorumWhenRestoredFollowersDoNotCatchUp(t *testing.T) {
 	c := newCluster(t, 3)
 	c.writeRows(0, 10)
 	restoreSecond, restoreThird := c.saveDisk(c.getNode(5)), c.saveDisk(c.getNode(6))
@@ -345,7 +345,7 @@ func TestLearnerThatIsAheadOfRestoredSoleVoterIsRebuilt(t *testing.T) {
 	}
 }
 
-// The old voters learn the term of the re-formed group from its only voter, and both groups elect a leader in the next.
+// The old voters learn the term of the recovered group from its only voter, and both groups elect a leader in the next.
 func TestOneOfTwoLeadersInOneTermIsRebuilt(t *testing.T) {
 	c := newCluster(t, 3)
 	sole, second, third := c.getNode(4), c.getNode(5), c.getNode(6)

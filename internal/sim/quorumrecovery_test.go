@@ -28,9 +28,9 @@ func (s *simulation) shiftWallClocks(site string, offset time.Duration) {
 	s.faults.hasClockJumped[site] = true
 }
 
-// The standby is re-formed twice, with the clocks set back in between, and becomes the
+// The standby recovers its quorums twice, with the clocks set back in between, and becomes the
 // primary. One of its nodes then returns with a disk from between the two.
-func TestDiskFromBetweenTwoReformsOverridesNothing(t *testing.T) {
+func TestDiskFromBetweenTwoQuorumRecoveriesOverridesNothing(t *testing.T) {
 	for _, kind := range []string{diskRestored, diskRolledBack} {
 		for _, backupDelay := range []time.Duration{2 * time.Second, 8 * time.Second} {
 			t.Run(fmt.Sprint(kind, " ", backupDelay), func(t *testing.T) {
@@ -86,8 +86,8 @@ func TestDiskThatIsNewerThanRestoredStandbyOverridesNoPrimary(t *testing.T) {
 	})
 }
 
-// The control group is re-formed from a state with a lower Mode than a shard has on a disk that returns later.
-func TestShardWithModeOfLostStateFollowsReformedSite(t *testing.T) {
+// The control group is recovered from a state with a lower Mode than a shard has on a disk that returns later.
+func TestShardWithModeOfLostStateFollowsRecoveredSite(t *testing.T) {
 	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		restoreFirst := saveDisks(machines[0])
@@ -105,7 +105,7 @@ func TestShardWithModeOfLostStateFollowsReformedSite(t *testing.T) {
 func TestBaseWithModeOfLostStateFollowsRestoredSite(t *testing.T) {
 	runTwoSiteScript(t, siteShape{2, 1}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
-		// The control group is saved while it has one voter, so that it needs no re-forming later.
+		// The control group is saved while it has one voter, so that it needs no quorum recovery later.
 		s.wipeDisks(machines[1])
 		for machines[0].instance.node.Agent.GetState().Version < 1<<40 {
 			p.sleep(time.Millisecond)
@@ -120,7 +120,7 @@ func TestBaseWithModeOfLostStateFollowsRestoredSite(t *testing.T) {
 }
 
 // A standby is fenced while it follows a new timeline, which a restored one does without an operator.
-func TestFencedStandbyReformsItsControlGroup(t *testing.T) {
+func TestFencedStandbyRecoversItsControlGroup(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		restoreAll := saveDisks(machines...)
@@ -133,8 +133,8 @@ func TestFencedStandbyReformsItsControlGroup(t *testing.T) {
 	})
 }
 
-// The control group is re-formed from a node that has missed some states. A disk that has them returns later.
-func TestDiskWithLostStatesDoesNotOverrideReformedControlGroup(t *testing.T) {
+// The control group is recovered from a node that has missed some states. A disk that has them returns later.
+func TestDiskWithLostStatesDoesNotOverrideRecoveredControlGroup(t *testing.T) {
 	runTwoSiteScript(t, siteShape{3, 3}, func(s *simulation, p *process) {
 		machines := s.listMachines(west)
 		machines[2].crash(true)
