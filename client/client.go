@@ -8,7 +8,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 const defaultRetryTimeout = 30 * time.Second

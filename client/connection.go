@@ -10,9 +10,9 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/flush"
-	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
-	"github.com/jinhai-freight/plimsoll/internal/wakeup"
+	"github.com/jinhai-freight/plimsoll/internal/base/flush"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 // scanAndInsert scans prefix, works for workTime, and inserts a row under prefix.

@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 const (

@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 const (

@@ -3,7 +3,7 @@ package client
 import (
 	"bytes"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Limits on keys, values and transactions. Larger input fails with

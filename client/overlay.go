@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // writeIndex lets reads observe the transaction's own writes. It is built on

@@ -12,7 +12,7 @@ The pinned minlz overflowed the offset. The checksums of the log and the frames 
 Frames between the sites already had a CRC of the uncompressed payload, and a mismatch resets the connection. A backup's Zstandard
 stream has such a checksum too, but only `restore` read it. `backup` now reads each file back.
 
-**Cost.** `go test ./internal/wire -bench Compression`, per 16 KiB, three runs on a shared machine:
+**Cost.** `go test ./internal/base/wire -bench Compression`, per 16 KiB, three runs on a shared machine:
 
 | Step | Before | Comparison only | With the checksum |
 |---|---|---|---|

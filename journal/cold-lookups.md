@@ -19,7 +19,7 @@ all keys avoided that only for shards of a few GB. The targets were 1.1 reads, 2
 
 ## Results
 
-`go run ./internal/storage/aging`, with uniformly random keys and 1/300 of the data as memory. The tiers at 47 GB are three runs on an idle machine, and
+`go run ./internal/testing/aging`, with uniformly random keys and 1/300 of the data as memory. The tiers at 47 GB are three runs on an idle machine, and
 the rest two to four runs on a busy one. The levels had seven runs, about their fewest, and a page cache that was emptied before each measurement but not limited.
 
 | | Levels, 20 GB | Tiers, 20 GB | Tiers, 47 GB | Tiers, model of 94 GB |

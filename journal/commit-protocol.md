@@ -61,7 +61,7 @@ get the same timestamp, and one's release would have dropped the other's snapsho
 [Early prepares](latency.md#sequential-round-trips) need one vote above a fresh epoch. Each gateway chose its own node's shard
 for that, since the fetch then overlaps the remote prepares. With the same request at two gateways, each sent the other's late
 shard an early prepare, and no vote was fresh. On running processes, 576 of 1,000 such commits were ordered before a commit that
-had been acknowledged before they were sent; now none is (`go test ./internal/e2e -run TwoGateways -duplicate-rounds 1000`).
+had been acknowledged before they were sent; now none is (`go test ./internal/testing/e2e -run TwoGateways -duplicate-rounds 1000`).
 
 The simulator had only repeated a request after its first call had ended. With 15% of all requests sent to other gateways at
 the same time, 1 of 200 seeds failed.

@@ -23,7 +23,7 @@ One profile of the six primaries of `4d6bfe6` at 150,000 commits/s, 143 µs in a
 **Roofline (estimated).** A commit has about 600 B. Each replica checksums, encrypts, compresses or copies them about ten times,
 at 1 to 10 GB/s, which is under 10 µs for the site. The rest is waiting. Nearly every hot line of the profile is the first load
 from some structure. A random load from 256 MiB takes 400 ns, and 72 to 93 ns in a prefetched group of 8 or 16
-(`go test -bench . ./internal/prefetch`). Part of that is address translation: with one line in each of 16,384 pages, a load
+(`go test -bench . ./internal/sys/prefetch`). Part of that is address translation: with one line in each of 16,384 pages, a load
 takes 196 ns, and 34 ns with huge pages. So 80 µs allows about 200 misses in sequence, kernel included, while one commit
 allocates 300 cache lines.
 

@@ -25,7 +25,7 @@ Backpressure applies only where work enters the node: a data connection's reader
 a full mailbox, and a client stream waits for the gateway's. The loops never wait, so no
 cycle exists. Control messages must not wait, and are dropped at four times the limit.
 
-`go test -bench RoundTrip ./internal/eventloop` runs three nodes of four workers over
+`go test -bench RoundTrip ./internal/server/eventloop` runs three nodes of four workers over
 loopback, with 400-byte requests and no pacing. With two data connections per peer:
 
 | Requests in flight per node | Messages/s | CPU per message |

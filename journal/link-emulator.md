@@ -44,7 +44,7 @@ would put 13 s of queue in front of a message at 10 Mbit/s.
 
 ## Cost
 
-`go test -bench DelayedStream -benchtime 60000x ./internal/linkemu` sends 983 MB in 16 KiB writes over one
+`go test -bench DelayedStream -benchtime 60000x ./internal/harness/linkemu` sends 983 MB in 16 KiB writes over one
 connection at 60 ms. On a shared 32-core virtual machine at a load average of 35:
 
 | Run | Throughput | CPU of sender, proxy and receiver together |

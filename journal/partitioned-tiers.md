@@ -8,7 +8,7 @@ and a space amplification of at most 1.2, with 0.5 B of memory per key.
 
 ## The benchmark
 
-`go run ./internal/storage/aging -from 14 -to 20` loads a replica with all five kinds of rows, and applies the checkpoints of one of 64 shards at
+`go run ./internal/testing/aging -from 14 -to 20` loads a replica with all five kinds of rows, and applies the checkpoints of one of 64 shards at
 150,000 transactions per second until it has grown to the second size. Write amplification is all bytes written, divided by those of the checkpoints' tables and
 key lists. Space amplification is the highest size of the tables after any checkpoint, divided by that of a fresh load of as many rows; key lists add up to 0.05.
 The first period of a run fills the upper runs or levels, and does not count.

@@ -14,7 +14,7 @@ Most of that did not depend on the missed bytes; [acceptance-test.md](acceptance
 The gain of each by itself was not recorded, and the manual went on describing the failure. The test now reports `MaxCatchUpPercent`.
 
 ```sh
-go test ./internal/acceptance -run RandomFaults -v -seeds 1 -first-seed 4004 -faults '^failover$' -duration 90s
+go test ./internal/testing/acceptance -run RandomFaults -v -seeds 1 -first-seed 4004 -faults '^failover$' -duration 90s
 ```
 
 That is the seed that failed. On 85eabd0, with four cores, its ten rejoins moved 0.39 to 1.23 MB, at most 46% of their limits.

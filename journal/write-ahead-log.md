@@ -2,7 +2,7 @@
 
 Every commit waits for this log on two nodes, so its fsync is on the critical path. It must also tell a
 torn tail, which is harmless, from damage to synced data, which means that the node may have forgotten a
-vote or an acknowledged entry. The format is in the package comment of `internal/wal`.
+vote or an acknowledged entry. The format is in the package comment of `internal/storage/wal`.
 
 All figures are from a shared 32-core AMD EPYC virtual machine with a virtio disk and ext4 **without a
 journal**. With a journal, the modes that change metadata should be worse; that was not measured.
@@ -84,7 +84,7 @@ disk. After that the writer waits and retries the same write.
 
 ## Result
 
-`go test ./internal/wal -run '^$' -bench Append -benchtime 1s -count 3`, one log on an otherwise quiet
+`go test ./internal/storage/wal -run '^$' -bench Append -benchtime 1s -count 3`, one log on an otherwise quiet
 disk, ranges of three runs. Latency is from `Append` to its callback.
 
 | Entry size | Outstanding | Batches/s | MB/s | p50 | p99 | Bytes written per byte of data |

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 func checkError(t *testing.T, err, expected error) {

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 func TestNodeExample(t *testing.T) {

@@ -8,10 +8,10 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/backup"
-	"github.com/jinhai-freight/plimsoll/internal/bulk"
-	"github.com/jinhai-freight/plimsoll/internal/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 )
 
 func newBackupCommand(a *app) *cobra.Command {

@@ -12,12 +12,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/jinhai-freight/plimsoll/internal/bench"
-	"github.com/jinhai-freight/plimsoll/internal/floor"
-	"github.com/jinhai-freight/plimsoll/internal/heap"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/machine"
-	"github.com/jinhai-freight/plimsoll/internal/workload"
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/floor"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
+	"github.com/jinhai-freight/plimsoll/internal/sys/heap"
+	"github.com/jinhai-freight/plimsoll/internal/sys/machine"
 )
 
 // benchFlags holds the flags of the bench command.

@@ -13,12 +13,12 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/bench"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/linkemu"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/linkemu"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 // benchTarget is the deployment that the bench command loads.

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 )
 
 // dataFlags are shared by the commands that run one transaction.

@@ -9,8 +9,8 @@ import (
 	"testing"
 
 	"github.com/jinhai-freight/plimsoll/internal/cli"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 // dataCommands runs commands in this process against one cluster.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhai-freight/plimsoll/internal/demo"
+	"github.com/jinhai-freight/plimsoll/internal/harness/demo"
 )
 
 func newDemoCommand(a *app) *cobra.Command {

@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/jinhai-freight/plimsoll/internal/bench"
-	"github.com/jinhai-freight/plimsoll/internal/drill"
-	"github.com/jinhai-freight/plimsoll/internal/workload"
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/drill"
+	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
 )
 
 // minDrillDuration is the shortest --duration and --warm-up in which a rate can be measured.

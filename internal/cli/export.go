@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/bulk"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 )
 
 func formatCounts(counts bulk.Counts) string {

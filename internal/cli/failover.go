@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 )
 
 func newStandbyCommand(a *app) *cobra.Command {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhai-freight/plimsoll/internal/bench"
-	"github.com/jinhai-freight/plimsoll/internal/floor"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/floor"
 )
 
 // maxIdleFloorDuration is how long bench measures the floor before it loads data.

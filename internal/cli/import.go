@@ -12,9 +12,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/jinhai-freight/plimsoll/internal/bulk"
-	"github.com/jinhai-freight/plimsoll/internal/job"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 )
 
 // importNameBytes is how much of an input names its job. The name must not depend on a path, since the input may be a pipe.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 )
 
 func (a *app) withJobTarget(ctx context.Context, action func(context.Context, job.Target) error) error {

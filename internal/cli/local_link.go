@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/linkemu"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/linkemu"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 type linkFlags struct {

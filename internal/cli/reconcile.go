@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
 func newReconcileCommand(a *app) *cobra.Command {

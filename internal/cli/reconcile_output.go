@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 )
 
 const commitTimeLayout = "2006-01-02T15:04:05.000Z"

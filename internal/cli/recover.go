@@ -11,9 +11,9 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/health"
-	"github.com/jinhai-freight/plimsoll/internal/placement"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 // recoverCommand recovers the groups of one site from their surviving replicas.

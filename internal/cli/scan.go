@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
 )
 
 // The output of scan is buffered, so that a retried read prints nothing twice.

@@ -11,9 +11,9 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/adminclient"
-	"github.com/jinhai-freight/plimsoll/internal/health"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 func (s *deploymentStatus) writeText(w io.Writer, showShards bool) {

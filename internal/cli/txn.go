@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/jsonl"
-	"github.com/jinhai-freight/plimsoll/internal/txnscript"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/txnscript"
 )
 
 // maxScriptBytes leaves room for escape sequences in the largest transaction.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
 type buildInfo struct {

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Limits on settings.

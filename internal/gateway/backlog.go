@@ -6,8 +6,8 @@ import (
 	"sort"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // The backlog limiter measures time in steps of 1% of the lag limit.

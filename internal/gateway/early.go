@@ -3,7 +3,7 @@ package gateway
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // The commit timestamp is the highest vote, so one vote above a fresh epoch

@@ -4,7 +4,7 @@ import (
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func newError(code pb.Error_Code, format string, arguments ...any) *pb.Error {

@@ -6,7 +6,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // computeFingerprint hashes the fields of request that determine its participants, its

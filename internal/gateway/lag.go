@@ -4,7 +4,7 @@ import (
 	"sort"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 const (

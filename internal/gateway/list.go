@@ -3,7 +3,7 @@ package gateway
 import (
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/intrusive"
+	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 // link makes its owner an element of one list at a time.

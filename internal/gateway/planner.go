@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // planner validates requests and splits them by shard. It runs outside the loop.

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // shardRequest is a call's exchange with one shard, matched to its answer by a

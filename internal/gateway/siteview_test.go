@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestSiteViewChecksCalls(t *testing.T) {

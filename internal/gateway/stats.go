@@ -5,7 +5,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 
-	"github.com/jinhai-freight/plimsoll/internal/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 )
 
 // Stats holds a gateway's counters and gauges. Any goroutine may read them.

@@ -3,8 +3,8 @@ package multiraft
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // announcement is a membership change that a leader has applied, and its followers may not have.

@@ -3,10 +3,10 @@ package multiraft
 import (
 	"fmt"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // initialGeneration is in the IDs of the replicas that Bootstrap creates.

@@ -3,7 +3,7 @@ package multiraft
 import (
 	"errors"
 
-	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // A host reads its log for lagging followers at about 13 MB/s, plus a multiple of

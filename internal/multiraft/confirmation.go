@@ -1,8 +1,8 @@
 package multiraft
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // maxRoundCount bounds the rounds in flight. With only one, a read would wait for

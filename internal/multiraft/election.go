@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // deferredPreVote holds a pre-vote that arrived while the leader seemed alive. The

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // maxUnansweredHeartbeats detects a follower that has lost its replica while its node is alive.

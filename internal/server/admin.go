@@ -5,7 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
 // adminService implements plimsoll.v1.Admin. Its methods need the admin role

@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/control"
-	"github.com/jinhai-freight/plimsoll/internal/reconcile"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
 func (a adminService) getReconciliationLog() reconcile.Log {

@@ -7,10 +7,10 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
 func (a adminService) ReformGroups(ctx context.Context, request *pb.ReformGroupsRequest) (*pb.ReformGroupsResponse, error) {

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // setPinHolder replaces whatever the client has said about itself. request may be nil.

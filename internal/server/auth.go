@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
 
 // revalidationInterval bounds how long a revoked token keeps working on an open stream.

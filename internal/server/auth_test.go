@@ -10,8 +10,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 const noRole security.Role = 0

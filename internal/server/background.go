@@ -4,7 +4,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/background"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 const backgroundLimitInterval = 250 * time.Millisecond

@@ -4,9 +4,9 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
-	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/control"
-	"github.com/jinhai-freight/plimsoll/internal/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
 // errStopping has no Error detail, because the request may have taken effect.

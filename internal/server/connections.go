@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/machine"
+	"github.com/jinhai-freight/plimsoll/internal/sys/machine"
 )
 
 const (

@@ -14,14 +14,14 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/control"
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/node"
-	"github.com/jinhai-freight/plimsoll/internal/version"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/server/node"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // The contents of a data directory. The identity file is written before any data.

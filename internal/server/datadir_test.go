@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // newInitializedDeployment returns a one-node deployment whose data directory exists.

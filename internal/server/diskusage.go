@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const diskUsageInterval = 5 * time.Second

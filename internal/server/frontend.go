@@ -10,10 +10,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/eventloop"
-	"github.com/jinhai-freight/plimsoll/internal/faults"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
+	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 )
 

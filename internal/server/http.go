@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/connlimit"
-	"github.com/jinhai-freight/plimsoll/internal/faults"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/server/faults"
+	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
 
 // addAPIRoutes serves every unary gRPC method as JSON, at POST /v1/SERVICE/METHOD.

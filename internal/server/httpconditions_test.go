@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
 
 func (e *endpoint) fetchEntityTag(t *testing.T, key string) string {

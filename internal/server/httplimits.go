@@ -11,8 +11,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // maxDiscardedBodyBytes bounds what is read of a refused body. It exceeds every limit, because closing a socket with unread data resets it.

@@ -5,11 +5,11 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/health"
-	"github.com/jinhai-freight/plimsoll/internal/metrics"
-	"github.com/jinhai-freight/plimsoll/internal/security"
-	"github.com/jinhai-freight/plimsoll/internal/statuspage"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/server/metrics"
+	"github.com/jinhai-freight/plimsoll/internal/server/statuspage"
 )
 
 // addMonitoringRoutes adds the health checks, the metrics and the status page.

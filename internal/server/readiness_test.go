@@ -9,9 +9,9 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/faults"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 )
 
 func (e *endpoint) waitForHTTP(t *testing.T, line string, expectedStatus int, expectedText string) {

@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/connlimit"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
 // Limits of the methods that need no credentials.

@@ -10,9 +10,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/transport"
+	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 )
 
 // maxListedMemberCount bounds the node IDs in a handshake.

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
 const (

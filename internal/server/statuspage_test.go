@@ -13,12 +13,12 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-	"github.com/jinhai-freight/plimsoll/internal/faults"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster"
-	"github.com/jinhai-freight/plimsoll/internal/localcluster/localclustertest"
-	"github.com/jinhai-freight/plimsoll/internal/security"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 )
 
 func startBrowser(t *testing.T) context.Context {

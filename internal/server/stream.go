@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/connlimit"
-	"github.com/jinhai-freight/plimsoll/internal/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
 // A connection is closed if it moves less than transferChunkBytes of a large message in transferTimeout.

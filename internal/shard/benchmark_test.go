@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // BenchmarkHotAccount reports the time that three replicas and the standby together spend on a

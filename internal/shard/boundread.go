@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // A bound read (T5) is confirmed by a round that began after the client's request,

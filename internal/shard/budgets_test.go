@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // writeRowsOverTime commits 100 KB per second, so that checkpoints can run meanwhile.

@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // noticeSlotCount exceeds the fetches that are usually in flight for one shard's reads.

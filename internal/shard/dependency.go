@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/version"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // encodeParticipants returns kv.Commit.Participants for request. The result may alias buffer.

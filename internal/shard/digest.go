@@ -3,9 +3,9 @@ package shard
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 // digestPageBytes is part of the wire format, because digests depend on where pages end.

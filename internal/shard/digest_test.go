@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestRetransmittedDigestRequestStartsNoSecondJob(t *testing.T) {

@@ -3,8 +3,8 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
 )
 
 // maybeRaiseGCThreshold lets the shard forget outcomes that are old and that no

@@ -3,11 +3,11 @@ package shard
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/changestream"
-	"github.com/jinhai-freight/plimsoll/internal/incarnation"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/version"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
 // requiresHistoryProof is false while nodes of the first release, which record no

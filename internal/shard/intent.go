@@ -1,8 +1,8 @@
 package shard
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/locks"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 )
 
 // A waiting transaction holds no lock, so a stream of Adds or readers, whose locks overlap in

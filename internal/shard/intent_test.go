@@ -3,8 +3,8 @@ package shard_test
 import (
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // The holders' locks are compatible with each other and overlap in time, so the key is never free by itself.

@@ -3,10 +3,10 @@ package shard
 import (
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // leader is the volatile state of a replica that leads, within one term and timeline.

@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
 // loadReplica reads a shard's base. It blocks, and may run outside the loop.

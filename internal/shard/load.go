@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 

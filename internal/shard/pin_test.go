@@ -6,15 +6,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
-	"github.com/jinhai-freight/plimsoll/internal/actor/actortest"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
-	"github.com/jinhai-freight/plimsoll/internal/version"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
-	"github.com/jinhai-freight/plimsoll/internal/wal/memlog"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal/memlog"
 )
 
 const expired = wire.Failure_FAILURE_EXPIRED

@@ -1,6 +1,6 @@
 package shard
 
-import "github.com/jinhai-freight/plimsoll/internal/stagetime"
+import "github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 
 // Records collect while an entry is in flight, so entries grow with the load. A further entry starts
 // after the flush policy's round interval, or earlier if it has pipelineEntryBytes or is urgent.

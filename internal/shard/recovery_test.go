@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
 )
 
 const rowBytes = 1000

@@ -4,13 +4,13 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/changestream"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
 // replica is this node's copy of one shard. It implements multiraft.StateMachine.

@@ -4,9 +4,9 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
 // A replica that moves to another node while it holds pinned snapshots is retired: it leaves

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (

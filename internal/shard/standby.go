@@ -3,8 +3,8 @@ package shard
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // applySliceBytes bounds the compressed batches that one replica applies at a time.

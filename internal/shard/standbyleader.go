@@ -1,9 +1,9 @@
 package shard
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/changestream"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 )
 
 // standbyLeader leads a shard that is not primary. It appends the primary's change

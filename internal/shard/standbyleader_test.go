@@ -3,7 +3,7 @@ package shard_test
 import (
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func TestStandbyLeaderRejectsRequestsForPrimary(t *testing.T) {

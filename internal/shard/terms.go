@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // TermTable holds the terms of a node's replicas, with which clients confirm direct reads (T6).

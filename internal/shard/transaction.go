@@ -4,12 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/locks"
-	"github.com/jinhai-freight/plimsoll/internal/shardstate"
-	"github.com/jinhai-freight/plimsoll/internal/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // phase is a transaction's progress on a leader. It only moves forward.

@@ -21,15 +21,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/loadmeter"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
-	"github.com/jinhai-freight/plimsoll/internal/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/wal"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // Config describes one worker.

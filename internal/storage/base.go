@@ -3,7 +3,7 @@ package storage
 import (
 	"errors"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Errors that a Base returns.

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // ChangeReader reads what a Snapshot has changed after a timestamp, in key order.

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/prefetch"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // frozenDelta is the commits of a delta in (after, upTo]. It is safe for

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 

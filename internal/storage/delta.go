@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // A new segment is a share of the delta's size, so that an idle replica holds

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"unsafe"
 
-	"github.com/jinhai-freight/plimsoll/internal/prefetch"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // hashSeed is random so that clients cannot choose colliding keys. No result

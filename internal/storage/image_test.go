@@ -10,12 +10,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
 	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
-	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 // openPartitionedStore opens a Store whose partitions have about 16 KiB.

@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // A sort item packs digitBytes bytes of a key above the index of its mutation, so

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // buildDelta returns commits that each add to one of few counters, and write two of many rows.

@@ -1,6 +1,6 @@
 package storage
 
-import "github.com/jinhai-freight/plimsoll/internal/kv"
+import "github.com/jinhai-freight/plimsoll/internal/base/kv"
 
 // SkippedRow describes a row of the base whose value a Load has not copied.
 type SkippedRow struct {

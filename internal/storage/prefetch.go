@@ -1,8 +1,8 @@
 package storage
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/prefetch"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // KeyDepthCount is the length of a lookup's chain in the delta: a slot, a version and a mutation.

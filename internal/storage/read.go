@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // Result is the outcome of a point read.

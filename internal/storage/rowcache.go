@@ -7,7 +7,7 @@ import (
 	"strconv"
 	"sync"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"sort"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // version is one mutation in the chain of a key. The chain is in arrival order,

@@ -3,8 +3,8 @@ package recovery
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // logConflict decides who is rebuilt when voters have committed entries that the leader of one term lacks.

@@ -16,8 +16,8 @@ package recovery
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // Machine is the recovery state of one open replica.

@@ -1,8 +1,8 @@
 package recovery
 
 import (
-	"github.com/jinhai-freight/plimsoll/internal/kv"
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // TermGrant obtains the term of a quorum recovery from the primary site.

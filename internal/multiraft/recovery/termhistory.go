@@ -3,7 +3,7 @@ package recovery
 import (
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // maxTermEndCount is the number of leader changes over which two compacted logs can be compared.

@@ -3,7 +3,7 @@ package recovery
 import (
 	"testing"
 
-	"github.com/jinhai-freight/plimsoll/internal/wire"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 func applyTerms(terms ...uint64) *wire.LogPosition {

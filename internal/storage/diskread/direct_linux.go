@@ -7,7 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // getAlignment returns the unit of direct reads of file.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // NewDirectWriter returns a writer that appends to the empty file without the page cache, which

@@ -3,10 +3,10 @@ package pebblebase
 import (
 	"errors"
 
-	"github.com/jinhai-freight/plimsoll/internal/background"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 // rowWriter stages the rows of a batch on disk, in one format.

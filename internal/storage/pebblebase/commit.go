@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // changeState commits the state that prepare makes of a copy of the current one, and passes to writeNextState.

@@ -13,11 +13,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
-	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 // crashableDisk keeps Link and CrashClone apart. MemFS.Link takes a read lock twice, so they can deadlock.

@@ -32,13 +32,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
-	"github.com/jinhai-freight/plimsoll/internal/version"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 const (

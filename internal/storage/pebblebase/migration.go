@@ -6,10 +6,10 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
-	"github.com/jinhai-freight/plimsoll/internal/version"
 )
 
 // Once the deployment version allows it, batches go to the tiers, and the levels become

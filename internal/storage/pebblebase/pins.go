@@ -4,9 +4,9 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // pinSet holds the pins of a base by name. Each has a state file of its own.

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/jinhai-freight/plimsoll/internal/fsutil"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // openBase registers the base of a reserved shard, or releases the shard.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/jinhai-freight/plimsoll/internal/background"
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 // A filter is a Bloom filter that sets bits of one cache line per entry, so that a probe is one cache miss.

@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/crlib/crbytes"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
 // An index takes about five bytes per block, in memory as on disk. It is the table's last key,

@@ -14,7 +14,7 @@ import (
 	"github.com/minio/minlz"
 	"pgregory.net/rapid"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 )

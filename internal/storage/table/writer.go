@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/crlib/crbytes"
 	"github.com/minio/minlz"
 
-	"github.com/jinhai-freight/plimsoll/internal/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/jinhai-freight/plimsoll/internal/background"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 // The image of a Version is its imageHeader as one line of JSON, and then its tables in the order of the header.

@@ -1,0 +1,205 @@
+// Package adminclient connects operator tools to the Admin service. Unlike the
+// data client, it addresses a chosen node or site and works without a quorum.
+package adminclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// statusTimeout bounds connecting to a node and reading its status.
+const statusTimeout = 2 * time.Second
+
+// Connection is a gRPC connection to one node.
+type Connection struct {
+	plimsollv1.AdminClient
+	// ClientConn serves the node's other gRPC services.
+	*grpc.ClientConn
+	// Status is the reply that made ConnectToSite choose this node. It is nil after Dial.
+	Status *plimsollv1.SiteStatus
+}
+
+// Dial returns a connection to endpoint with the credentials in config. It does no I/O.
+func Dial(config client.Config, endpoint string) (*Connection, error) {
+	tlsConfig, err := config.LoadTLS()
+	if err != nil {
+		return nil, err
+	}
+	transport := insecure.NewCredentials()
+	if tlsConfig != nil {
+		transport = credentials.NewTLS(tlsConfig)
+	}
+	options := []grpc.DialOption{
+		grpc.WithTransportCredentials(transport),
+		grpc.WithNoProxy(),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(kv.MaxMessageBytes)),
+	}
+	if config.Token != "" {
+		options = append(options, grpc.WithPerRPCCredentials(bearerToken(config.Token)))
+	}
+	if config.DeploymentID != "" {
+		options = append(options, grpc.WithPerRPCCredentials(expectedDeployment(config.DeploymentID)))
+	}
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, options...)
+	if err != nil {
+		return nil, fmt.Errorf("connect to %s: %w", endpoint, err)
+	}
+	return &Connection{AdminClient: plimsollv1.NewAdminClient(connection), ClientConn: connection}, nil
+}
+
+type bearerToken string
+
+func (t bearerToken) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{"authorization": "Bearer " + string(t)}, nil
+}
+
+func (bearerToken) RequireTransportSecurity() bool { return true }
+
+// expectedDeployment makes the nodes of any other deployment refuse a call.
+type expectedDeployment string
+
+func (d expectedDeployment) GetRequestMetadata(context.Context, ...string) (map[string]string, error) {
+	return map[string]string{kv.DeploymentHeader: string(d)}, nil
+}
+
+func (expectedDeployment) RequireTransportSecurity() bool { return false }
+
+// Reply is one endpoint's status, or the reason for its absence.
+type Reply struct {
+	Endpoint string
+	Status   *plimsollv1.SiteStatus
+	Err      error
+}
+
+// FetchStatus asks one endpoint for its status, and fails after statusTimeout.
+func FetchStatus(ctx context.Context, config client.Config, endpoint string) Reply {
+	connection, err := Dial(config, endpoint)
+	if err != nil {
+		return Reply{Endpoint: endpoint, Err: err}
+	}
+	defer connection.Close()
+	return connection.fetchStatus(ctx, endpoint)
+}
+
+func (c *Connection) fetchStatus(ctx context.Context, endpoint string) Reply {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	siteStatus, err := c.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
+	if err != nil {
+		err = errors.New(summarizeError(err))
+	}
+	return Reply{Endpoint: endpoint, Status: siteStatus, Err: err}
+}
+
+// summarizeError removes the layers that gRPC wraps around the cause of a failed call.
+func summarizeError(err error) string {
+	if status.Code(err) == codes.DeadlineExceeded {
+		return "timed out"
+	}
+	message := status.Convert(err).Message()
+	// A node rejects a client certificate after the handshake, so the next read or write fails.
+	if strings.Contains(message, "error reading server preface") || strings.Contains(message, "write: broken pipe") {
+		return "the node closed the connection; if it uses TLS, it needs a CA bundle and valid credentials"
+	}
+	if quoted, isWrapped := strings.CutPrefix(message, "connection error: desc = "); isWrapped {
+		message = strings.TrimPrefix(strings.TrimPrefix(strings.Trim(quoted, `"`), "transport: "), "Error while dialing: ")
+	}
+	return message
+}
+
+// FetchAllStatuses asks all endpoints of config concurrently, and returns their replies in order.
+func FetchAllStatuses(ctx context.Context, config client.Config) []Reply {
+	replies := make([]Reply, len(config.Endpoints))
+	var group sync.WaitGroup
+	for index, endpoint := range config.Endpoints {
+		group.Go(func() { replies[index] = FetchStatus(ctx, config, endpoint) })
+	}
+	group.Wait()
+	return replies
+}
+
+// SiteSelector chooses a site. Zero fields match every site.
+type SiteSelector struct {
+	Name string
+	// Role is the site's current role.
+	Role plimsollv1.SiteRole
+}
+
+func (s SiteSelector) matches(siteStatus *plimsollv1.SiteStatus) bool {
+	return (s.Name == "" || s.Name == siteStatus.GetSite()) && (s.Role == 0 || s.Role == siteStatus.GetRole())
+}
+
+func (s SiteSelector) String() string {
+	text := "site"
+	if s.Name != "" {
+		text += fmt.Sprintf(" %q", s.Name)
+	}
+	if s.Role != 0 {
+		text += " with role " + FormatRole(s.Role)
+	}
+	return text
+}
+
+// ConnectToSite connects to a node of the selected site. It takes the first
+// available node that replies, so unreachable nodes add no delay; if there is
+// none, it takes the node with the best RankStatus. It returns the connection that
+// carried the reply, because another would cost three round trips with TLS.
+func ConnectToSite(ctx context.Context, config client.Config, selector SiteSelector) (*Connection, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies := make(chan Reply, len(config.Endpoints))
+	unused := make(map[string]*Connection)
+	defer func() {
+		for _, connection := range unused {
+			_ = connection.Close()
+		}
+	}()
+	for _, endpoint := range config.Endpoints {
+		if unused[endpoint] != nil {
+			continue
+		}
+		connection, err := Dial(config, endpoint)
+		if err != nil {
+			return nil, err
+		}
+		unused[endpoint] = connection
+		go func() { replies <- connection.fetchStatus(ctx, endpoint) }()
+	}
+	var best Reply
+	var rejections []error
+	for range len(unused) {
+		switch reply := <-replies; {
+		case reply.Err != nil:
+			rejections = append(rejections, fmt.Errorf("  %s: %w", reply.Endpoint, reply.Err))
+		case !selector.matches(reply.Status):
+			rejections = append(rejections, fmt.Errorf("  %s: is in site %q with role %s",
+				reply.Endpoint, reply.Status.GetSite(), FormatRole(reply.Status.GetRole())))
+		case best.Status == nil || RankStatus(reply.Status) > RankStatus(best.Status):
+			best = reply
+		}
+		if best.Status.GetAvailable() {
+			break
+		}
+	}
+	if best.Status == nil {
+		return nil, fmt.Errorf("no node of a %v replied:\n%w", selector, errors.Join(rejections...))
+	}
+	connection := unused[best.Endpoint]
+	delete(unused, best.Endpoint)
+	connection.Status = best.Status
+	return connection, nil
+}

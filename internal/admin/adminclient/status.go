@@ -1,0 +1,60 @@
+package adminclient
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// RankStatus orders one site's replies by how current they are likely to be.
+func RankStatus(siteStatus *plimsollv1.SiteStatus) int {
+	rank := 0
+	if siteStatus.GetAvailable() {
+		rank += 4
+	}
+	if leader := siteStatus.GetControlLeader(); leader != 0 {
+		rank++
+		if leader == siteStatus.GetNodeId() {
+			rank++
+		}
+	}
+	return rank
+}
+
+// FormatRole returns a role's name as operators see it, such as "primary".
+func FormatRole(role plimsollv1.SiteRole) string {
+	if role == plimsollv1.SiteRole_SITE_ROLE_UNSPECIFIED {
+		return "unknown"
+	}
+	return strings.ToLower(role.String())
+}
+
+// FindLeaderlessShards returns the shards for which a status names no leader.
+func FindLeaderlessShards(siteStatus *plimsollv1.SiteStatus) []uint32 {
+	return findShards(siteStatus, func(shard *plimsollv1.ShardStatus) bool { return shard.GetLeader() == 0 })
+}
+
+// FindDegradedShards returns the shards with fewer current replicas than the site's replica count.
+func FindDegradedShards(siteStatus *plimsollv1.SiteStatus) []uint32 {
+	return findShards(siteStatus, func(shard *plimsollv1.ShardStatus) bool {
+		return len(shard.GetSynchronized()) < int(siteStatus.GetReplicaCount())
+	})
+}
+
+func findShards(siteStatus *plimsollv1.SiteStatus, matches func(*plimsollv1.ShardStatus) bool) []uint32 {
+	var shards []uint32
+	for _, shard := range siteStatus.GetShards() {
+		if matches(shard) {
+			shards = append(shards, shard.GetShard())
+		}
+	}
+	return shards
+}
+
+// IsOutsideSite reports whether a status lists the site's members and id is not one of them.
+func IsOutsideSite(siteStatus *plimsollv1.SiteStatus, id kv.NodeID) bool {
+	hasID := func(node *plimsollv1.NodeStatus) bool { return kv.NodeID(node.GetId()) == id }
+	return len(siteStatus.GetNodes()) > 0 && !slices.ContainsFunc(siteStatus.GetNodes(), hasID)
+}

@@ -1,0 +1,188 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/harness/workload"
+)
+
+// version1Directory is a backup in format version 1. It must stay readable.
+const version1Directory = "testdata/version1"
+
+var version1Rows = map[string]string{"account/{1}": "-500", "shipment/{42}": "booked", "empty": "", "\x00\xff": "\xfe\x00"}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorContaining(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("got error %v, expected one that contains %q", err, expected)
+	}
+}
+
+func startEmptyCluster(t *testing.T) *localcluster.Cluster {
+	t.Helper()
+	return localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true})
+}
+
+func openStore(t *testing.T, cluster *localcluster.Cluster) workload.Store {
+	t.Helper()
+	clientConfig, err := cluster.LoadClientConfig()
+	requireNoError(t, err)
+	store, err := workload.OpenClientStore(t.Context(), clientConfig, 1)
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+func openTarget(t *testing.T, cluster *localcluster.Cluster) job.Target {
+	t.Helper()
+	clientConfig, err := cluster.LoadClientConfig()
+	requireNoError(t, err)
+	return job.Target{DB: localclustertest.OpenClient(t, cluster), Config: clientConfig}
+}
+
+// replaceableStore lets the verifier read another cluster than the workload wrote.
+type replaceableStore struct{ workload.Store }
+
+// To the verifier, a restored backup is a fork at the backup's timestamp: every
+// commit at or below it must be present and whole, and every later one absent.
+func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
+	t.Parallel()
+	source := localclustertest.Start(t, localcluster.Options{})
+	store := &replaceableStore{openStore(t, source)}
+	session, err := bench.NewSession(store, bench.Options{Workload: workload.Config{Name: "freight", Scale: 0.002, Seed: 1, Namespace: "backup"}})
+	requireNoError(t, err)
+	requireNoError(t, session.Load(t.Context()))
+
+	db := localclustertest.OpenClient(t, source)
+	run := session.Start(t.Context(), bench.Stage{Rate: 500})
+	summaries := make(map[string]Summary)
+	for _, standby := range []bool{false, true} {
+		time.Sleep(time.Second)
+		directory := t.TempDir()
+		summaries[directory], err = Create(t.Context(), db, directory, client.SnapshotOptions{Standby: standby}, new(bulk.Progress))
+		requireNoError(t, err)
+	}
+	time.Sleep(time.Second)
+	run.Stop()
+	run.Wait()
+
+	for directory, summary := range summaries {
+		target := startEmptyCluster(t)
+		_, err := Restore(t.Context(), openTarget(t, target), nil, directory, new(bulk.Progress))
+		requireNoError(t, err)
+		store.Store = openStore(t, target)
+		fork := workload.CommitPoint{Timeline: summary.Timeline, Timestamp: summary.Timestamp}
+		verdict, err := session.Verify(t.Context(), workload.VerifyOptions{SkipStandby: true, IsRestored: true, Forks: []workload.CommitPoint{fork}})
+		requireNoError(t, err)
+		if verdict.ViolationCount > 0 || len(verdict.LostCommits) == 0 {
+			t.Errorf("got violations %q and %d commits after the backup, expected none and some", verdict.Violations, len(verdict.LostCommits))
+		}
+	}
+}
+
+func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
+	t.Parallel()
+	target := openTarget(t, startEmptyCluster(t))
+	// The first release leaves this key after an interruption.
+	db, restoreMarkerKey := target.DB, []byte("\x00plimsoll/restore-in-progress")
+	restore := func(ctx context.Context, directory string) error {
+		_, err := Restore(ctx, target, nil, directory, new(bulk.Progress))
+		return err
+	}
+	requireNoError(t, db.Put(t.Context(), []byte("existing"), nil))
+	requireErrorContaining(t, restore(t.Context(), version1Directory), "not empty")
+	requireNoError(t, db.Delete(t.Context(), []byte("existing")))
+
+	damaged := copyVersion1(t)
+	requireNoError(t, os.Truncate(getShardPath(damaged, 1), 5))
+	requireErrorContaining(t, restore(t.Context(), damaged), "is damaged")
+	requireRows(t, db, nil)
+
+	requireNoError(t, db.Put(t.Context(), restoreMarkerKey, []byte("another backup")))
+	requireErrorContaining(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
+	_, err := Create(t.Context(), db, t.TempDir(), client.SnapshotOptions{}, new(bulk.Progress))
+	requireErrorContaining(t, err, "unfinished restore")
+
+	// This is the state after an interruption.
+	m, err := readManifest(version1Directory)
+	requireNoError(t, err)
+	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(m.defineJob().Description)), db.Put(t.Context(), []byte("empty"), nil)))
+	requireNoError(t, restore(t.Context(), version1Directory))
+	requireRows(t, db, version1Rows)
+
+	_, err = Create(t.Context(), db, damaged, client.SnapshotOptions{}, new(bulk.Progress))
+	requireErrorContaining(t, err, "not empty")
+}
+
+func requireRows(t *testing.T, db *client.Client, expected map[string]string) {
+	t.Helper()
+	actual := make(map[string]string)
+	for row, err := range db.Scan(t.Context(), client.Range{}) {
+		requireNoError(t, err)
+		actual[string(row.Key)] = string(row.Value)
+	}
+	if !maps.Equal(actual, expected) {
+		t.Fatalf("the deployment has the rows %q, expected %q", actual, expected)
+	}
+}
+
+func copyVersion1(t *testing.T) string {
+	t.Helper()
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, os.DirFS(version1Directory)))
+	return directory
+}
+
+func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
+	directory := copyVersion1(t)
+	path := getShardPath(directory, 0)
+	original, err := os.ReadFile(path)
+	requireNoError(t, err)
+	variants := [][]byte{append(slices.Clone(original), 0)}
+	for index := range original {
+		flipped := slices.Clone(original)
+		flipped[index] ^= 0x10
+		variants = append(variants, flipped, original[:index])
+	}
+	for _, variant := range variants {
+		requireNoError(t, os.WriteFile(path, variant, fileMode))
+		_, err := Verify(t.Context(), directory, new(bulk.Progress))
+		requireErrorContaining(t, err, "shard-0000.zst is damaged")
+	}
+}
+
+func TestInvalidManifestIsRefused(t *testing.T) {
+	for contents, expectedMessage := range map[string]string{
+		`{"timeline": {}, "format_version": 3}`:   "format version 3",
+		`{"format_version": 1, "shard_count": 2}`: "is damaged",
+		`{"format_version": 1,`:                   "is damaged",
+	} {
+		directory := t.TempDir()
+		requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(contents), fileMode))
+		_, err := Verify(t.Context(), directory, new(bulk.Progress))
+		requireErrorContaining(t, err, expectedMessage)
+	}
+	_, err := Verify(t.Context(), t.TempDir(), new(bulk.Progress))
+	requireErrorContaining(t, err, "not a complete backup")
+}

@@ -1,0 +1,158 @@
+// Package bulk writes large numbers of rows through the public client.
+//
+// Rows are grouped into one-shard transactions, which need no two-phase commit.
+// Each shard has at most one transaction in flight, so the rows of one key are
+// applied in the order in which they were added. Memory does not depend on the
+// number of rows.
+//
+// A shard's position in the job is the count and the hash of its rows so far. A resumed
+// run is given all rows again, skips that many, and checks that they are the same.
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+)
+
+const (
+	// bufferBytes is shared by the open batches of all shards.
+	bufferBytes = 16 << 20
+	// maxBatchBytes keeps a batch from delaying the other transactions of its shard.
+	maxBatchBytes = 256 << 10
+	// rowOverheadBytes makes batches of tiny rows end early too.
+	rowOverheadBytes   = 64
+	maxCommitsInFlight = 32
+)
+
+// ErrInputChanged reports that a resumed run was given other rows than the interrupted one.
+var ErrInputChanged = errors.New("the rows differ from those that the interrupted run has loaded")
+
+// Loader writes one sequence of rows in the background. It is not safe for concurrent use.
+type Loader struct {
+	ctx         context.Context
+	job         *job.Job
+	cursorIndex int
+	commits     *errgroup.Group
+	progress    *Progress
+	batchBytes  int64
+	shards      []shardBuffer
+}
+
+// shardBuffer fills one batch while the previous one commits.
+type shardBuffer struct {
+	// cursor is nil before the first row.
+	cursor *job.Cursor
+	// rowCount and rowHash cover the rows so far. The first skipCount of them were committed by an earlier run.
+	rowCount, skipCount uint64
+	rowHash             *xxhash.Digest
+
+	filling, sent *client.OneShot
+	counts        Counts
+	// sentDone is nil before the first commit, and closed when the last one has succeeded.
+	sentDone chan struct{}
+}
+
+func (shard *shardBuffer) hashRow(key, value []byte) {
+	shard.rowCount++
+	// A hash never fails.
+	_, _ = shard.rowHash.Write(binary.BigEndian.AppendUint64(make([]byte, 0, 8), uint64(len(key))<<32|uint64(len(value))))
+	_, _ = shard.rowHash.Write(key)
+	_, _ = shard.rowHash.Write(value)
+}
+
+func (shard *shardBuffer) encodePosition() []byte {
+	return shard.rowHash.Sum(binary.AppendUvarint(nil, shard.rowCount))
+}
+
+// NewLoader returns a Loader that adds committed rows to progress. Each Loader
+// of one job needs its own cursorIndex. The caller must call Flush.
+func NewLoader(ctx context.Context, owner *job.Job, cursorIndex int, progress *Progress) *Loader {
+	shardCount := owner.DB().ShardCount()
+	loader := &Loader{
+		job: owner, cursorIndex: cursorIndex, progress: progress,
+		batchBytes: int64(min(bufferBytes/shardCount, maxBatchBytes)),
+		shards:     make([]shardBuffer, shardCount),
+	}
+	loader.commits, loader.ctx = errgroup.WithContext(ctx)
+	loader.commits.SetLimit(maxCommitsInFlight)
+	return loader
+}
+
+// Put copies a row into its shard's batch, and blocks while the database is
+// behind. It returns the error of any earlier commit.
+func (l *Loader) Put(key, value []byte) error {
+	shard := l.openShard(l.job.DB().ShardOfKey(key))
+	if shard.hashRow(key, value); shard.rowCount <= shard.skipCount {
+		if shard.rowCount == shard.skipCount && !bytes.Equal(shard.encodePosition(), shard.cursor.Position()) {
+			return ErrInputChanged
+		}
+		l.progress.Add(CountRow(key, value))
+		l.progress.skippedRowCount.Add(1)
+		return context.Cause(l.ctx)
+	}
+	shard.filling.Put(key, value)
+	shard.counts = shard.counts.Add(CountRow(key, value))
+	if shard.counts.ByteCount+shard.counts.RowCount*rowOverheadBytes >= l.batchBytes {
+		l.commitBatch(shard)
+	}
+	return context.Cause(l.ctx)
+}
+
+func (l *Loader) openShard(index int) *shardBuffer {
+	shard := &l.shards[index]
+	if shard.cursor == nil {
+		*shard = shardBuffer{cursor: l.job.OpenCursor(index, l.cursorIndex), rowHash: xxhash.New(), filling: new(client.OneShot), sent: new(client.OneShot)}
+		shard.skipCount, _ = binary.Uvarint(shard.cursor.Position())
+	}
+	return shard
+}
+
+func (l *Loader) commitBatch(shard *shardBuffer) {
+	if shard.sentDone != nil {
+		select {
+		case <-shard.sentDone:
+		case <-l.ctx.Done():
+			// The cursor must not pass a batch that has failed.
+			return
+		}
+	}
+	batch, counts, position, done := shard.filling, shard.counts, shard.encodePosition(), make(chan struct{})
+	shard.filling, shard.sent, shard.counts, shard.sentDone = shard.sent, batch, Counts{}, done
+	l.commits.Go(func() error {
+		if err := shard.cursor.Commit(l.ctx, batch, position); err != nil {
+			return err
+		}
+		l.progress.Add(counts)
+		if counts.ByteCount > 2*l.batchBytes {
+			// Otherwise every shard would retain the memory of its largest value.
+			*batch = client.OneShot{}
+		}
+		batch.Reset()
+		close(done)
+		return nil
+	})
+}
+
+// Flush commits the remaining rows and returns the first error.
+func (l *Loader) Flush() error {
+	var inputErr error
+	for index := range l.shards {
+		if shard := &l.shards[index]; shard.counts.RowCount > 0 {
+			l.commitBatch(shard)
+		} else if shard.rowCount < shard.skipCount {
+			inputErr = ErrInputChanged
+		}
+	}
+	// Wait itself cancels the context.
+	cancellation := context.Cause(l.ctx)
+	return cmp.Or(l.commits.Wait(), cancellation, inputErr)
+}

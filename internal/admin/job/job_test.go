@@ -1,0 +1,51 @@
+package job
+
+import (
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+)
+
+func TestJobNoticesEveryChangeOfItsProgress(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true})
+	requireError := func(err, expected error) {
+		t.Helper()
+		if !errors.Is(err, expected) {
+			t.Fatalf("got error %v, expected %v", err, expected)
+		}
+	}
+	clientConfig, err := cluster.LoadClientConfig()
+	requireError(err, nil)
+	ctx, db, definition := t.Context(), localclustertest.OpenClient(t, cluster), Definition{"test", "a test"}
+	startJob := func() (*Job, *Cursor) {
+		job, err := Start(ctx, Target{db, clientConfig}, definition, nil)
+		requireError(err, nil)
+		return job, job.OpenCursor(5, 0)
+	}
+	job, cursor := startJob()
+	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("a")), nil)
+	firstValue := cursor.value
+	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("b")), nil)
+
+	// This is the state after the shard has lost its last commit.
+	requireError(db.Put(ctx, cursor.key, firstValue), nil)
+	requireError(cursor.Commit(ctx, new(client.OneShot), []byte("c")), ErrProgressLost)
+	requireError(job.Finish(ctx, nil), ErrProgressLost)
+	if job, cursor = startJob(); string(cursor.Position()) != "a" || db.ShardOfKey(cursor.key) != 5 {
+		t.Fatalf("the cursor %q resumes at %q, expected one on shard 5 at a", cursor.key, cursor.Position())
+	}
+
+	requireError(db.Put(ctx, cursor.key, []byte{formatVersion + 1}), nil)
+	if _, err := Start(ctx, job.target, definition, nil); err == nil || !strings.Contains(err.Error(), "a newer binary") {
+		t.Fatalf("got error %v, expected a refusal of the format", err)
+	}
+	requireError(Discard(ctx, db, definition.Name), nil)
+	requireError(job.Finish(ctx, nil), ErrProgressLost)
+	if _, cursor = startJob(); cursor.Position() != nil {
+		t.Fatalf("a discarded job resumes at %q", cursor.Position())
+	}
+}

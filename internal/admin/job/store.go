@@ -1,0 +1,80 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// firstReleaseKeyPrefix is where the first release keeps the header of its restore. Its nodes
+// refuse writes to kv.JobKeyPrefix, so a job that starts while any of them runs uses this too.
+const firstReleaseKeyPrefix = "\x00plimsoll/"
+
+// ReadKeys reads keys at one timestamp.
+type ReadKeys func(keys [][]byte) ([]client.Value, error)
+
+func getCursorRange(headerKey []byte) client.Range {
+	return client.PrefixRange(slices.Concat(headerKey, []byte("/")))
+}
+
+// Find returns the unfinished job with the given name, or nil.
+func Find(read ReadKeys, name string) (*Definition, error) {
+	_, definition, err := findHeader(read, name)
+	return definition, err
+}
+
+func findHeader(read ReadKeys, name string) (key []byte, definition *Definition, err error) {
+	keys := [][]byte{[]byte(kv.JobKeyPrefix + name), []byte(firstReleaseKeyPrefix + name)}
+	values, err := read(keys)
+	for index, value := range values {
+		if value.Found {
+			return keys[index], &Definition{name, string(value.Data)}, err
+		}
+	}
+	return nil, nil, err
+}
+
+// List returns the unfinished jobs, which may be running.
+func List(ctx context.Context, db *client.Client) ([]Definition, error) {
+	definitions := []Definition{}
+	for _, prefix := range []string{kv.JobKeyPrefix, firstReleaseKeyPrefix} {
+		for row, err := range db.Scan(ctx, client.PrefixRange([]byte(prefix))) {
+			if err != nil {
+				return nil, err
+			}
+			if name := string(row.Key[len(prefix):]); !strings.Contains(name, "/") {
+				definitions = append(definitions, Definition{name, string(row.Value)})
+			}
+		}
+	}
+	return definitions, nil
+}
+
+// Discard removes the progress of a job, and leaves what the job has written. A run in progress fails.
+func Discard(ctx context.Context, db *client.Client, name string) error {
+	return db.Update(ctx, func(txn *client.Txn) error {
+		headerKey, definition, err := findHeader(txn.GetMany, name)
+		if err != nil {
+			return err
+		}
+		if definition == nil {
+			return fmt.Errorf("there is no unfinished job %q", name)
+		}
+		txn.Delete(headerKey)
+		return deleteCursors(txn, headerKey)
+	})
+}
+
+func deleteCursors(txn *client.Txn, headerKey []byte) error {
+	for row, err := range txn.Scan(getCursorRange(headerKey)) {
+		if err != nil {
+			return err
+		}
+		txn.Delete(row.Key)
+	}
+	return nil
+}

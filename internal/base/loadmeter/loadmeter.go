@@ -1,0 +1,80 @@
+// Package loadmeter turns the busy times of a node's actors into the wire.Load
+// messages that make its workers shed leaderships. The event loop and the
+// simulator both use it, so it has no clock. See journal/hot-shard.md.
+package loadmeter
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// MinSheddingNodeCount is the smallest site that sheds. In a smaller one, a node's
+// leaderships would overload the few others, so its load counts as zero.
+const MinSheddingNodeCount = 5
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// The load is averaged over about averagedSampleCount intervals, so that one slow batch moves no leader.
+	averagedSampleCount = 4
+	// The workers shed round-robin, slowly enough for the load to show the effect.
+	samplesPerSlot = 2
+	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
+	bottleneckMargin = 0.1
+)
+
+// Node is the state of the measured node at one time.
+type Node struct {
+	SiteNodeCount int
+	// HasManyRequests permits shedding. The load of a node with few requests is not caused by its leaderships.
+	HasManyRequests bool
+}
+
+// Meter measures the share of time for which each actor is busy. Only its timers are safe for concurrent use.
+type Meter struct {
+	lastTime time.Duration
+	// These slices are indexed by actor.ID. busyTimes has the totals of the timers at lastTime.
+	timers    []BusyTimer
+	busyTimes []time.Duration
+	shares    []float64
+	// sampleCount selects the worker that may shed a leadership.
+	sampleCount int
+}
+
+// New returns a meter for a node of actorCount actors, whose clock starts at zero.
+func New(actorCount int) *Meter {
+	return &Meter{timers: make([]BusyTimer, actorCount), busyTimes: make([]time.Duration, actorCount), shares: make([]float64, actorCount)}
+}
+
+// GetTimer returns the timer with which the loop of an actor measures its batches.
+func (m *Meter) GetTimer(id actor.ID) *BusyTimer { return &m.timers[id] }
+
+// MaybePublish calls send for each worker, unless the previous sample is younger than sampleInterval.
+func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker actor.ID, load *wire.Load)) {
+	elapsed := now - m.lastTime
+	if elapsed < sampleInterval {
+		return
+	}
+	m.lastTime, m.sampleCount = now, m.sampleCount+1
+	for id := range m.shares {
+		busyTime := m.timers[id].GetTotal(now)
+		m.shares[id] += (float64(busyTime-m.busyTimes[id])/float64(elapsed) - m.shares[id]) / averagedSampleCount
+		m.busyTimes[id] = busyTime
+	}
+	highest := slices.Max(m.shares)
+	if node.SiteNodeCount < MinSheddingNodeCount {
+		highest = 0
+	}
+	workerShares := m.shares[actor.FirstWorker:]
+	for index, share := range workerShares {
+		// The shards of another worker do not relieve the busiest one.
+		isBottleneck := max(share, slices.Max(m.shares[:actor.FirstWorker])) >= highest-bottleneckMargin
+		send(actor.FirstWorker+actor.ID(index), &wire.Load{
+			Percent:         uint32(100 * min(highest, 1)),
+			IsBusiestWorker: share == highest,
+			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && node.HasManyRequests && isBottleneck,
+		})
+	}
+}

@@ -1,0 +1,67 @@
+package loadmeter
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// sampleSaturatedNode returns each worker's loads during 3 s in which busyActor
+// runs batches of batchDuration back to back, and the others run none.
+func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Duration) (loads [2][]*wire.Load) {
+	meter := New(int(actor.FirstWorker) + len(loads))
+	timer := meter.GetTimer(busyActor)
+	timer.StartBatch(0)
+	for now := timing.TickInterval; now <= 3*time.Second; now += timing.TickInterval {
+		if now%batchDuration == 0 {
+			timer.FinishBatch(now)
+			timer.StartBatch(now)
+		}
+		meter.MaybePublish(now, node, func(worker actor.ID, load *wire.Load) {
+			loads[worker-actor.FirstWorker] = append(loads[worker-actor.FirstWorker], load)
+		})
+	}
+	return loads
+}
+
+func TestSaturatedWorkerHasHighLoadWhateverItsBatchDuration(t *testing.T) {
+	for _, batchDuration := range []time.Duration{timing.TickInterval, time.Second} {
+		loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount}, actor.FirstWorker, batchDuration)
+		for index := 11; index < len(loads[0]); index++ {
+			if busy, idle := loads[0][index], loads[1][index]; busy.Percent < 95 || idle.Percent != busy.Percent || !busy.IsBusiestWorker || idle.IsBusiestWorker {
+				t.Fatalf("with batches of %v, sample %d has the loads {%v} and {%v}", batchDuration, index, busy, idle)
+			}
+		}
+	}
+}
+
+func TestWorkersShedRoundRobin(t *testing.T) {
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.Gateway, timing.TickInterval)
+	for index := range loads[0] {
+		actual, expected := [2]bool{loads[0][index].MayShed, loads[1][index].MayShed}, [2]bool{index%4 == 3, index%4 == 1}
+		if actual != expected {
+			t.Fatalf("sample %d has MayShed %v, expected %v", index, actual, expected)
+		}
+	}
+}
+
+func TestIdleWorkerDoesNotShedForBusyOne(t *testing.T) {
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
+	for worker, expected := range []bool{true, false} {
+		if actual := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayShed); actual != expected {
+			t.Errorf("worker %d has MayShed %v, expected %v", worker, actual, expected)
+		}
+	}
+}
+
+func TestSmallSiteAndNodeWithFewRequestsDoNotShed(t *testing.T) {
+	for _, node := range []Node{{SiteNodeCount: MinSheddingNodeCount - 1, HasManyRequests: true}, {SiteNodeCount: MinSheddingNodeCount}} {
+		if slices.ContainsFunc(sampleSaturatedNode(node, actor.FirstWorker, timing.TickInterval)[0], func(load *wire.Load) bool { return load.MayShed && load.Percent > 0 }) {
+			t.Errorf("%+v may shed", node)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package wire
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// CloneSuccessor returns a deep copy of state with the next version.
+func (state *SiteState) CloneSuccessor() *SiteState {
+	next := state.CloneVT()
+	next.Version++
+	return next
+}
+
+// ListMembers returns the members of the state's own site if local is true, and otherwise those of the other site.
+func (state *SiteState) ListMembers(local bool) []*Member {
+	return slices.DeleteFunc(slices.Clone(state.GetMembers()), func(member *Member) bool { return (member.Site == state.Site) != local })
+}
+
+// FindMember returns the member of either site with the given ID, or nil.
+func (state *SiteState) FindMember(id uint32) *Member {
+	if index := slices.IndexFunc(state.Members, func(member *Member) bool { return member.Id == id }); index >= 0 {
+		return state.Members[index]
+	}
+	return nil
+}
+
+// GetEffectiveReplicaCount returns ReplicaCount, except that a higher count takes effect only when its membership change has finished.
+func (state *SiteState) GetEffectiveReplicaCount() uint32 {
+	if target := state.MembershipTarget; target != nil {
+		return target.EffectiveReplicaCount
+	}
+	return state.ReplicaCount
+}
+
+// NewMembers validates an operator's description of at least one node.
+func NewMembers(nodes []*pb.NodeDescription) ([]*Member, error) {
+	if len(nodes) == 0 {
+		return nil, errors.New("the request names no node")
+	}
+	var members []*Member
+	for _, node := range nodes {
+		if node.Id == 0 || node.Id > uint32(kv.MaxNodeID) || node.Site == "" {
+			return nil, fmt.Errorf("node %d of site %q: the ID must be from 1 to %d, and the site must have a name", node.Id, node.Site, kv.MaxNodeID)
+		}
+		if slices.ContainsFunc(members, func(member *Member) bool { return member.Id == node.Id }) {
+			return nil, fmt.Errorf("node %d is named twice", node.Id)
+		}
+		for _, address := range []string{node.PeerAddress, node.CrossSitePeerAddress, node.ClientAddress} {
+			if _, _, err := net.SplitHostPort(address); err != nil {
+				return nil, fmt.Errorf("node %d: %w", node.Id, err)
+			}
+		}
+		members = append(members, &Member{
+			Id: node.Id, Site: node.Site, FailureDomain: node.FailureDomain,
+			PeerAddress: node.PeerAddress, RemotePeerAddress: node.CrossSitePeerAddress, ClientAddress: node.ClientAddress,
+		})
+	}
+	return members, nil
+}
+
+// IsDestroyed reports whether a running rejoin has given up shard. state may be nil.
+func (state *SiteState) IsDestroyed(shard kv.ShardID) bool {
+	_, found := slices.BinarySearch(state.GetDestroyedShards(), uint32(shard))
+	return found
+}
+
+// GetEnforcedLagLimit returns the lag limit of a node whose configuration file has configured. state may be nil.
+func (state *SiteState) GetEnforcedLagLimit(configured time.Duration) time.Duration {
+	if limit := state.GetLagLimit(); limit != nil {
+		return min(configured, time.Duration(limit.EnforcedMs)*time.Millisecond)
+	}
+	return configured
+}

@@ -1,0 +1,43 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// ListDescendants returns the timelines of history after the one with the given
+// ID, and false if history does not contain it.
+func ListDescendants(history []*Timeline, id uint64) ([]*Timeline, bool) {
+	index := slices.IndexFunc(history, func(timeline *Timeline) bool { return timeline.Id == id })
+	return history[index+1:], index >= 0
+}
+
+// FindLowestFork returns the timestamp up to which the last of descendants has
+// its ancestor's commits. It considers all of them, because a standby that is
+// promoted while it catches up forks below the start of its own timeline.
+func FindLowestFork(descendants []*Timeline) kv.Timestamp {
+	lowest := kv.MaxTimestamp
+	for _, timeline := range descendants {
+		lowest = min(lowest, kv.Timestamp(timeline.ForkTimestamp))
+	}
+	return lowest
+}
+
+// FindTimelineAt returns the ID of the timeline of history on which timestamp was issued.
+func FindTimelineAt(history []*Timeline, timestamp kv.Timestamp) (id uint64) {
+	for _, timeline := range history {
+		if kv.Timestamp(timeline.ForkTimestamp) < timestamp {
+			id = timeline.Id
+		}
+	}
+	return id
+}
+
+// GetTombstoneState returns the most demanding state among the site's timelines.
+func (state *SiteState) GetTombstoneState() (highest Timeline_TombstoneState) {
+	for _, timeline := range state.Timelines {
+		highest = max(highest, timeline.Tombstones)
+	}
+	return highest
+}

@@ -1,0 +1,226 @@
+package security
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+// Credentials is what one node needs to prove its identity and check others'.
+// It is safe for concurrent use. Each handshake uses the files' current contents.
+type Credentials struct {
+	deploymentID string
+	authorities  *watchedFile[*x509.CertPool]
+	keyPair      *watchedFile[*tls.Certificate]
+	tokens       *watchedFile[map[string]Identity]
+}
+
+// LoadCredentials reads node's files from the TLS directory of cfg, which must use TLS.
+func LoadCredentials(cfg *config.Config, node kv.NodeID) (*Credentials, error) {
+	directory := Directory(cfg.Security.TLSDirectory)
+	c := &Credentials{deploymentID: cfg.DeploymentID}
+	var err error
+	if c.authorities, err = watchFile(directory.CABundlePath(), readCertificatePool); err != nil {
+		return nil, fmt.Errorf("load the CA bundle: %w", err)
+	}
+	c.keyPair, err = watchFile(directory.NodePath(node), func(path string) (*tls.Certificate, error) {
+		return c.readNodeKeyPair(path, node)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("load the certificate of node %d: %w", node, err)
+	}
+	// A replacement is not verified in this way, because it may be copied before its authority.
+	if err := c.verifyOwnCertificate(); err != nil {
+		return nil, fmt.Errorf("%s is not valid under %s: %w", directory.NodePath(node), directory.CABundlePath(), err)
+	}
+	if c.tokens, err = watchFile(directory.TokensPath(), readTokenIdentities); err != nil {
+		return nil, fmt.Errorf("load the tokens: %w", err)
+	}
+	return c, nil
+}
+
+func (c *Credentials) readNodeKeyPair(path string, node kv.NodeID) (*tls.Certificate, error) {
+	pair, err := readKeyPair(path)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := extractIdentity(pair.Leaf, c.deploymentID)
+	if err == nil && identity.Node != node {
+		err = fmt.Errorf("%s is the certificate of %q", path, identity.Name)
+	}
+	return pair, err
+}
+
+func (c *Credentials) verifyOwnCertificate() error {
+	chain, err := x509.ParseCertificates(slices.Concat(c.keyPair.get().Certificate...))
+	if err == nil {
+		_, err = c.verifyChain(chain, x509.ExtKeyUsageServerAuth)
+	}
+	return err
+}
+
+// CertificateExpiry returns when the node's certificate stops being valid: the earliest
+// expiry in its longest-lived chain, which includes intermediates and the authority.
+func (c *Credentials) CertificateExpiry() time.Time {
+	expiry := time.Unix(0, 0)
+	presented, err := x509.ParseCertificates(slices.Concat(c.keyPair.get().Certificate...))
+	if err != nil {
+		return expiry
+	}
+	options := c.newVerifyOptions(presented, x509.ExtKeyUsageServerAuth)
+	// A chain that has expired is found only as of an earlier time.
+	for _, options.CurrentTime = range []time.Time{time.Now(), presented[0].NotBefore} {
+		chains, _ := presented[0].Verify(options) // A certificate without a chain counts as long expired.
+		for _, chain := range chains {
+			earliest := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
+			if earliest.NotAfter.After(expiry) {
+				expiry = earliest.NotAfter
+			}
+		}
+	}
+	return expiry
+}
+
+func (c *Credentials) newVerifyOptions(chain []*x509.Certificate, usage x509.ExtKeyUsage) x509.VerifyOptions {
+	options := x509.VerifyOptions{Roots: c.authorities.get(), Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{usage}}
+	for _, intermediate := range chain[1:] {
+		options.Intermediates.AddCert(intermediate)
+	}
+	return options
+}
+
+// PeerServerConfig is for the peer listener. It admits only nodes of this
+// deployment; IdentifyPeer then says which.
+func (c *Credentials) PeerServerConfig() *tls.Config {
+	return c.newServerConfig(tls.RequireAnyClientCert, func(state tls.ConnectionState) error {
+		_, err := c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		return err
+	})
+}
+
+// PeerDialConfig is for a connection to the given node, and admits no other server.
+func (c *Credentials) PeerDialConfig(peer kv.NodeID) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return c.keyPair.get(), nil
+		},
+		// VerifyConnection replaces the built-in check, which cannot reload the CA
+		// bundle and compares host names instead of node IDs.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return c.verifyNode(state.PeerCertificates, x509.ExtKeyUsageServerAuth, peer)
+		},
+	}
+}
+
+// IdentifyPeer returns the node at the other end of a completed peer handshake.
+func (c *Credentials) IdentifyPeer(state tls.ConnectionState) (kv.NodeID, error) {
+	return c.verifyAnyNode(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+}
+
+// ClientServerConfig is for the gRPC and HTTP listeners. A client certificate
+// is optional but must be valid; Authenticate checks each request.
+func (c *Credentials) ClientServerConfig() *tls.Config {
+	return c.newServerConfig(tls.RequestClientCert, func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		_, err := c.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		return err
+	})
+}
+
+// Authenticate identifies the sender of a request. state must come from a
+// listener with ClientServerConfig, which has verified any certificate in it.
+// authorization is the request's Authorization header, and takes precedence.
+func (c *Credentials) Authenticate(state *tls.ConnectionState, authorization string) (Identity, error) {
+	if authorization != "" {
+		scheme, token, _ := strings.Cut(authorization, " ")
+		if !strings.EqualFold(scheme, "Bearer") {
+			return Identity{}, errors.New(`the Authorization header must be "Bearer TOKEN"`)
+		}
+		identity, isKnown := c.tokens.get()[hashToken(strings.TrimSpace(token))]
+		if !isKnown {
+			return Identity{}, errors.New("the bearer token is unknown or revoked")
+		}
+		return identity, nil
+	}
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return Identity{}, errors.New("a client certificate or a bearer token is required")
+	}
+	return extractIdentity(state.PeerCertificates[0], c.deploymentID)
+}
+
+func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, verify func(tls.ConnectionState) error) *tls.Config {
+	return &tls.Config{
+		MinVersion:       tls.VersionTLS13,
+		GetCertificate:   func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.keyPair.get(), nil },
+		ClientAuth:       clientAuth,
+		VerifyConnection: verify,
+		// Peer connections are one-directional. A ticket that the dialer never reads
+		// would turn its close into a reset that discards the last frames.
+		SessionTicketsDisabled: true,
+	}
+}
+
+func (c *Credentials) verifyChain(chain []*x509.Certificate, usage x509.ExtKeyUsage) (Identity, error) {
+	if len(chain) == 0 {
+		return Identity{}, errors.New("no certificate was presented")
+	}
+	identity, err := extractIdentity(chain[0], c.deploymentID)
+	if err != nil {
+		return Identity{}, err
+	}
+	if _, err := chain[0].Verify(c.newVerifyOptions(chain, usage)); err != nil {
+		return Identity{}, fmt.Errorf("certificate of %q: %w", identity.Name, err)
+	}
+	return identity, nil
+}
+
+func (c *Credentials) verifyAnyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage) (kv.NodeID, error) {
+	identity, err := c.verifyChain(chain, usage)
+	if err == nil && identity.Node == 0 {
+		err = fmt.Errorf("the certificate of client %q cannot act as a node", identity.Name)
+	}
+	return identity.Node, err
+}
+
+func (c *Credentials) verifyNode(chain []*x509.Certificate, usage x509.ExtKeyUsage, expected kv.NodeID) error {
+	node, err := c.verifyAnyNode(chain, usage)
+	if err == nil && node != expected {
+		err = fmt.Errorf("the certificate names node %d, expected node %d", node, expected)
+	}
+	return err
+}
+
+// LoadClientConfig returns a client's TLS configuration. An empty caBundlePath
+// selects the system's authorities. keyPairPath holds a certificate and its key,
+// is reread when it changes, and is empty for a client that sends a token.
+func LoadClientConfig(caBundlePath, keyPairPath string) (*tls.Config, error) {
+	tlsConfig := &tls.Config{MinVersion: tls.VersionTLS13}
+	if caBundlePath != "" {
+		pool, err := readCertificatePool(caBundlePath)
+		if err != nil {
+			return nil, fmt.Errorf("load the CA bundle: %w", err)
+		}
+		tlsConfig.RootCAs = pool
+	}
+	if keyPairPath != "" {
+		keyPair, err := watchFile(keyPairPath, readKeyPair)
+		if err != nil {
+			return nil, fmt.Errorf("load the client certificate: %w", err)
+		}
+		tlsConfig.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+			return keyPair.get(), nil
+		}
+	}
+	return tlsConfig, nil
+}

@@ -1,9 +1,0 @@
-package part0
-
-import (
-	"testing"
-
-	"github.com/jinhai-freight/plimsoll/internal/drill/drilltest"
-)
-
-func TestScenarios(t *testing.T) { drilltest.RunScenarios(t, 0) }

@@ -1,9 +1,0 @@
-package part2
-
-import (
-	"testing"
-
-	"github.com/jinhai-freight/plimsoll/internal/drill/drilltest"
-)
-
-func TestScenarios(t *testing.T) { drilltest.RunScenarios(t, 2) }

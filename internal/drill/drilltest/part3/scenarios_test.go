@@ -1,9 +1,0 @@
-package part3
-
-import (
-	"testing"
-
-	"github.com/jinhai-freight/plimsoll/internal/drill/drilltest"
-)
-
-func TestScenarios(t *testing.T) { drilltest.RunScenarios(t, 3) }

@@ -1,0 +1,181 @@
+package eventloop
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxBatchEvents bounds how long a backlog delays the output of its first events.
+const maxBatchEvents = 2048
+
+// slowBatchDuration is the duration above which a batch is logged for debugging.
+const slowBatchDuration = 15 * time.Millisecond
+
+// Stats counts the work of one loop since it started.
+type Stats struct {
+	BatchCount, EventCount atomic.Uint64
+}
+
+// Loop runs one actor, and is its actor.Env.
+type Loop struct {
+	Stats Stats
+
+	id      actor.ID
+	runtime *Runtime
+	mailbox *mailbox
+
+	postedMutex sync.Mutex
+	// postedRemote serves PostMessages.
+	postedRemote Outbox
+
+	// The remaining fields belong to the loop's goroutine.
+	now        time.Duration
+	local      *router
+	remote     Outbox
+	afterFlush []func()
+	stages     stageRecorder
+}
+
+var _ actor.Env = (*Loop)(nil)
+
+func newLoop(r *Runtime, id actor.ID) *Loop {
+	return &Loop{id: id, runtime: r, mailbox: newMailbox(r.Now), local: newRouter(r), stages: newStageRecorder(id, &r.Stages)}
+}
+
+func (l *Loop) run(target actor.Actor) {
+	var taken mail
+	for {
+		var open bool
+		if taken, open = l.mailbox.take(taken); !open {
+			return
+		}
+		l.stages.recordArrivals(taken.arrivals, l.runtime.Now())
+		remaining := taken.events
+		for len(remaining) > maxBatchEvents {
+			l.runBatch(target, remaining[:maxBatchEvents], false)
+			remaining = remaining[maxBatchEvents:]
+		}
+		l.runBatch(target, remaining, taken.tickDue)
+		clear(taken.events)
+		l.waitForNextBatch()
+	}
+}
+
+// runBatch ticks after the events, so that a timeout does not fire while the
+// message that prevents it is in the mailbox.
+func (l *Loop) runBatch(target actor.Actor, events []event, tickDue bool) {
+	l.now, l.stages.unsentEventCount = l.runtime.Now(), len(events)
+	timer := l.runtime.loadMeter.GetTimer(l.id)
+	timer.StartBatch(l.now)
+	for index := range events {
+		if event := &events[index]; event.posted != nil {
+			event.posted()
+		} else {
+			target.Receive(event.from, event.message)
+		}
+	}
+	if tickDue {
+		target.Tick()
+	}
+	target.Flush()
+	l.sendOutput()
+	l.Stats.BatchCount.Add(1)
+	l.Stats.EventCount.Add(uint64(len(events)))
+	if duration := timer.FinishBatch(l.runtime.Now()); duration > slowBatchDuration {
+		l.Logger().Debug("slow batch", "actor", l.id, "duration", duration, "event_count", len(events))
+	}
+}
+
+// FlushMessages implements actor.Env.
+func (l *Loop) FlushMessages() {
+	if l.remote != nil {
+		l.remote.Flush()
+	}
+	l.local.flush(acceptOverflow)
+	l.stages.recordOutput(l.runtime.Now() - l.now)
+}
+
+func (l *Loop) sendOutput() {
+	l.FlushMessages()
+	for _, callback := range l.afterFlush {
+		callback()
+	}
+	clear(l.afterFlush)
+	l.afterFlush = l.afterFlush[:0]
+}
+
+// GetBusyTime returns the total duration of the loop's batches. Any goroutine may call it.
+func (l *Loop) GetBusyTime() time.Duration {
+	return l.runtime.loadMeter.GetTimer(l.id).GetTotal(l.runtime.Now())
+}
+
+// RunAfterFlush runs callback once, at the end of the current batch. It must be
+// called on the loop, and callback must not use the Env.
+func (l *Loop) RunAfterFlush(callback func()) { l.afterFlush = append(l.afterFlush, callback) }
+
+// Now implements actor.Env.
+func (l *Loop) Now() time.Duration { return l.now }
+
+// WallTime implements actor.Env.
+func (l *Loop) WallTime() time.Time { return time.Now() }
+
+// Random implements actor.Env. The generator is seeded by the operating system.
+func (l *Loop) Random() uint64 { return rand.Uint64() }
+
+// Send implements actor.Env.
+func (l *Loop) Send(to kv.NodeID, message wire.Message) {
+	config := &l.runtime.config
+	if to == config.Node {
+		if state, ok := message.(*wire.SiteState); ok {
+			l.runtime.siteNodeCount.Store(int64(len(state.ListLocalNodes())))
+			config.ObserveSiteState(state)
+		}
+		l.local.add(to, message, 0)
+		return
+	}
+	if l.remote == nil {
+		l.remote = config.NewOutbox()
+	}
+	l.remote.Add(to, message)
+}
+
+// PostMessages implements actor.Env.
+func (l *Loop) PostMessages(envelopes []actor.Envelope) {
+	if len(envelopes) == 0 {
+		return
+	}
+	l.postedMutex.Lock()
+	defer l.postedMutex.Unlock()
+	if l.postedRemote == nil {
+		l.postedRemote = l.runtime.config.NewOutbox()
+	}
+	for _, envelope := range envelopes {
+		l.postedRemote.Add(envelope.To, envelope.Message)
+	}
+	l.postedRemote.Flush()
+}
+
+// Go implements actor.Env.
+func (l *Loop) Go(job, done func()) { l.runtime.jobs.submit(task{job: job, done: done, loop: l}) }
+
+// Post implements actor.Env.
+func (l *Loop) Post(posted func()) { l.mailbox.put(acceptOverflow, 0, event{posted: posted}) }
+
+// RecordStage implements actor.Env.
+func (l *Loop) RecordStage(stage stagetime.Stage, start time.Duration) {
+	l.stages.recordSample(stage, l.now-start)
+}
+
+// Fail implements actor.Env.
+func (l *Loop) Fail(err error) { l.runtime.fail(err) }
+
+// Logger implements actor.Env.
+func (l *Loop) Logger() *slog.Logger { return l.runtime.config.Logger }

@@ -1,0 +1,62 @@
+package eventloop
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/flush"
+)
+
+// pacing makes a node's flush.Policy safe for concurrent use.
+type pacing struct {
+	requestCount                 atomic.Uint64
+	writeInterval, batchInterval atomic.Int64
+
+	mutex  sync.Mutex
+	policy flush.Policy
+}
+
+func (p *pacing) update(now time.Duration, nodeCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	intervals := p.policy.Update(now, p.requestCount.Load(), nodeCount)
+	p.writeInterval.Store(int64(intervals.Write))
+	p.batchInterval.Store(int64(intervals.Batch))
+}
+
+// CountRequests adds to the client requests that determine the flush intervals. Any goroutine may call it.
+func (r *Runtime) CountRequests(count int) { r.pacing.requestCount.Add(uint64(count)) }
+
+// GetFlushIntervals returns the current intervals. Any goroutine may call it.
+func (r *Runtime) GetFlushIntervals() flush.Intervals {
+	return flush.Intervals{Write: time.Duration(r.pacing.writeInterval.Load()), Batch: time.Duration(r.pacing.batchInterval.Load())}
+}
+
+// GetFlushIntervals implements actor.Env.
+func (l *Loop) GetFlushIntervals() flush.Intervals { return l.runtime.GetFlushIntervals() }
+
+// RecordRoundTrip implements actor.Env.
+func (l *Loop) RecordRoundTrip(duration time.Duration) {
+	p := &l.runtime.pacing
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.policy.RecordRoundTrip(duration)
+}
+
+// waitForNextBatch sleeps for what the last batch left of the loop's interval.
+func (l *Loop) waitForNextBatch() {
+	interval := l.GetFlushIntervals().Batch
+	if interval == 0 || l.id == actor.Agent {
+		// The agent answers epoch fetches and heartbeats, whose number does not grow with the load.
+		return
+	}
+	if l.id == actor.Gateway {
+		// A request passes the gateway on its way to a worker, and again on its way back.
+		interval /= 2
+	}
+	// Batches start at multiples of the interval, so that the workers run side by side and share their log writes.
+	l.stages.pacingStart, l.stages.pacingEnd = l.runtime.Now(), l.now.Truncate(interval)+interval
+	time.Sleep(l.stages.pacingEnd - l.stages.pacingStart)
+}

@@ -1,0 +1,66 @@
+package eventloop
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/server/transport"
+)
+
+// router sorts one goroutine's messages by actor, to lock each mailbox once per batch.
+type router struct {
+	runtime *Runtime
+	// batches is indexed by actor.ID.
+	batches []eventBatch
+}
+
+type eventBatch struct {
+	events    []event
+	byteCount int
+}
+
+func newRouter(r *Runtime) *router {
+	return &router{runtime: r, batches: make([]eventBatch, len(r.loops))}
+}
+
+func (r *router) add(from kv.NodeID, message wire.Message, size int) {
+	first, end := r.runtime.config.Assignment.Route(message)
+	for id := first; id < end; id++ {
+		batch := &r.batches[id]
+		batch.events = append(batch.events, event{from: from, message: message})
+		batch.byteCount += size
+	}
+}
+
+func (r *router) flush(policy overflowPolicy) {
+	for id := range r.batches {
+		batch := &r.batches[id]
+		if len(batch.events) == 0 {
+			continue
+		}
+		r.runtime.loops[id].mailbox.put(policy, batch.byteCount, batch.events...)
+		clear(batch.events)
+		*batch = eventBatch{events: batch.events[:0]}
+	}
+}
+
+// NewReceiver implements transport.Handler.
+func (r *Runtime) NewReceiver() transport.Receiver {
+	router := newRouter(r)
+	return func(delivery transport.Delivery) {
+		for index, message := range delivery.Messages {
+			router.add(delivery.From, message, delivery.Sizes[index])
+		}
+		if delivery.Lane == wire.ControlLane {
+			router.flush(dropOnOverflow)
+		} else {
+			router.flush(waitOnOverflow)
+		}
+	}
+}
+
+// ReportConnectionLost implements transport.Handler.
+func (r *Runtime) ReportConnectionLost(node kv.NodeID) {
+	lost := event{from: r.config.Node, message: &wire.ConnectionLost{Node: uint32(node)}}
+	r.loops[actor.Agent].mailbox.put(dropOnOverflow, 0, lost)
+}

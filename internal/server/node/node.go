@@ -1,0 +1,177 @@
+// Package node assembles the actors of one node. No other package configures or
+// connects them, so the server and the simulator run the same node.
+// Like the actors, it has no goroutines, clocks or sockets.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/shard"
+	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+)
+
+// Config holds a node's settings.
+type Config struct {
+	Self         kv.NodeID
+	DeploymentID string
+	// InitialState is the result of control.NewInitialState for the node's site.
+	InitialState *wire.SiteState
+	LagLimit     time.Duration
+	// Member, Build and BinaryVersion are those of control.Config.
+	Member        *wire.Member
+	Build         string
+	BinaryVersion version.Deployment
+	// Assignment must be the one by which the host routes messages.
+	actor.Assignment
+	// WorkerMemoryBytes is divided among the workers.
+	WorkerMemoryBytes int64
+	// RowCacheBytes, unless it is zero, bounds the part of it that caches rows.
+	RowCacheBytes int64
+	// GetWorkerMemoryLimit, which may be nil, returns what the rest of the process leaves to all workers.
+	GetWorkerMemoryLimit func() int64
+	// RequestBytes is gateway.Config.MaxInFlightBytes.
+	RequestBytes int
+	// These are as in control.Config.
+	RereplicationDelay   time.Duration
+	RefillBytesPerSecond uint64
+	AutoSuspendDelay     time.Duration
+	// GetUnsentPercent is that of gateway.Config.
+	GetUnsentPercent func() int
+	// ShardStats, which may be nil, receives the statistics of the workers.
+	ShardStats *shard.Stats
+}
+
+// Host provides what a node needs from the outside world.
+type Host struct {
+	GetEnv func(id actor.ID) actor.Env
+	Log    wal.Log
+	Engine storage.Engine
+	// Encoder is that of shard.Config.
+	Encoder wire.BlockEncoder
+	// RunInParallel, which may be nil, runs the actors' constructors, which block
+	// on the disk, and joins their errors.
+	RunInParallel func(constructors []func() error) error
+}
+
+// Node holds the actors. Each may be used only on its own loop.
+type Node struct {
+	Gateway *gateway.Gateway
+	Agent   *control.Agent
+	Workers []*shard.Worker
+	// ShardStats is shared by the workers. Any goroutine may read it.
+	ShardStats *shard.Stats
+	// Terms is shared in the same way.
+	Terms shard.TermTable
+
+	// collector shares the loop of Gateway.
+	collector *reconcile.Collector
+	admission admissionReporter
+}
+
+// Bootstrap returns the log batch that makes self an initial member of a new site.
+func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
+	batch, shards := control.Bootstrap(self, state), shard.Bootstrap(self, state)
+	batch.Updates = append(batch.Updates, shards.Updates...)
+	batch.Metadata = append(batch.Metadata, shards.Metadata...)
+	return batch
+}
+
+// New restores a node's actors from its log and bases.
+func New(config Config, host Host) (*Node, error) {
+	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
+	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
+		NodeID: config.Self, DeploymentID: config.DeploymentID,
+		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
+		GetUnsentPercent: config.GetUnsentPercent,
+	})
+	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
+	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
+	constructors := []func() error{func() error { return n.createAgent(config, host) }}
+	for index := range n.Workers {
+		constructors = append(constructors, func() error { return n.createWorker(config, host, index) })
+	}
+	run := host.RunInParallel
+	if run == nil {
+		run = runInSequence
+	}
+	if err := run(constructors); err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+func (n *Node) createAgent(config Config, host Host) (err error) {
+	n.Agent, err = control.NewAgent(host.GetEnv(actor.Agent), host.Log, control.Config{
+		Self: config.Self, InitialState: config.InitialState, LagLimit: config.LagLimit, GetCounters: n.getCounters,
+		Member: config.Member, Build: config.Build, BinaryVersion: config.BinaryVersion, RereplicationDelay: config.RereplicationDelay,
+		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelay: config.AutoSuspendDelay,
+	})
+	if err != nil {
+		return fmt.Errorf("restore the control agent: %w", err)
+	}
+	return nil
+}
+
+func (n *Node) createWorker(config Config, host Host, index int) (err error) {
+	id := actor.FirstWorker + actor.ID(index)
+	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
+		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder,
+		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
+		RowCacheBytes: config.RowCacheBytes,
+	})
+	if err != nil {
+		return fmt.Errorf("restore shard worker %d: %w", index, err)
+	}
+	return nil
+}
+
+func runInSequence(constructors []func() error) error {
+	for _, construct := range constructors {
+		if err := construct(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (n *Node) getCounters() control.Counters {
+	stats := n.Gateway.GetStats()
+	return control.Counters{
+		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
+		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
+		Admission: n.admission.getStatus(),
+	}
+}
+
+// RecountPendingEntries makes the site's status count the reconciliation log again, if
+// this node leads the control group. Any goroutine may call it.
+func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
+
+// ListActors returns the actors, indexed by actor.ID.
+func (n *Node) ListActors() []actor.Actor {
+	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway}, actor.Agent: n.Agent}
+	for _, worker := range n.Workers {
+		actors = append(actors, worker)
+	}
+	return actors
+}
+
+// Close closes the workers' stores. All loops and jobs must have stopped.
+func (n *Node) Close() error {
+	var errs []error
+	for _, worker := range n.Workers {
+		errs = append(errs, worker.Close())
+	}
+	return errors.Join(errs...)
+}

@@ -1,0 +1,84 @@
+package statuspage
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/encoding/protojson"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+)
+
+// overview is the JSON that the page draws. The page itself judges nothing.
+type overview struct {
+	// Sites starts with this node's site.
+	Sites    []siteView       `json:"sites"`
+	Findings []health.Finding `json:"findings"`
+}
+
+// siteView has only a name if the site did not answer.
+type siteView struct {
+	Name string `json:"name"`
+	siteDocument
+	IsServing  bool   `json:"serving"`
+	Pin        string `json:"pin"`
+	LossWindow string `json:"loss_window"`
+	// NodeStates is parallel to the nodes of Status.
+	NodeStates [][]string `json:"node_states"`
+}
+
+// siteDocument describes one site to a node of the other, which may run another release.
+type siteDocument struct {
+	Status  *jsonStatus `json:"status"`
+	Samples []sample    `json:"samples"`
+}
+
+// jsonStatus gives a status its protobuf JSON form.
+type jsonStatus struct{ *pb.SiteStatus }
+
+func (s *jsonStatus) MarshalJSON() ([]byte, error) {
+	return protojson.MarshalOptions{UseProtoNames: true, EmitUnpopulated: true}.Marshal(s.SiteStatus)
+}
+
+func (s *jsonStatus) UnmarshalJSON(data []byte) error {
+	s.SiteStatus = &pb.SiteStatus{}
+	return protojson.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(data, s.SiteStatus)
+}
+
+func (p *Page) describeOwnSite(ctx context.Context) (siteDocument, error) {
+	status, err := p.config.GetStatus(ctx)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return siteDocument{Status: &jsonStatus{status}, Samples: p.history.samples}, err
+}
+
+func (p *Page) buildOverview(ctx context.Context) (overview, error) {
+	own, err := p.describeOwnSite(ctx)
+	if err != nil {
+		return overview{}, err
+	}
+	result := overview{Sites: []siteView{newSiteView(own)}, Findings: []health.Finding{}}
+	statuses := []*pb.SiteStatus{own.Status.SiteStatus}
+	if len(p.config.OtherSiteNodes) > 0 {
+		if other, isFound := p.fetchOtherSite(ctx); isFound {
+			result.Sites, statuses = append(result.Sites, newSiteView(other)), append(statuses, other.Status.SiteStatus)
+		} else {
+			result.Sites = append(result.Sites, siteView{Name: p.config.OtherSiteName})
+			result.Findings = append(result.Findings, health.ReportSilentSite(p.config.OtherSiteName))
+		}
+	}
+	result.Findings = append(result.Findings, health.CheckDeployment(statuses)...)
+	return result, nil
+}
+
+func newSiteView(document siteDocument) siteView {
+	status := document.Status.SiteStatus
+	view := siteView{
+		Name: status.Site, siteDocument: document,
+		IsServing: health.IsServing(status), Pin: health.DescribePin(status.Standby), LossWindow: health.DescribeLossWindow(status),
+	}
+	for _, node := range status.Nodes {
+		view.NodeStates = append(view.NodeStates, health.DescribeNode(status, node))
+	}
+	return view
+}

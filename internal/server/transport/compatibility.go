@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// refusalLifetime drops the refusal of a node that is no longer dialed.
+const refusalLifetime = 5 * rejectedRedialDelay
+
+const tlsMismatchReason = "security.tls_directory must be set on all nodes or on none"
+
+// compatibility records what handshakes have shown about the peers. It is safe for concurrent use.
+type compatibility struct {
+	mutex    sync.Mutex
+	refusals map[kv.NodeID]refusal
+	// olderSockets has the latest socket of each connection with a node of the previous release.
+	olderSockets map[socketKey]net.Conn
+}
+
+type refusal struct {
+	reason     string
+	receivedAt time.Time
+}
+
+type socketKey struct {
+	inboundKey
+	isDialed bool
+}
+
+func newCompatibility() *compatibility {
+	return &compatibility{refusals: map[kv.NodeID]refusal{}, olderSockets: map[socketKey]net.Conn{}}
+}
+
+// recordDial takes the result of opening a control connection to node.
+func (c *compatibility) recordDial(node kv.NodeID, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if errors.Is(err, errRejected) {
+		c.refusals[node] = refusal{err.Error(), time.Now()}
+	} else {
+		delete(c.refusals, node)
+	}
+}
+
+// isPlaintextError reports whether a TLS handshake has failed because the peer does not use TLS.
+func isPlaintextError(err error) bool {
+	_, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
+	return isPlaintext
+}
+
+// recordHandshake takes a socket whose handshake has succeeded.
+func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, binaryVersion uint32) {
+	c.recordDial(key.from, nil)
+	if wire.ToDeploymentVersion(binaryVersion) < version.Latest {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.olderSockets[key] = socket
+	}
+}
+
+// ListRefusals returns the reasons of the peers that refuse this node's connections.
+func (t *Transport) ListRefusals() map[kv.NodeID]string {
+	t.compatibility.mutex.Lock()
+	defer t.compatibility.mutex.Unlock()
+	reasons := map[kv.NodeID]string{}
+	for node, refusal := range t.compatibility.refusals {
+		if time.Since(refusal.receivedAt) < refusalLifetime {
+			reasons[node] = refusal.reason
+		}
+	}
+	return reasons
+}
+
+// DisconnectOlderPeers closes the connections with nodes of the previous release. Call it after raising Config.Gate.
+func (t *Transport) DisconnectOlderPeers() {
+	t.compatibility.mutex.Lock()
+	defer t.compatibility.mutex.Unlock()
+	for _, socket := range t.compatibility.olderSockets {
+		socket.Close()
+	}
+	clear(t.compatibility.olderSockets)
+}

@@ -1,0 +1,335 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/flush"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
+)
+
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 200 * time.Millisecond
+	// A peer that rejects the handshake is misconfigured, and is retried less often.
+	rejectedRedialDelay = time.Second
+)
+
+var (
+	errRejected = errors.New("handshake rejected")
+	// errMoved ends the use of a socket because the peer has dialed a preferred one.
+	errMoved = errors.New("moved to the peer's socket")
+)
+
+// outbound is the queue and the sending goroutine of one connection. It
+// outlives the sockets that it dials.
+type outbound struct {
+	transport *Transport
+	peer      *peer
+	lane      wire.Lane
+	index     uint8
+	stats     *Stats
+	start     sync.Once
+	// queueFilled is notified when the queue stops being empty.
+	queueFilled chan struct{}
+	// peerSeen is notified when the peer connects to this node.
+	peerSeen chan struct{}
+	// shared is the peer's latest socket, if this node may send on it instead of dialing.
+	shared atomic.Pointer[session]
+	// isDialed is set while this node sends on a socket that it has dialed.
+	isDialed atomic.Bool
+	// isConnected is set while this node sends on any socket.
+	isConnected atomic.Bool
+	// fallbackBytes counts the messages that were sent under a heavy load since the last socket was connected.
+	fallbackBytes atomic.Int64
+
+	mutex sync.Mutex
+	queue frameQueue
+}
+
+// session is a socket after its handshake.
+type session struct {
+	socket net.Conn
+	stream io.ReadWriter
+	// ended is done when the socket's reader has returned. Its cause is the reader's error.
+	ended context.Context
+	// dictionary belongs to the sending goroutine.
+	dictionary dictionary
+}
+
+// frameQueue holds frames in chunks of about maxRetainedBufferBytes. Growing one
+// large buffer would copy it many times, while the mutex blocks every sending actor.
+type frameQueue struct {
+	// Each chunk is a concatenation of frames. last follows full.
+	full      [][]byte
+	last      []byte
+	byteCount int
+	// sampleTime is when a random one of the frameCount frames was added.
+	sampleTime time.Time
+	frameCount int
+}
+
+func (q *frameQueue) addFrame(frame []byte) {
+	if len(q.last) > 0 && len(q.last)+len(frame) > maxRetainedBufferBytes {
+		q.full, q.last = append(q.full, q.last), nil
+	}
+	q.last, q.byteCount = append(q.last, frame...), q.byteCount+len(frame)
+	if q.frameCount++; rand.IntN(q.frameCount) == 0 {
+		q.sampleTime = time.Now()
+	}
+}
+
+func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
+	return &outbound{
+		transport: t, peer: p, lane: lane, index: index, stats: &t.stats[lane],
+		queueFilled: make(chan struct{}, 1), peerSeen: make(chan struct{}, 1),
+	}
+}
+
+// enqueue fills in the header of frame and copies it to the queue. A queue below
+// its limit takes a frame of any valid size.
+func (c *outbound) enqueue(frame []byte) {
+	if c.transport.isDroppingTo(c.peer.node) {
+		return
+	}
+	if len(frame)-frameHeaderBytes > kv.MaxMessageBytes {
+		c.transport.config.Logger.Error("dropping an oversized frame",
+			"peer", c.peer.node, "bytes", len(frame), "limit", kv.MaxMessageBytes)
+		return
+	}
+	if c.peer.isSpread(c.lane) {
+		c.transport.crossSiteLoad.recordBytes(len(frame))
+	}
+	finishFrame(frame)
+	c.mutex.Lock()
+	queuedBytes := c.queue.byteCount
+	if queuedBytes < c.peer.profile.queueBytes[c.lane] {
+		c.queue.addFrame(frame)
+	} else {
+		c.stats.DroppedBytes.Add(uint64(len(frame)))
+	}
+	c.mutex.Unlock()
+	if queuedBytes == 0 {
+		c.wake()
+	}
+}
+
+// wake makes the goroutine dial, unless it is connected, and send what is queued.
+func (c *outbound) wake() {
+	c.start.Do(func() { c.transport.startGoroutine(c.run) })
+	wakeup.Notify(c.queueFilled)
+}
+
+// swapQueue returns the queued frames and starts a new queue in the buffer empty.
+func (c *outbound) swapQueue(empty []byte) frameQueue {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	frames := c.queue
+	c.queue = frameQueue{last: empty}
+	return frames
+}
+
+// run sends whenever there is something to send, until the Transport closes.
+func (c *outbound) run() {
+	lifetime := c.transport.lifetime
+	delay := minRedialDelay
+	loggedError := ""
+	for {
+		select {
+		case <-c.queueFilled:
+		case <-lifetime.Done():
+			return
+		}
+		if shared := c.findSharedSocket(); shared != nil {
+			c.sendOnSharedSocket(shared)
+			delay, loggedError = minRedialDelay, ""
+			continue
+		}
+		established, err := c.dialAndSend()
+		if errors.Is(err, errMoved) {
+			wakeup.Notify(c.queueFilled)
+			continue
+		}
+		c.stats.DroppedBytes.Add(uint64(c.swapQueue(nil).byteCount))
+		if established || errors.Is(err, syscall.ECONNREFUSED) {
+			c.transport.reportConnectionLost(c.peer.node, c.lane)
+		}
+		if !established && c.lane == wire.ControlLane {
+			c.transport.compatibility.recordDial(c.peer.node, err)
+		}
+		switch {
+		case established:
+			delay, loggedError = minRedialDelay, ""
+		case errors.Is(err, errRejected):
+			delay = rejectedRedialDelay
+		default:
+			delay = min(2*delay, maxRedialDelay)
+		}
+		if cause := describeCause(err); c.lane == wire.ControlLane && cause != loggedError && lifetime.Err() == nil {
+			loggedError = cause
+			c.transport.config.Logger.Warn("no connection to peer",
+				"peer", c.peer.node, "address", *c.peer.address.Load(), "error", cause)
+		}
+		select {
+		case <-time.After(delay):
+		case <-c.peerSeen:
+		case <-lifetime.Done():
+		}
+	}
+}
+
+// describeCause omits the ephemeral port from err, so that repeated failures compare equal.
+func describeCause(err error) string {
+	if errors.Is(err, io.EOF) {
+		return "closed by the peer"
+	}
+	if operation, ok := errors.AsType[*net.OpError](err); ok {
+		return operation.Op + ": " + operation.Err.Error()
+	}
+	return err.Error()
+}
+
+// findSharedSocket returns nil unless the peer has dialed a usable socket that is still open.
+func (c *outbound) findSharedSocket() *session {
+	if shared := c.shared.Load(); shared != nil && shared.ended.Err() == nil {
+		return shared
+	}
+	return nil
+}
+
+// sendOnSharedSocket returns when the socket has failed or was replaced. Its reader reports the loss.
+func (c *outbound) sendOnSharedSocket(shared *session) {
+	_ = c.sendFrames(shared)
+	shared.socket.Close()
+	c.shared.CompareAndSwap(shared, nil)
+	wakeup.Notify(c.queueFilled)
+}
+
+// dialAndSend sends on a socket of its own until that fails or the peer's replaces it. The error is never nil.
+func (c *outbound) dialAndSend() (established bool, err error) {
+	socket, err := c.peer.dial(c.transport.lifetime)
+	if err != nil {
+		return false, err
+	}
+	defer socket.Close()
+	defer context.AfterFunc(c.transport.lifetime, func() { socket.Close() })()
+	if err := setAcknowledgeTimeout(socket, c.peer.profile.acknowledgeTimeout); err != nil {
+		return false, err
+	}
+	stream, err := c.performHandshake(socket)
+	if err != nil {
+		return false, err
+	}
+	c.stats.DialCount.Add(1)
+	c.isDialed.Store(true)
+	defer c.isDialed.Store(false)
+	ended, end := context.WithCancelCause(c.transport.lifetime)
+	defer end(nil)
+	c.transport.startGoroutine(func() {
+		end(c.transport.receiveFrames(inboundKey{c.peer.node, c.lane, c.index}, bufio.NewReaderSize(stream, readBufferBytes)))
+		socket.Close()
+	})
+	if c.peer.profile == &crossSiteProfile {
+		// The peer uses a socket from its first frame on, and this node may have nothing to send.
+		c.enqueue(startFrame(nil))
+	}
+	return true, c.sendFrames(&session{socket: socket, stream: stream, ended: ended})
+}
+
+func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
+	config := c.transport.config
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return nil, err
+	}
+	var stream io.ReadWriter = socket
+	if config.Authenticator != nil {
+		secured := newTLSStream(tls.Client, socket, config.Authenticator.PeerDialConfig(c.peer.node))
+		if err := secured.Handshake(); err != nil {
+			if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+				err = fmt.Errorf("%w: %w", errRejected, err)
+			} else if isPlaintextError(err) {
+				err = fmt.Errorf("%w: %s", errRejected, tlsMismatchReason)
+			}
+			return nil, err
+		}
+		stream = secured
+	}
+	if err := writeHandshake(stream, c.newHello()); err != nil {
+		return nil, err
+	}
+	reply, err := readHandshake[helloReply](stream)
+	if err != nil {
+		return nil, err
+	}
+	if reply.Refusal != "" {
+		return nil, fmt.Errorf("%w: %s", errRejected, reply.Refusal)
+	}
+	c.transport.compatibility.recordHandshake(socketKey{inboundKey{c.peer.node, c.lane, c.index}, true}, socket, reply.BinaryVersion)
+	return stream, socket.SetDeadline(time.Time{})
+}
+
+// sendFrames writes a whole chunk with one call, so writes grow with the load.
+func (c *outbound) sendFrames(current *session) error {
+	c.isConnected.Store(true)
+	defer c.isConnected.Store(false)
+	defer c.fallbackBytes.Store(0)
+	var frames frameQueue
+	var spacer flush.Spacer
+	for {
+		if shared := c.findSharedSocket(); shared != nil && shared != current && c.peer.profile.movesSockets {
+			return errMoved
+		}
+		if frames = c.swapQueue(frames.last[:0]); frames.byteCount > 0 {
+			if err := c.writeFrames(current, frames); err != nil {
+				return err
+			}
+		}
+		if cap(frames.last) > maxRetainedBufferBytes {
+			frames.last = nil
+		}
+		select {
+		case <-c.queueFilled:
+		case <-current.ended.Done():
+			return context.Cause(current.ended)
+		}
+		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
+			spacer.Wait(getIntervals().Write, nil)
+		}
+	}
+}
+
+func (c *outbound) writeFrames(current *session, frames frameQueue) error {
+	for index := range len(frames.full) + 1 {
+		chunk := frames.last
+		if index < len(frames.full) {
+			chunk = frames.full[index]
+		}
+		encoded := chunk
+		if c.peer.profile == &crossSiteProfile && len(chunk) <= maxCompressibleBytes && !c.transport.crossSiteLoad.isHeavy() {
+			encoded = current.dictionary.compressFrames(chunk)
+		}
+		if _, err := current.stream.Write(encoded); err != nil {
+			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
+			return err
+		}
+		frames.byteCount -= len(chunk)
+		c.stats.WriteCount.Add(1)
+		c.stats.SentBytes.Add(uint64(len(encoded)))
+	}
+	if c.lane == wire.DataLane && c.peer.profile == &sameSiteProfile {
+		c.transport.QueueTimes.Record(time.Since(frames.sampleTime), frames.frameCount)
+	}
+	return nil
+}

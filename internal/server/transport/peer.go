@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
+)
+
+// linkProfile holds the settings that depend on the distance to a peer.
+type linkProfile struct {
+	connectionCounts [laneCount]int
+	// queueBytes is the queue length at which a connection drops further frames.
+	queueBytes [laneCount]int
+	// connectTimeout is short so that a dial started during a partition does not
+	// wait for the kernel's SYN backoff after the partition heals.
+	connectTimeout time.Duration
+	// acknowledgeTimeout ends a connection whose sent data stays unacknowledged.
+	// Retransmission backoff would otherwise keep it silent after a partition heals.
+	acknowledgeTimeout time.Duration
+	// movesSockets makes both directions use the socket that the lower node ID has dialed. Moving
+	// there can reorder frames, which would restart a change stream between the sites. Without
+	// it, a node uses either end's socket until that fails, and simultaneous dials leave two.
+	movesSockets bool
+}
+
+var (
+	sameSiteProfile = linkProfile{
+		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 1, wire.BulkLane: 1},
+		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
+		connectTimeout:     500 * time.Millisecond,
+		acknowledgeTimeout: 1500 * time.Millisecond,
+		movesSockets:       true,
+	}
+	// The window of one TCP connection carries about 15 MB/s at a 120 ms round trip.
+	crossSiteProfile = linkProfile{
+		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 16, wire.BulkLane: 4},
+		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 16 << 20, wire.BulkLane: 16 << 20},
+		connectTimeout:     time.Second,
+		acknowledgeTimeout: 4 * time.Second,
+	}
+)
+
+// peer is an entry of the address book, with the connections to that node.
+type peer struct {
+	node    kv.NodeID
+	address atomic.Pointer[string]
+	// announcedAddress is nil until the node has dialed this one and named its own address.
+	announcedAddress atomic.Pointer[string]
+	profile          *linkProfile
+	connections      [laneCount][]*outbound
+}
+
+func newPeer(t *Transport, node kv.NodeID, address string, crossSite bool) *peer {
+	p := &peer{node: node, profile: &sameSiteProfile}
+	if crossSite {
+		p.profile = &crossSiteProfile
+	}
+	p.address.Store(&address)
+	for lane, count := range p.profile.connectionCounts {
+		for index := range count {
+			p.connections[lane] = append(p.connections[lane], newOutbound(t, p, wire.Lane(lane), uint8(index)))
+		}
+	}
+	return p
+}
+
+// dial tries the address that the node has announced if the configured one fails,
+// because a node that has moved restarts before the others read its new address.
+func (p *peer) dial(ctx context.Context) (net.Conn, error) {
+	dialer, address := net.Dialer{Timeout: p.profile.connectTimeout}, *p.address.Load()
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	if announced := p.announcedAddress.Load(); err != nil && announced != nil && *announced != address {
+		return dialer.DialContext(ctx, "tcp", *announced)
+	}
+	return socket, err
+}
+
+// cancelBackoff lets connections that wait to redial do so at once.
+func (p *peer) cancelBackoff() {
+	for _, connections := range p.connections {
+		for _, connection := range connections {
+			wakeup.Notify(connection.peerSeen)
+		}
+	}
+}

@@ -1,0 +1,159 @@
+package changestream
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+)
+
+// maxWindowBytes allows about 20 MB/s per shard at a round trip of 120 ms.
+const maxWindowBytes = 4 << 20
+
+// Receiver is the standby's end of a stream, within one timeline.
+type Receiver struct {
+	env      actor.Env
+	shard    kv.ShardID
+	timeline uint64
+
+	// accepted is the end of the gap-free run of batches handed to the log.
+	accepted kv.Timestamp
+	// history is that of the last accepted batch, or the one from which the receiver started.
+	history     *wire.History
+	isTruncated bool
+	source      kv.NodeID
+	streamID    uint64
+
+	// early holds the batches that arrived before their predecessors, up to about one window.
+	early      []*wire.ChangeBatch
+	earlyBytes int
+	// gapSince is when the wait for the next batch began, if early is not empty.
+	gapSince time.Duration
+
+	refillTimestamp kv.Timestamp
+	version         version.Deployment
+
+	lastBatch, lastRestart, nextAck time.Duration
+}
+
+// NewReceiver returns a receiver that continues history after received.
+func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp, history *wire.History) *Receiver {
+	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received, history: history, streamID: env.Random()}
+	r.restart()
+	return r
+}
+
+func (r *Receiver) restart() {
+	r.streamID, r.lastRestart, r.nextAck = r.streamID+1, r.env.Now(), 0
+	r.early, r.earlyBytes = nil, 0
+}
+
+// Accept returns the batches that continue the stream once batch has arrived, in order.
+// The caller must append them to the log.
+func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*wire.ChangeBatch) {
+	if batch.Timeline != r.timeline {
+		return nil
+	}
+	r.source, r.lastBatch = from, r.env.Now()
+	if !r.hasPredecessor(batch) {
+		r.holdBatch(batch)
+		return nil
+	}
+	for {
+		if r.advance(batch) {
+			accepted, r.gapSince = append(accepted, batch), r.env.Now()
+		}
+		index := slices.IndexFunc(r.early, r.hasPredecessor)
+		if index < 0 {
+			return accepted
+		}
+		batch = r.early[index]
+		r.early, r.earlyBytes = slices.Delete(r.early, index, index+1), r.earlyBytes-batch.SizeVT()
+	}
+}
+
+func (r *Receiver) hasPredecessor(batch *wire.ChangeBatch) bool {
+	return kv.Timestamp(batch.After) <= r.accepted
+}
+
+func (r *Receiver) holdBatch(batch *wire.ChangeBatch) {
+	// What was in flight at a restart is sent again, and must not cause another one.
+	if batch.StreamTag != 0 && batch.StreamTag != getStreamTag(r.streamID) {
+		return
+	}
+	if len(r.early) == 0 {
+		r.gapSince = r.env.Now()
+	}
+	if r.earlyBytes < maxWindowBytes {
+		r.early, r.earlyBytes = append(r.early, batch), r.earlyBytes+batch.SizeVT()
+	}
+}
+
+// advance reports whether batch, which has its predecessor, extends the stream.
+func (r *Receiver) advance(batch *wire.ChangeBatch) bool {
+	if batch.Truncated && kv.Timestamp(batch.After) == r.accepted {
+		r.isTruncated = true
+	}
+	// A new leader of the primary resumes from an old acknowledgment, so it has not checked what has been accepted since.
+	isOtherHistory := incarnation.Compare(r.history, batch.History) == incarnation.Diverged
+	if kv.Timestamp(batch.UpTo) <= r.accepted || isOtherHistory {
+		return false
+	}
+	r.accepted, r.history, r.isTruncated = kv.Timestamp(batch.UpTo), batch.History, false
+	return true
+}
+
+// IsTruncated reports whether the primary no longer retains the next batch.
+func (r *Receiver) IsTruncated() bool { return r.isTruncated }
+
+// GetAccepted returns the end of the batches that have been handed to the log.
+func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
+
+// SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
+func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
+
+// SetVersion sets the deployment's version.
+func (r *Receiver) SetVersion(deployment version.Deployment) { r.version = deployment }
+
+// GetSource returns the primary node that sent last, or zero.
+func (r *Receiver) GetSource() kv.NodeID { return r.source }
+
+// Log is the part of the standby replica's state that is committed.
+type Log interface {
+	// ResolvedTimestamp returns the received timestamp.
+	ResolvedTimestamp() kv.Timestamp
+	// DescribeHistory is as in Source.
+	DescribeHistory(first, last kv.Timestamp) *wire.History
+}
+
+// Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.
+func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
+	now := r.env.Now()
+	isSilent := r.version < version.V2 && now-max(r.lastBatch, r.lastRestart) >= timing.StreamRestartTimeout
+	if isSilent || len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
+		r.restart()
+	}
+	if now < r.nextAck {
+		return
+	}
+	ack := &wire.StreamAck{
+		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
+		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
+	}
+	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
+	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {
+		r.env.Send(r.source, ack)
+		// All shards of a node acknowledge in the same tick, and share one socket write.
+		r.nextAck = now.Truncate(timing.StreamAckInterval) + timing.StreamAckInterval
+		return
+	}
+	for _, node := range primaryNodes {
+		r.env.Send(node, ack)
+	}
+	r.nextAck = now + max(timing.SourceSearchInterval, searchTime)
+}

@@ -1,0 +1,165 @@
+// Package changestream carries a shard's change batches from the primary's
+// leader to the standby's leader.
+//
+// The receiver drives the stream: its acknowledgments subscribe it, name the
+// timestamp to resume from and grant a window. The sender keeps nothing that a
+// new leader could not rebuild from one acknowledgment, and duplicate batches
+// are harmless, so either side may fail at any moment.
+//
+// Acknowledgments and batches carry their history, and each end checks that of the other.
+package changestream
+
+import (
+	"iter"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxBatchBytes ends a batch at the next change of timestamp.
+const maxBatchBytes = 256 << 10
+
+// Source is the primary replica's state.
+type Source interface {
+	// ResolvedTimestamp returns the resolved timestamp.
+	ResolvedTimestamp() kv.Timestamp
+	// GetWallTime returns the advisory wall time at timestamp.
+	GetWallTime(timestamp kv.Timestamp) int64
+	// GetEarliestWallTime returns a wall time before which no commit above timestamp was made.
+	GetEarliestWallTime(timestamp kv.Timestamp) int64
+	// CheckpointTimestamp returns the timestamp above which commits are retained.
+	CheckpointTimestamp() kv.Timestamp
+	// DescribeHistory returns the proof for the timestamps from first to last.
+	DescribeHistory(first, last kv.Timestamp) *wire.History
+	// ListCommits returns the retained commits in (after, upTo] in commit order.
+	ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit]
+}
+
+// Sender is the primary's end of a stream, within one timeline.
+type Sender struct {
+	env      actor.Env
+	shard    kv.ShardID
+	timeline uint64
+	source   Source
+	scratch  *wire.Scratch
+	buffer   []byte
+
+	subscriber        kv.NodeID
+	streamID          uint64
+	lastAck, lastSend time.Duration
+	window            int
+	// isTruncationReported is reset by every acknowledgment.
+	isTruncationReported bool
+	// sent is the end of the last batch sent.
+	sent          kv.Timestamp
+	inflight      []inflightBatch
+	inflightBytes int
+}
+
+type inflightBatch struct {
+	upTo      kv.Timestamp
+	byteCount int
+}
+
+// NewSender returns a sender without a subscriber.
+func NewSender(env actor.Env, shard kv.ShardID, timeline uint64, source Source, scratch *wire.Scratch) *Sender {
+	return &Sender{env: env, shard: shard, timeline: timeline, source: source, scratch: scratch}
+}
+
+// ReceiveAck starts, restarts or advances the stream.
+func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
+	if ack.Timeline != s.timeline {
+		return
+	}
+	received := kv.Timestamp(ack.Received)
+	if from != s.subscriber || ack.StreamId != s.streamID {
+		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
+		s.lastSend = s.env.Now()
+		if ack.WindowBytes == 0 || received >= s.source.ResolvedTimestamp() {
+			// A new leader may get no batch, because its backlog is full or the primary has paused
+			// its close records. It must still learn where to fetch a refill.
+			s.sendEmptyBatch()
+		}
+	}
+	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
+	s.isTruncationReported = false
+	for len(s.inflight) > 0 && s.inflight[0].upTo <= received {
+		s.inflightBytes -= s.inflight[0].byteCount
+		s.inflight = s.inflight[1:]
+	}
+}
+
+// GetPosition returns the end of the last batch sent, or false without a live subscriber.
+func (s *Sender) GetPosition() (kv.Timestamp, bool) {
+	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < timing.SubscriptionTimeout
+}
+
+// Tick sends the newly resolved commits that fit the window.
+func (s *Sender) Tick() {
+	if s.subscriber == 0 || s.env.Now()-s.lastAck >= timing.StreamAckTimeout {
+		return
+	}
+	defer s.maybeSendLossProbe()
+	if s.sent < s.source.CheckpointTimestamp() {
+		s.reportTruncation()
+		return
+	}
+	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < s.window {
+		batch := s.buildBatch()
+		s.sendBatch(batch)
+		s.sent = kv.Timestamp(batch.UpTo)
+		s.inflight = append(s.inflight, inflightBatch{s.sent, batch.SizeVT()})
+		s.inflightBytes += batch.SizeVT()
+	}
+}
+
+func (s *Sender) sendBatch(batch *wire.ChangeBatch) {
+	batch.Shard, batch.Timeline, batch.StreamTag, s.lastSend = uint32(s.shard), s.timeline, getStreamTag(s.streamID), s.env.Now()
+	s.env.Send(s.subscriber, batch)
+}
+
+// getStreamTag returns a value of one encoded byte that differs for consecutive stream IDs.
+func getStreamTag(streamID uint64) uint32 { return uint32(streamID%127) + 1 }
+
+func (s *Sender) sendEmptyBatch() {
+	s.sendBatch(&wire.ChangeBatch{After: uint64(s.sent), UpTo: uint64(s.sent)})
+}
+
+func (s *Sender) maybeSendLossProbe() {
+	if s.env.Now()-s.lastSend >= timing.LossProbeInterval {
+		s.sendEmptyBatch()
+	}
+}
+
+// reportTruncation tells the subscriber, once per acknowledgment, that it needs a row
+// diff. It ignores the window, which may stay closed until every shard has staged one.
+func (s *Sender) reportTruncation() {
+	if len(s.inflight) == 0 && !s.isTruncationReported {
+		s.sendBatch(&wire.ChangeBatch{After: uint64(s.sent), Truncated: true})
+		s.isTruncationReported = true
+	}
+}
+
+func (s *Sender) buildBatch() *wire.ChangeBatch {
+	upTo := s.source.ResolvedTimestamp()
+	var previous kv.Timestamp
+	for commit := range s.source.ListCommits(s.sent, upTo) {
+		if len(s.buffer) >= maxBatchBytes && commit.Timestamp > previous {
+			upTo = previous
+			break
+		}
+		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp
+	}
+	batch := &wire.ChangeBatch{
+		After: uint64(s.sent), UpTo: uint64(upTo),
+		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo),
+	}
+	if len(s.buffer) > 0 {
+		batch.Commits = s.scratch.Compress(nil, s.buffer)
+	}
+	s.buffer = wire.ReuseBuffer(s.buffer)
+	return batch
+}

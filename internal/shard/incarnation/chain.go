@@ -1,0 +1,129 @@
+// Package incarnation proves that two replicas of a shard have the same commits.
+//
+// Timestamps, terms and timeline IDs cannot: a restored or reinitialized disk
+// issues them again. So every leader of a primary shard begins by logging a random
+// ID, its incarnation. One leader has one log, and the commits up to a timestamp are
+// final once it is resolved. Two replicas therefore have the same commits up to a
+// timestamp if the same incarnation resolved it.
+//
+// Invariants:
+//   - A Chain has no gaps, but may lack its oldest incarnations.
+//   - A Chain and its elements are immutable, so checkpoints and messages share them.
+package incarnation
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	// maxChainLength is the number of leader changes that a replica can miss and still prove its history.
+	maxChainLength = 1024
+	// maxInheritedCount bounds the inherited commits that are newer than the oldest retained list of them.
+	maxInheritedCount = 4096
+)
+
+// Chain lists consecutive incarnations, oldest first.
+type Chain []*wire.Incarnation
+
+// countBelow returns the number of incarnations that start below timestamp.
+func (chain Chain) countBelow(timestamp kv.Timestamp) int {
+	return sort.Search(len(chain), func(index int) bool { return kv.Timestamp(chain[index].Start) >= timestamp })
+}
+
+// find returns the incarnation that covers timestamp, or nil if it is unknown.
+func (chain Chain) find(timestamp kv.Timestamp) *wire.Incarnation {
+	if count := chain.countBelow(timestamp); count > 0 {
+		return chain[count-1]
+	}
+	return nil
+}
+
+// IsSkippedByRecovery reports whether `node recover` has given up the commits from some point up to timestamp.
+// The first epoch after a recovery is above all of them, so the incarnation that it began covers them.
+func (chain Chain) IsSkippedByRecovery(timestamp kv.Timestamp) bool {
+	covering := chain.find(timestamp)
+	return covering != nil && slices.ContainsFunc(chain, func(element *wire.Incarnation) bool {
+		return element.FollowsRecovery && element.Start == covering.Start
+	})
+}
+
+// Truncate returns the incarnations that cover the timestamps up to end.
+func (chain Chain) Truncate(end kv.Timestamp) Chain { return chain[:chain.countBelow(end)] }
+
+// Describe returns the proof for the timestamps from first to end, without inherited commits.
+func (chain Chain) Describe(first, end kv.Timestamp) *wire.History {
+	covering := slices.Clone(chain[max(chain.countBelow(min(first, end))-1, 0):chain.countBelow(end)])
+	for index, element := range covering {
+		covering[index] = replaceInherited(element, nil)
+	}
+	return &wire.History{Incarnations: covering, End: uint64(end)}
+}
+
+// Append returns the chain with next as its newest incarnation.
+func (chain Chain) Append(next *wire.Incarnation) Chain {
+	result := slices.Concat(chain[max(len(chain)+1-maxChainLength, 0):], Chain{next})
+	inheritedCount := 0
+	for index, element := range slices.Backward(result) {
+		if inheritedCount > maxInheritedCount {
+			result[index] = replaceInherited(element, nil)
+		}
+		inheritedCount += len(element.InheritedCommits)
+	}
+	return result
+}
+
+// Extend returns the chain of a replica at timestamp end that receives the later commits
+// of source. A source that does not cover all of them leaves the earlier ones unknown.
+func (chain Chain) Extend(end kv.Timestamp, source *wire.History) Chain {
+	received := Chain(source.GetIncarnations())
+	firstNew := received.countBelow(end)
+	if len(chain) == 0 || received.find(end+1) == nil {
+		chain, firstNew = nil, max(firstNew-1, 0)
+	}
+	for _, element := range received[firstNew:] {
+		chain = chain.Append(element.CloneVT())
+	}
+	return chain
+}
+
+// RemoveInherited returns the chain without an inherited transaction that has aborted.
+func (chain Chain) RemoveInherited(aborted kv.Commit) Chain {
+	// A transaction that was undecided until now is inherited by the newest incarnation, or by none.
+	if len(chain) == 0 || !ContainsCommit(chain[len(chain)-1].InheritedCommits, aborted) {
+		return chain
+	}
+	result := slices.Clone(chain)
+	for index, element := range chain {
+		if offset, isFound := slices.BinarySearch(element.InheritedCommits, HashCommit(aborted)); isFound {
+			result[index] = replaceInherited(element, slices.Concat(element.InheritedCommits[:offset], element.InheritedCommits[offset+1:]))
+		}
+	}
+	return result
+}
+
+// replaceInherited returns element with subset as its inherited commits.
+func replaceInherited(element *wire.Incarnation, subset []uint64) *wire.Incarnation {
+	if len(subset) == len(element.InheritedCommits) {
+		return element
+	}
+	return &wire.Incarnation{
+		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo,
+		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
+	}
+}
+
+// HashCommit identifies a transaction. The result is stored, so it is part of the disk format.
+func HashCommit(commit kv.Commit) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return (commit.ID.High*oddMultiplier+commit.ID.Low)*oddMultiplier + uint64(commit.Fingerprint)
+}
+
+// ContainsCommit reports whether the ascending hashes include that of commit.
+func ContainsCommit(hashes []uint64, commit kv.Commit) bool {
+	_, isFound := slices.BinarySearch(hashes, HashCommit(commit))
+	return isFound
+}

@@ -1,0 +1,228 @@
+package locks
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// Advisory grants expiring locks in the order of their owners' age, so that the
+// writers of a hot row run one at a time.
+//
+// Only an owner without other locks joins a queue, so no row is idle while its owner
+// is queued. One with other locks may wait for a single lock grant, as the successor of
+// a younger owner (wait-die). Waits therefore form no cycle, and the oldest owner never yields.
+// An owner with a successor yields instead of requesting more locks, so they form no chain either.
+type Advisory struct {
+	ttl  time.Duration
+	keys map[string]*advisoryLock
+	// owners lists the keys that each Owner.Token holds.
+	owners map[uint64][]string
+	// expiries has an element per grant or renewal, in time order.
+	expiries []advisoryExpiry
+	// ranges has the names of the range locks, ranked by their owners' priorities.
+	ranges intervalTree[string]
+}
+
+// Owner is a transaction that takes advisory locks.
+type Owner struct {
+	// Token is random, and not zero.
+	Token uint64
+	// Priority is lower for an older transaction.
+	Priority uint64
+	// Gateway sent the transaction's latest request.
+	Gateway kv.NodeID
+	// HoldTime is how long a lock grant lasts at least before it expires, if that is above the table's ttl.
+	HoldTime time.Duration
+}
+
+func (o Owner) isOlderThan(other Owner) bool {
+	return cmp.Or(cmp.Compare(o.Priority, other.Priority), cmp.Compare(o.Token, other.Token)) < 0
+}
+
+type advisoryLock struct {
+	owner             Owner
+	grantTime, expiry time.Duration
+	// successor is older than owner, and goes ahead of queue.
+	successor *Waiter
+	queue     waitQueue
+	// writers are resumed at the next release, ahead of successor.
+	writers []func()
+	// These are set while owner holds the lock for a range.
+	requestedRange []byte
+	covered        *interval[string]
+}
+
+type advisoryExpiry struct {
+	key    string
+	expiry time.Duration
+}
+
+// Waiter waits for an advisory lock.
+type Waiter struct {
+	Owner Owner
+	// Requested is the argument of FindLockName.
+	Requested []byte
+	// Resume is called after the grant. It must not call the Advisory.
+	Resume      func()
+	isOvertaker bool
+}
+
+// NewAdvisory returns a table whose locks expire ttl after their last grant.
+func NewAdvisory(ttl time.Duration) *Advisory {
+	return &Advisory{ttl: ttl, keys: map[string]*advisoryLock{}, owners: map[uint64][]string{}}
+}
+
+// IsEmpty reports whether no lock is held.
+func (a *Advisory) IsEmpty() bool { return len(a.keys) == 0 }
+
+// IsHeld reports whether key is locked.
+func (a *Advisory) IsHeld(key []byte) bool { return a.keys[string(key)] != nil }
+
+// TryAcquire grants or renews owner's lock on key, the result of FindLockName for requested, unless another owner holds it.
+func (a *Advisory) TryAcquire(key, requested []byte, owner Owner, now time.Duration) bool {
+	lock := a.keys[string(key)]
+	if lock != nil && lock.owner.Token != owner.Token {
+		return false
+	}
+	name := string(key)
+	if lock == nil {
+		a.keys[name] = &advisoryLock{}
+	}
+	a.grant(name, requested, owner, now)
+	return true
+}
+
+func (a *Advisory) grant(key string, requested []byte, owner Owner, now time.Duration) {
+	lock := a.keys[key]
+	if lock.owner.Token != owner.Token {
+		a.owners[owner.Token], lock.owner, lock.grantTime = append(a.owners[owner.Token], key), owner, now
+		a.coverRange(key, requested)
+	}
+	lock.owner, lock.expiry = owner, now+a.ttl
+	a.expiries = append(a.expiries, advisoryExpiry{key, lock.expiry})
+}
+
+// Enqueue adds waiter, which holds no other lock, to the queue of key, which must be locked.
+func (a *Advisory) Enqueue(key []byte, waiter *Waiter) { a.keys[string(key)].queue.insert(waiter) }
+
+// CanSucceed reports whether owner may wait for key, which must be locked, while it holds other locks.
+func (a *Advisory) CanSucceed(key []byte, owner Owner) bool {
+	lock := a.keys[string(key)]
+	return owner.isOlderThan(lock.owner) && (lock.successor == nil || owner.isOlderThan(lock.successor.Owner))
+}
+
+// HasSuccessor reports whether key, which must be locked, has a successor.
+func (a *Advisory) HasSuccessor(key []byte) bool { return a.keys[string(key)].successor != nil }
+
+// SetSuccessor makes waiter, which has passed CanSucceed, the next owner of key.
+// It returns the current owner, and the successor that it replaces or nil.
+func (a *Advisory) SetSuccessor(key []byte, waiter *Waiter) (current Owner, replaced *Waiter) {
+	lock := a.keys[string(key)]
+	replaced, lock.successor = lock.successor, waiter
+	return lock.owner, replaced
+}
+
+// Cancel removes waiter if it still waits for key.
+func (a *Advisory) Cancel(key []byte, waiter *Waiter) {
+	lock := a.keys[string(key)]
+	if lock == nil {
+		return
+	}
+	if lock.successor == waiter {
+		lock.successor = nil
+	} else {
+		lock.queue.remove(waiter)
+	}
+}
+
+// AwaitRelease calls resume when key, which must be locked, is next released. It grants nothing.
+func (a *Advisory) AwaitRelease(key []byte, resume func()) {
+	lock := a.keys[string(key)]
+	lock.writers = append(lock.writers, resume)
+}
+
+// EstimateWait returns how long owner would be in the queue of key, which must be locked, at its recent pace.
+func (a *Advisory) EstimateWait(key []byte, owner Owner) time.Duration {
+	return a.keys[string(key)].queue.estimateWait(owner)
+}
+
+// HasWaiters reports whether an owner waits for key.
+func (a *Advisory) HasWaiters(key []byte) bool {
+	lock := a.keys[string(key)]
+	return lock != nil && lock.hasWaiters()
+}
+
+func (lock *advisoryLock) hasWaiters() bool {
+	return lock.successor != nil || len(lock.queue.waiters) > 0
+}
+
+// IsAwaited reports whether another owner waits for a lock of token.
+func (a *Advisory) IsAwaited(token uint64) bool {
+	return slices.ContainsFunc(a.owners[token], func(key string) bool { return a.keys[key].hasWaiters() })
+}
+
+// Release frees all locks of token.
+func (a *Advisory) Release(token uint64, now time.Duration) {
+	keys := a.owners[token]
+	delete(a.owners, token)
+	for _, key := range keys {
+		a.passOn(key, now)
+	}
+}
+
+// Expire frees the locks whose time is up.
+func (a *Advisory) Expire(now time.Duration) {
+	for len(a.expiries) > 0 && a.expiries[0].expiry <= now {
+		key := a.expiries[0].key
+		a.expiries = a.expiries[1:]
+		lock := a.keys[key]
+		if lock == nil || lock.expiry > now {
+			continue
+		}
+		if now < lock.grantTime+lock.owner.HoldTime {
+			a.grant(key, nil, lock.owner, now)
+			continue
+		}
+		token := lock.owner.Token
+		if a.owners[token] = removeFirst(a.owners[token], slices.Index(a.owners[token], key)); len(a.owners[token]) == 0 {
+			delete(a.owners, token)
+		}
+		a.passOn(key, now)
+	}
+}
+
+// passOn resumes the writers of key, and grants its lock to the next owner.
+func (a *Advisory) passOn(key string, now time.Duration) {
+	lock := a.keys[key]
+	for _, resume := range lock.writers {
+		resume()
+	}
+	a.uncoverRange(lock)
+	next := lock.successor
+	lock.owner, lock.successor, lock.writers = Owner{}, nil, nil
+	lock.queue.recordGrant(now-lock.grantTime, next != nil)
+	if next == nil && lock.hasWaiters() {
+		next = lock.queue.waiters[0]
+		lock.queue.remove(next)
+	}
+	if next == nil {
+		delete(a.keys, key)
+		return
+	}
+	a.grant(key, next.Requested, next.Owner, now)
+	next.Resume()
+}
+
+// removeFirst deletes values[index] in time proportional to index, because
+// locks and waiters mostly expire in the order of their arrival.
+func removeFirst[T any](values []T, index int) []T {
+	if index >= len(values)/2 {
+		return slices.Delete(values, index, index+1)
+	}
+	copy(values[1:index+1], values[:index])
+	clear(values[:1])
+	return values[1:]
+}

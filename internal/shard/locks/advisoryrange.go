@@ -1,0 +1,64 @@
+package locks
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// The advisory lock on a range is requested under a name from kv.EncodeRangeLock. A request joins the
+// queue of any lock that overlaps its range, and a lock covers the range of its current owner. Two
+// queues can thus come to cover the same keys, and then the older owner's writes go first.
+
+// FindLockName returns the name of the lock that owner needs for requested, a key or an encoded range.
+func (a *Advisory) FindLockName(requested []byte, owner Owner) []byte {
+	keys, isRange := kv.DecodeRangeLock(requested)
+	if !isRange {
+		return requested
+	}
+	for _, name := range a.owners[owner.Token] {
+		if bytes.Equal(a.keys[name].requestedRange, requested) {
+			return []byte(name)
+		}
+	}
+	if name, found := a.findRangeLock(span{Range: keys}, owner.Token, math.MaxUint64); found {
+		return name
+	}
+	return requested
+}
+
+// FindRangeLock returns the name of a range lock over key whose owner is not token, and has a priority of at most maxPriority.
+func (a *Advisory) FindRangeLock(key []byte, token, maxPriority uint64) (name []byte, found bool) {
+	return a.findRangeLock(newKeySpan(key), token, maxPriority)
+}
+
+func (a *Advisory) findRangeLock(query span, token, maxPriority uint64) ([]byte, bool) {
+	name, found := a.ranges.find(query, maxPriority, func(name string) bool { return a.keys[name].owner.Token != token })
+	return []byte(name), found
+}
+
+// coverRange makes the lock with name cover what its new owner has requested, if that is a range.
+func (a *Advisory) coverRange(name string, requested []byte) {
+	if _, isRange := kv.DecodeRangeLock(requested); isRange {
+		lock := a.keys[name]
+		lock.requestedRange = bytes.Clone(requested)
+		keys, _ := kv.DecodeRangeLock(lock.requestedRange)
+		lock.covered = a.ranges.insert(span{Range: keys}, lock.owner.Priority, name)
+	}
+}
+
+func (a *Advisory) uncoverRange(lock *advisoryLock) {
+	if lock.covered != nil {
+		a.ranges.remove(lock.covered)
+		lock.covered, lock.requestedRange = nil, nil
+	}
+}
+
+// GetRequested returns the key or encoded range for which the owner holds the lock with name.
+func (a *Advisory) GetRequested(name []byte) []byte {
+	if requested := a.keys[string(name)].requestedRange; requested != nil {
+		return requested
+	}
+	return name
+}

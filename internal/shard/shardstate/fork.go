@@ -1,0 +1,174 @@
+package shardstate
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A lost batch ends at this size, or when its commits span this much wall time.
+const (
+	maxLostBatchBytes = 1 << 20
+	maxLostBatchSpan  = 100 * time.Millisecond
+)
+
+// loss has the fields that the lost batches of one fork or rollback share.
+type loss struct {
+	timeline                     uint64
+	forkTimestamp                kv.Timestamp
+	isOutcomeUnknown, isDiverged bool
+}
+
+// LostBatches returns the commits that forks have moved out of the live state,
+// ascending by sequence. The result is immutable.
+func (s *State) LostBatches() []*wire.LostBatch { return s.lost }
+
+// LostBytes returns the memory of the lost batches, including the discarded ones that the next checkpoint frees.
+func (s *State) LostBytes() (byteCount int) {
+	var counted uint64
+	add := func(batches []*wire.LostBatch) {
+		if len(batches) == 0 || batches[len(batches)-1].Sequence <= counted {
+			return
+		}
+		for _, lost := range batches {
+			if lost.Sequence > counted {
+				counted, byteCount = lost.Sequence, byteCount+cap(lost.Batch.Commits)+batchOverheadBytes
+			}
+		}
+	}
+	add(s.persisted.lost)
+	for _, m := range s.marks {
+		add(m.lost)
+	}
+	add(s.lost)
+	return byteCount
+}
+
+func (s *State) discardLost(sequence uint64) {
+	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
+}
+
+func (s *State) applyMode(mode *wire.Mode) error {
+	if mode.Version <= s.mode.Version {
+		return nil
+	}
+	s.updateResolved()
+	// A new shard's first mode record only names its role and timeline.
+	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
+		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		if mode.ExportsPrepares {
+			s.savePrepares(forkTimestamp)
+		}
+		if err := s.fork(forkTimestamp, mode.Role); err != nil {
+			return err
+		}
+		if mode.Role.IsPrimary() && s.resolved < forkTimestamp {
+			// The shard lost its disk during the promotion.
+			s.markStale(s.resolved)
+		}
+	}
+	s.mode = mode
+	return nil
+}
+
+// fork moves the commits above forkTimestamp into lost batches, and resets the
+// timestamps and outcomes to forkTimestamp. Its cost depends only on that tail.
+func (s *State) fork(forkTimestamp kv.Timestamp, nextRole wire.Role) error {
+	if s.InDoubtCount() > 0 {
+		return fmt.Errorf("fork at %v with %d transactions in doubt", forkTimestamp, s.InDoubtCount())
+	}
+	if err := s.ApplyUpTo(forkTimestamp, math.MaxInt); err != nil {
+		return err
+	}
+	cause := loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp}
+	s.saveCommits(s.removeCommitsAbove(forkTimestamp), cause)
+	for _, batch := range s.backlog.batches {
+		if len(batch.Commits) > 0 {
+			s.saveLost(batch, cause)
+		}
+	}
+
+	// A fenced primary goes on closing timestamps, so its checkpoint can pass the fork
+	// of its own promotion. It has no commit there, and nobody could refill it.
+	keepsEveryCommit := s.mode.Role.IsPrimary() && nextRole.IsPrimary() && s.lastCommit <= forkTimestamp
+	if isPastFork := s.CheckpointTimestamp() > forkTimestamp && !keepsEveryCommit; isPastFork || s.staleness != nil {
+		if s.markStale(forkTimestamp); isPastFork {
+			s.staleness.LostTimeline = cmp.Or(s.staleness.LostTimeline, s.mode.Timeline)
+		}
+	}
+
+	// A primary has every commit of its timeline, even above its resolved
+	// timestamp. A standby may be behind the fork, and receives the rest later.
+	if s.mode.Role.IsPrimary() {
+		s.resetTimestamps(forkTimestamp)
+	} else {
+		s.resetTimestamps(min(s.resolved, forkTimestamp))
+	}
+	return nil
+}
+
+// removeCommitsAbove takes the commits above timestamp out of the delta and the outcomes, and returns them in commit order.
+func (s *State) removeCommitsAbove(timestamp kv.Timestamp) []kv.Commit {
+	removed := s.store.Rollback(max(timestamp, s.CheckpointTimestamp()))
+	for _, commit := range removed {
+		s.outcomes.remove(commit.ID)
+	}
+	s.dropMarksAbove(timestamp)
+	return removed
+}
+
+// resetTimestamps makes resolved the end of the shard's history.
+func (s *State) resetTimestamps(resolved kv.Timestamp) {
+	s.backlog = backlog{}
+	s.resolved, s.closed, s.lastCommit = resolved, resolved, min(s.lastCommit, resolved)
+	s.incarnations = s.incarnations.Truncate(s.getHistoryEnd())
+	if s.staleness == nil {
+		s.applied = s.resolved
+	}
+	atFork := wallTimeSample{s.resolved, s.GetEarliestWallTime(s.resolved), s.GetWallTime(s.resolved)}
+	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.resolved })
+	s.wallTimes = append(s.wallTimes, atFork)
+}
+
+// savePrepares moves the undecided prepares into lost batches. Their votes are above
+// forkTimestamp, because each has held the shard's resolved timestamp below it.
+func (s *State) savePrepares(forkTimestamp kv.Timestamp) {
+	var commits []kv.Commit
+	for prepare := range s.ListPrepares() {
+		commits = append(commits, prepare.Commit)
+	}
+	s.saveCommits(commits, loss{timeline: s.mode.Timeline, forkTimestamp: forkTimestamp, isOutcomeUnknown: true})
+	s.prepares = prepareTable{}
+}
+
+// saveCommits packs commits, which ascend by timestamp, into lost batches.
+func (s *State) saveCommits(commits []kv.Commit, cause loss) {
+	// The scratch of the state may hold the entry that is being applied.
+	scratch := s.scratch.Clone()
+	var encoded []byte
+	for after := cause.forkTimestamp; len(commits) > 0; {
+		batch := &wire.ChangeBatch{Timeline: cause.timeline, After: uint64(after), WallTime: s.estimateCommitTime(commits[0].Timestamp)}
+		for encoded = encoded[:0]; len(commits) > 0; commits = commits[1:] {
+			isFull := len(encoded) >= maxLostBatchBytes || time.Duration(s.estimateCommitTime(commits[0].Timestamp)-batch.WallTime) > maxLostBatchSpan
+			if isFull && commits[0].Timestamp > after {
+				break
+			}
+			encoded, after = kv.AppendCommit(encoded, commits[0]), commits[0].Timestamp
+		}
+		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
+		s.saveLost(batch, cause)
+	}
+}
+
+func (s *State) saveLost(batch *wire.ChangeBatch, cause loss) {
+	s.lastLostSequence++
+	// Appending leaves the elements that a mark refers to unchanged.
+	s.lost = append(s.lost, &wire.LostBatch{
+		Sequence: s.lastLostSequence, ForkTimestamp: uint64(cause.forkTimestamp), Batch: batch, OutcomeUnknown: cause.isOutcomeUnknown, Diverged: cause.isDiverged,
+	})
+}

@@ -1,0 +1,74 @@
+package shardstate_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+)
+
+func newCommitAt(timestamp kv.Timestamp) kv.Commit {
+	return kv.Commit{
+		Timestamp: timestamp, ID: kv.NewTxnID(1, 0, uint64(timestamp)),
+		Mutations: kv.Mutations(nil).Append(kv.Mutation{Kind: kv.Put, Key: []byte("key")}),
+	}
+}
+
+// openRestoredPrimary returns a standby that was a primary, was restored at timestamp 10 and has inherited the commits 11 and 12.
+func openRestoredPrimary(t *testing.T) *shardstate.State {
+	state := openPrimary(t)
+	apply(t, state, func(b *shardstate.EntryBuilder) {
+		b.AddIncarnation(&wire.Incarnation{Id: 1}, nil)
+		b.AddCommit(newCommitAt(5))
+		b.AddClose(10, 0, 0)
+		b.AddCommit(newCommitAt(11))
+		b.AddPrepare(newCommitAt(12), &locks.Claim{})
+		b.AddPrepare(newCommitAt(13), &locks.Claim{})
+		b.AddIncarnation(&wire.Incarnation{Id: 2, Site: "east"}, nil)
+		b.AddDecision(newCommitAt(12).ID, 12)
+		b.AddDecision(newCommitAt(13).ID, 0)
+		b.AddCommit(newCommitAt(14))
+		b.AddClose(20, 0, 0)
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 20})
+	})
+	return state
+}
+
+func TestIncarnationInheritsUnresolvedCommitsButNoAbort(t *testing.T) {
+	expected := []uint64{incarnation.HashCommit(newCommitAt(11)), incarnation.HashCommit(newCommitAt(12))}
+	slices.Sort(expected)
+	if actual := openRestoredPrimary(t).GetHistory().Incarnations[1]; actual.Start != 10 || !slices.Equal(actual.InheritedCommits, expected) {
+		t.Errorf("the incarnation is {%v}, expected the start 10 and the inherited commits %v", actual, expected)
+	}
+}
+
+func TestRollbackExportsOnlyCommitsThatThePrimaryMayLack(t *testing.T) {
+	for expected, primary := range map[string]*wire.Incarnation{
+		"14:false ":                         {Id: 1},
+		"5:true 11:true 12:false 14:false ": {Id: 9, Start: 11},
+	} {
+		state := openRestoredPrimary(t)
+		primaryHistory := &wire.History{Incarnations: []*wire.Incarnation{primary}, End: 30}
+		apply(t, state, func(b *shardstate.EntryBuilder) {
+			b.AddRollback(incarnation.PlanRollback("east", state.GetHistory(), primaryHistory))
+		})
+		actual := ""
+		for _, lost := range state.LostBatches() {
+			commits, err := lost.Batch.DecodeCommits()
+			if err != nil || !lost.Diverged {
+				t.Fatalf("the lost batch is {%v}, with the error %v", lost, err)
+			}
+			for _, commit := range commits {
+				actual += fmt.Sprintf("%d:%t ", commit.Timestamp, lost.OutcomeUnknown)
+			}
+		}
+		if actual != expected || incarnation.Compare(state.GetHistory(), primaryHistory) != incarnation.Prefix {
+			t.Errorf("the lost commits and whether they are unknown are %q, expected %q; the history is {%v}", actual, expected, state.GetHistory())
+		}
+	}
+}

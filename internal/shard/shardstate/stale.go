@@ -1,0 +1,56 @@
+package shardstate
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// Staleness describes a store that no longer follows the log: a refill record
+// has skipped part of the timeline, or a fork or rollback is below the checkpoint, which
+// takes a lifted lag limit or lost history. Such a replica still votes, but it
+// serves nothing and never checkpoints, so a restart derives the same Staleness.
+type Staleness struct {
+	// ValidUpTo is how far the base is a prefix of the timeline.
+	ValidUpTo kv.Timestamp
+	// LostTimeline, if not zero, is the abandoned timeline whose rows above
+	// ValidUpTo are in the base and in no lost batch.
+	LostTimeline uint64
+	// IsDiverged is as in wire.LostBatch, for those rows.
+	IsDiverged bool
+	// historyEnd is how far the state's incarnations describe the store.
+	historyEnd kv.Timestamp
+}
+
+// GetStaleness returns nil while the store is valid, and a new value after every record that invalidates it.
+func (s *State) GetStaleness() *Staleness { return s.staleness }
+
+// IsStale reports whether the base has to be replaced.
+func (s *State) IsStale() bool { return s.staleness != nil }
+
+func (s *State) markStale(validUpTo kv.Timestamp) {
+	staleness := Staleness{ValidUpTo: s.store.CheckpointTimestamp(), historyEnd: s.resolved}
+	if s.staleness != nil {
+		staleness = *s.staleness
+	}
+	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
+	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
+}
+
+func (s *State) applyRefill(timestamp kv.Timestamp) {
+	s.markStale(kv.MaxTimestamp)
+	s.prepares = prepareTable{}
+	// The outcomes up to timestamp are unknown here, so they count as forgotten.
+	s.closed, s.resolved, s.gcThreshold = timestamp, timestamp, max(s.gcThreshold, timestamp)
+}
+
+// BuildRefillMetadata returns the metadata for a base that has every commit up
+// to ResolvedTimestamp(). position must be that of the refill record.
+func (s *State) BuildRefillMetadata(position *wire.LogPosition, times *wire.RefillWallTimes, history *wire.History) []storage.Meta {
+	state := s.describe(position)
+	state.LastCommitTimestamp, state.Incarnations = uint64(s.resolved), history.GetIncarnations()
+	// The primary has no earliest time for a pinned timestamp that its checkpoint has passed.
+	state.EarliestWallTime = max(state.EarliestWallTime, times.GetEarliestWallTime())
+	state.WallTime, state.RefillWallTime = times.GetWallTime(), times.GetStartWallTime()
+	return new(persistedMeta).updateLost([]storage.Meta{EncodeCheckpoint(state)}, s.lost)
+}

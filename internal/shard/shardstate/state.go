@@ -1,0 +1,285 @@
+// Package shardstate is the replicated state machine of one shard.
+//
+// Every replica applies the same log entries and derives the same votes,
+// outcomes and timestamps from them. Two things are local to a replica: when it
+// checkpoints and, on a standby, when it applies the batches that it has logged.
+//
+// Invariants:
+//   - Per transaction ID, the first vote or abort record in log order wins (C3). A yes
+//     vote keeps the fingerprint of its request, also in a standby's outcomes (C7).
+//   - Votes ascend in log order, and are above the closed timestamp before them.
+//   - Unless it is stale, the store has every commit at or below Applied(), and
+//     Applied() <= ResolvedTimestamp().
+package shardstate
+
+import (
+	"fmt"
+	"iter"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// Status is a transaction's state on this shard, with its vote or commit timestamp.
+type Status struct {
+	State     wire.TxnState
+	Timestamp kv.Timestamp
+	// Fingerprint identifies the request that is prepared or committed.
+	Fingerprint kv.Fingerprint
+}
+
+// BelongsToOtherRequest reports whether the ID's yes vote went to a request with
+// a different fingerprint. The request with fingerprint then never gets one (C7).
+func (status Status) BelongsToOtherRequest(fingerprint kv.Fingerprint) bool {
+	return status.Timestamp != 0 && status.Fingerprint != fingerprint
+}
+
+// Observer is told the resulting Status after each record about a transaction.
+type Observer func(id kv.TxnID, status Status)
+
+// State is one replica's copy of a shard's state.
+type State struct {
+	store   *storage.Store
+	scratch *wire.Scratch
+
+	mode        *wire.Mode
+	closed      kv.Timestamp
+	resolved    kv.Timestamp
+	applied     kv.Timestamp
+	lastCommit  kv.Timestamp
+	gcThreshold kv.Timestamp
+	// wallTimes ascend by timestamp, and reach back to the checkpoint.
+	wallTimes []wallTimeSample
+	// refillWallTime is the primary's wall time at the start of the last refill, or zero.
+	refillWallTime int64
+
+	prepares prepareTable
+	outcomes outcomeTable
+
+	backlog backlog
+	// incarnations identify the history up to getHistoryEnd.
+	incarnations  incarnation.Chain
+	rollbackCount int
+
+	// lost is immutable: it is replaced, never modified.
+	lost             []*wire.LostBatch
+	lastLostSequence uint64
+	// staleness is nil while the store is valid.
+	staleness *Staleness
+
+	marks     []*mark
+	persisted persistedMeta
+}
+
+// Mode returns the applied role and timeline.
+func (s *State) Mode() *wire.Mode { return s.mode }
+
+// Closed returns the timestamp at or below which no further vote can be.
+func (s *State) Closed() kv.Timestamp { return s.closed }
+
+// ResolvedTimestamp returns the timestamp up to which the log has every commit: the
+// resolved timestamp on a primary, the received timestamp on a standby.
+func (s *State) ResolvedTimestamp() kv.Timestamp { return s.resolved }
+
+// Applied returns the timestamp up to which the store has every commit.
+func (s *State) Applied() kv.Timestamp { return s.applied }
+
+// LastCommit returns the highest commit timestamp in the store.
+func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
+
+// GCThreshold returns the GC threshold (C4).
+func (s *State) GCThreshold() kv.Timestamp { return s.gcThreshold }
+
+// InDoubtCount returns the number of undecided prepares.
+func (s *State) InDoubtCount() int { return s.prepares.byID.Len() }
+
+// ListPrepares iterates over the undecided prepares in vote order.
+func (s *State) ListPrepares() iter.Seq[*Prepare] { return s.prepares.listUndecided() }
+
+// GetStatus returns the state of a transaction. It is TXN_STATE_UNKNOWN only if
+// the transaction can still get a vote.
+func (s *State) GetStatus(id kv.TxnID) Status {
+	if prepare, _ := s.prepares.byID.Get(id); prepare != nil {
+		return prepare.getStatus()
+	}
+	if result, ok := s.outcomes.get(id); ok {
+		return result.getStatus()
+	}
+	if id.Epoch().Timestamp() <= s.gcThreshold {
+		return Status{State: wire.TxnState_TXN_STATE_FORGOTTEN}
+	}
+	return Status{}
+}
+
+// Apply executes the records of a committed log entry. observe may be nil; it
+// must not use the state's wire.Scratch. After an error the state is unusable.
+func (s *State) Apply(entry []byte, observe Observer) error {
+	records, err := unpackEntry(entry, s.scratch)
+	if err != nil {
+		return err
+	}
+	if observe == nil {
+		observe = func(kv.TxnID, Status) {}
+	}
+	prefetchedCount := 0
+	for reader := (recordReader{rest: records}); len(reader.rest) > 0; prefetchedCount-- {
+		if prefetchedCount <= 0 {
+			prefetchedCount = s.prefetchRecords(reader)
+		}
+		if err := s.applyRecord(&reader, observe); err != nil {
+			return err
+		}
+		if reader.err != nil {
+			return reader.err
+		}
+	}
+	s.updateResolved()
+	return nil
+}
+
+func (s *State) applyRecord(reader *recordReader, observe Observer) error {
+	switch kind := reader.readBytes(1)[0]; kind {
+	case recordCommit:
+		commit := reader.readCommit()
+		observe(commit.ID, s.applyCommit(commit))
+	case recordPrepare:
+		body := reader.readPrepareBody()
+		commit, _, ok := kv.CutCommit(body)
+		if !ok {
+			return errTruncatedRecord
+		}
+		status, err := s.applyPrepare(commit.ID, body)
+		if err != nil {
+			return err
+		}
+		observe(commit.ID, status)
+	case recordDecision:
+		id := reader.readTxnID()
+		observe(id, s.applyDecision(id, reader.readTimestamp()))
+	case recordClose:
+		s.applyClose(wallTimeSample{reader.readTimestamp(), int64(reader.readUint64()), int64(reader.readUint64())})
+	case recordGCThreshold:
+		s.gcThreshold = max(s.gcThreshold, reader.readTimestamp())
+		s.outcomes.forget(s.gcThreshold)
+	case recordMode:
+		mode := &wire.Mode{}
+		if err := mode.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a mode record: %w", err)
+		}
+		return s.applyMode(mode)
+	case recordChangeBatch:
+		batch := &wire.ChangeBatch{}
+		if err := batch.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a change batch record: %w", err)
+		}
+		if batch.Timeline == 0 {
+			s.beginIncarnation(batch.History.GetIncarnations())
+		} else {
+			s.applyChangeBatch(batch)
+		}
+	case recordRollback:
+		rollback := &wire.Rollback{}
+		if err := rollback.UnmarshalVT(reader.readField()); err != nil {
+			return fmt.Errorf("decode a rollback record: %w", err)
+		}
+		return s.applyRollback(rollback)
+	case recordDiscardLost:
+		s.discardLost(reader.readUint64())
+	case recordRefill:
+		s.applyRefill(reader.readTimestamp())
+	default:
+		return fmt.Errorf("record kind %d is unknown; it was written by a newer version", kind)
+	}
+	return nil
+}
+
+// admitVote returns true if a yes vote for id is the shard's first record of
+// it. Otherwise it returns the status that overrides the vote.
+func (s *State) admitVote(id kv.TxnID) (Status, bool) {
+	if status := s.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		return status, false
+	}
+	if s.mode.Role != wire.Role_ROLE_PRIMARY {
+		return s.applyDecision(id, 0), false
+	}
+	return Status{}, true
+}
+
+func (s *State) applyCommit(commit kv.Commit) Status {
+	if status, ok := s.admitVote(commit.ID); !ok {
+		return status
+	}
+	return s.storeCommit(commit)
+}
+
+func (s *State) applyPrepare(id kv.TxnID, body []byte) (Status, error) {
+	if status, ok := s.admitVote(id); !ok {
+		return status, nil
+	}
+	prepare, err := s.prepares.add(body)
+	if err != nil {
+		return Status{}, err
+	}
+	return prepare.getStatus(), nil
+}
+
+func (s *State) applyDecision(id kv.TxnID, commitTimestamp kv.Timestamp) Status {
+	prepare := s.prepares.decide(id)
+	if prepare == nil {
+		status := s.GetStatus(id)
+		isAbortRecord := status.State == wire.TxnState_TXN_STATE_UNKNOWN && commitTimestamp == 0 && s.mode.Role.IsPrimary()
+		if !isAbortRecord {
+			return status
+		}
+	} else if commitTimestamp == 0 {
+		s.incarnations = s.incarnations.RemoveInherited(prepare.Commit)
+	}
+	if commitTimestamp == 0 {
+		s.outcomes.add(id, outcome{})
+		return outcome{}.getStatus()
+	}
+	commit := prepare.Commit
+	commit.Timestamp = commitTimestamp
+	return s.storeCommit(commit)
+}
+
+func (s *State) storeCommit(commit kv.Commit) Status {
+	result := outcome{commit.Timestamp, commit.Fingerprint}
+	s.store.Apply(commit)
+	s.outcomes.add(commit.ID, result)
+	s.lastCommit = max(s.lastCommit, commit.Timestamp)
+	return result.getStatus()
+}
+
+func (s *State) applyClose(closed wallTimeSample) {
+	if s.mode.Role.IsPrimary() && closed.timestamp > s.closed {
+		s.closed = closed.timestamp
+		s.addCloseSample(closed)
+	}
+}
+
+// updateResolved raises a primary's resolved timestamp to the closed timestamp,
+// held below the lowest vote without a decision.
+func (s *State) updateResolved() {
+	oldest := s.prepares.removeDecided()
+	if !s.mode.Role.IsPrimary() || s.staleness != nil {
+		return
+	}
+	resolved := s.closed
+	if oldest != nil {
+		resolved = min(resolved, oldest.Timestamp-1)
+	}
+	s.resolved = max(s.resolved, resolved)
+	s.applied = max(s.applied, s.resolved)
+}
+
+// CheckpointTimestamp returns the timestamp above which ListCommits has every commit.
+func (s *State) CheckpointTimestamp() kv.Timestamp { return s.store.CheckpointTimestamp() }
+
+// ListCommits returns the commits in (after, upTo] in commit order. after must be
+// at or above CheckpointTimestamp.
+func (s *State) ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
+	return s.store.Commits(after, upTo)
+}

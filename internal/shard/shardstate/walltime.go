@@ -1,0 +1,74 @@
+package shardstate
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// wallTimeSample holds the primary's advisory wall times, in Unix nanoseconds,
+// from before and after timestamp was issued. A pause can put them far apart.
+type wallTimeSample struct {
+	timestamp                  kv.Timestamp
+	earliestWallTime, wallTime int64
+}
+
+// maxIdleSampleCount bounds the samples after a primary's last commit or vote. They
+// would otherwise grow for as long as an outage keeps the shard from checkpointing.
+const maxIdleSampleCount = 1024
+
+// addCloseSample replaces the newest sample if the shard has long been idle. No
+// commit is near that sample, so the replicas still agree on the times of all commits.
+func (s *State) addCloseSample(closed wallTimeSample) {
+	lastActivity := s.lastCommit
+	if count := len(s.prepares.queue); count > 0 {
+		lastActivity = max(lastActivity, s.prepares.queue[count-1].Timestamp)
+	}
+	if count := len(s.wallTimes); count > maxIdleSampleCount && s.wallTimes[count-maxIdleSampleCount].timestamp > lastActivity {
+		s.wallTimes = s.wallTimes[:count-1]
+	}
+	s.wallTimes = append(s.wallTimes, closed)
+}
+
+// findWallTimeIndex returns the index of the first sample at or above
+// timestamp, or of the last sample. It returns -1 if there are none.
+func (s *State) findWallTimeIndex(timestamp kv.Timestamp) int {
+	index, _ := slices.BinarySearchFunc(s.wallTimes, timestamp, func(sample wallTimeSample, target kv.Timestamp) int {
+		return cmp.Compare(sample.timestamp, target)
+	})
+	return min(index, len(s.wallTimes)-1)
+}
+
+// GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
+func (s *State) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
+	for index := s.findWallTimeIndex(timestamp); index >= 0; index-- {
+		if s.wallTimes[index].timestamp <= timestamp {
+			return s.wallTimes[index].earliestWallTime
+		}
+	}
+	return 0
+}
+
+// GetWallTime returns the primary's approximate wall time at timestamp, in Unix nanoseconds.
+func (s *State) GetWallTime(timestamp kv.Timestamp) int64 {
+	if index := s.findWallTimeIndex(timestamp); index >= 0 {
+		return s.wallTimes[index].wallTime
+	}
+	return 0
+}
+
+// GetLatestWallTime returns a wall time after the issue of every timestamp that the shard has had,
+// or zero. One that it had before a lost disk can be above ResolvedTimestamp, but precedes the refill.
+func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.resolved), s.refillWallTime) }
+
+// estimateCommitTime returns the wall time of a commit. The next close record can be
+// from after a crash, but a leader that resumes appends one before it votes again.
+func (s *State) estimateCommitTime(timestamp kv.Timestamp) int64 {
+	const maxCloseGap = 100 * time.Millisecond
+	if index := s.findWallTimeIndex(timestamp); index > 0 && s.wallTimes[index].timestamp >= timestamp {
+		return min(s.wallTimes[index].wallTime, s.wallTimes[index-1].wallTime+int64(maxCloseGap))
+	}
+	return s.GetWallTime(timestamp)
+}

@@ -1,0 +1,164 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+)
+
+const (
+	// formatVersion is the version of wire.ControlRecord and wire.ControlSnapshot.
+	formatVersion = 1
+	// snapshotKey is the log metadata that holds the control replica's snapshot.
+	snapshotKey = "control/snapshot"
+	// knownStateKey is the log metadata that holds the newest state that the node has seen.
+	knownStateKey = "control/state"
+	// snapshotEntryCount is the number of entries between snapshots under load.
+	snapshotEntryCount = 500
+	// snapshotTickCount is the number of ticks after which even a few entries get
+	// a snapshot, so that they do not keep old log segments on disk.
+	snapshotTickCount = 500
+)
+
+// group is this node's replica of the control group.
+type group struct {
+	agent   *Agent
+	replica *multiraft.Replica
+	// machine is the applied state. Its Position is that of the last snapshot.
+	machine            *wire.ControlSnapshot
+	ticksSinceSnapshot int
+}
+
+// Bootstrap returns the batch that initializes the control plane of node self.
+func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
+	var batch wal.Batch
+	snapshot := &wire.ControlSnapshot{State: state}
+	if slices.Contains(state.Control.Nodes, uint32(self)) {
+		batch = multiraft.Bootstrap(kv.ControlGroup, self, toNodeIDs(state.Control.Nodes))
+		batch.Metadata = append(batch.Metadata, encodeSnapshot(snapshotKey, snapshot))
+	}
+	batch.Metadata = append(batch.Metadata, encodeSnapshot(knownStateKey, snapshot))
+	return batch
+}
+
+func encodeSnapshot(key string, snapshot *wire.ControlSnapshot) wal.Metadata {
+	snapshot.FormatVersion = formatVersion
+	return wal.Metadata{Key: key, Value: wire.Marshal(snapshot)}
+}
+
+// loadSnapshot returns nil if log has no value for key.
+func loadSnapshot(log wal.Log, key string) (*wire.ControlSnapshot, error) {
+	data := log.GetMetadata(key)
+	if data == nil {
+		return nil, nil
+	}
+	snapshot := &wire.ControlSnapshot{}
+	if err := snapshot.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("decode log metadata %q: %w", key, err)
+	}
+	if snapshot.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("log metadata %q has format version %d, and this binary reads up to %d", key, snapshot.FormatVersion, formatVersion)
+	}
+	return snapshot, nil
+}
+
+// openGroup starts the control replica that the log holds.
+func (a *Agent) openGroup() error {
+	snapshot, err := loadSnapshot(a.log, snapshotKey)
+	if err != nil {
+		return err
+	}
+	if snapshot == nil {
+		return fmt.Errorf("the log has a replica of the control group but no metadata %q", snapshotKey)
+	}
+	g := &group{agent: a, machine: snapshot}
+	if g.replica, err = a.host.OpenReplica(kv.ControlGroup, snapshot.Position, g); err != nil {
+		return err
+	}
+	g.replica.SetPlacement(a.state.Control.Nodes)
+	g.replica.ReleaseLog(snapshot.Position.GetIndex())
+	a.group = g
+	a.adoptState(snapshot.State)
+	return nil
+}
+
+func (g *group) propose(record *wire.ControlRecord) bool {
+	record.FormatVersion = formatVersion
+	return g.replica.Propose(wire.Marshal(record))
+}
+
+// Apply implements multiraft.StateMachine.
+func (g *group) Apply(index uint64, data []byte) {
+	record := &wire.ControlRecord{}
+	if err := record.UnmarshalVT(data); err != nil {
+		g.agent.env.Fail(fmt.Errorf("decode control record %d: %w", index, err))
+	}
+	if record.FormatVersion > formatVersion {
+		g.agent.env.Fail(fmt.Errorf("control record %d has format version %d, and this binary reads up to %d", index, record.FormatVersion, formatVersion))
+	}
+	applyRecord(g.machine, record)
+	g.agent.adoptState(g.machine.State)
+	if g.agent.leader != nil {
+		g.agent.leader.completeProposal(record)
+	}
+}
+
+func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
+	if version := record.State.GetVersion(); version == machine.State.Version+1 || record.RecoversQuorum && version > machine.State.Version {
+		applyState(machine, record.State)
+	}
+	if record.ModeVersion == machine.State.Mode.Version {
+		machine.Cut = max(machine.Cut, record.Cut)
+	}
+	if version := record.MinStateVersion; version > machine.State.Version {
+		// A shard ignores a Mode below its own, which may come from a state that this one replaces.
+		state := machine.State.CloneVT()
+		state.Version, state.SummaryVersion, state.Mode.Version = version, version, version
+		machine.State = state
+	}
+	machine.EpochCeiling = max(machine.EpochCeiling, record.EpochCeiling)
+}
+
+func applyState(machine *wire.ControlSnapshot, state *wire.SiteState) {
+	switch previous, next := machine.State.Mode, state.Mode; {
+	case next.Timeline == previous.Timeline:
+	case next.Role.IsPrimary():
+		machine.Cut = 0
+	case previous.Role.IsPrimary():
+		// A former primary has every commit up to the fork.
+		machine.Cut = next.ForkTimestamp
+	default:
+		machine.Cut = min(machine.Cut, next.ForkTimestamp)
+	}
+	machine.State = state
+}
+
+// SetLeading implements multiraft.StateMachine.
+func (g *group) SetLeading(leading bool) {
+	g.agent.leader = nil
+	if leading {
+		g.agent.env.Logger().Info("leading the control group", "term", g.replica.Term())
+		g.agent.leader = newLeader(g.agent)
+	}
+}
+
+func (g *group) maybeSaveSnapshot() {
+	g.ticksSinceSnapshot++
+	position := g.replica.AppliedPosition()
+	entryCount := position.Index - g.machine.Position.GetIndex()
+	if entryCount == 0 || entryCount < snapshotEntryCount && g.ticksSinceSnapshot < snapshotTickCount {
+		return
+	}
+	g.machine.Position, g.ticksSinceSnapshot = position, 0
+	release := func() {
+		if g.agent.group == g {
+			g.replica.ReleaseLog(position.Index)
+		}
+	}
+	batch := wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, g.machine)}}
+	g.agent.log.Append(batch, func() { g.agent.env.Post(release) })
+}

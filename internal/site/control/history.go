@@ -1,0 +1,77 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// lostStateVersionGap exceeds the state versions that a primary can have lost with its history.
+const lostStateVersionGap = 1 << 20
+
+// getMinStateVersion returns the version to which next, the successor of current, must rise. After a
+// rollback, the other site and the nodes that were spared would ignore a fence below the versions that they know.
+func getMinStateVersion(current, next *wire.SiteState) uint64 {
+	if cause := next.Fence.GetCause(); cause == wire.Fence_LOST_HISTORY && cause != current.Fence.GetCause() {
+		return next.Version + lostStateVersionGap
+	}
+	return getPromotionTerm(next)
+}
+
+// adoptStandbyProgress copies the standby's cuts into a primary's progress. The cut of another history confirms
+// nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
+func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
+	checks := &l.shards.Histories
+	progress.AwaitsHistoryCheck = l.progress.Cut == 0 && !checks.IsCommon()
+	if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
+		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
+		progress.Backlogs = remote.Backlogs
+	}
+}
+
+// hasCommonHistorySince reports whether, after start, the standby was reachable and every shard has accepted its history.
+func (l *leader) hasCommonHistorySince(start time.Duration) bool {
+	isUnchecked := func(entry shardEntry) bool { return entry.acceptedAt <= start }
+	return l.link.heardAt > start && len(l.shards.Histories.DivergedShards) == 0 && !slices.ContainsFunc(l.table, isUnchecked)
+}
+
+// getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
+func (a *Agent) getCheckedProcessID(p *peer) uint64 {
+	if a.leader == nil || !a.leader.hasCommonHistorySince(p.processSeenAt) {
+		return 0
+	}
+	return p.last.GetSettings().GetProcessId()
+}
+
+// updateProcessCheck lets a started node ship. Its shards may have been rolled back while other
+// nodes kept running, and the cut that those remember proves nothing about them.
+func (a *Agent) updateProcessCheck() {
+	switch {
+	case a.isProcessChecked || isStandby(a.state):
+		a.isProcessChecked = true
+	case a.leader != nil:
+		a.isProcessChecked = a.leader.hasCommonHistorySince(0)
+	default:
+		// The first release sends no settings, and checks nothing.
+		p := a.detector.findPeer(a.view.leader)
+		a.isProcessChecked = p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
+	}
+}
+
+// mayHoldOtherHistory reports whether a rejoining standby has applied nothing from its new primary.
+// Only that shows that the primary has accepted the commits up to the fork.
+func (l *leader) mayHoldOtherHistory(applied kv.Timestamp) bool {
+	procedure := l.state.SiteProcedure
+	return isRunning(procedure) && procedure.Kind == pb.ProcedureKind_REJOIN && uint64(applied) <= l.state.Mode.ForkTimestamp
+}
+
+// listDivergedShards returns the shards in which the standby has commits that the primary lacks.
+func (l *leader) listDivergedShards() []uint32 {
+	if primary := l.link.heartbeat.GetProgress(); l.state.Mode.Role.IsStandby() && primary.GetTimeline() == l.state.Mode.Timeline {
+		return primary.DivergedShards
+	}
+	return l.shards.Histories.DivergedShards
+}

@@ -1,0 +1,71 @@
+package control
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const outageNoticeInterval = timing.LinkTimeout / 4
+
+// outageNotices tell the primary why a standby without a control leader sends no cross-site heartbeats.
+type outageNotices struct {
+	nextSend time.Duration
+	// last is nil until a notice has arrived.
+	last       *wire.StandbyOutage
+	receivedAt time.Duration
+}
+
+func (a *Agent) maybeSendOutageNotice() {
+	now, dead := a.env.Now(), a.detector.liveness.Dead
+	if len(dead) == 0 || now < a.outages.nextSend || !isStandby(a.state) || a.getControlLeader() != 0 || !a.state.Allows(version.V2) {
+		return
+	}
+	a.outages.nextSend = now + outageNoticeInterval
+	for _, node := range toNodeIDs(a.state.Remote.GetControl().GetNodes()) {
+		a.env.Send(node, &wire.StandbyOutage{DeadNodes: dead})
+	}
+}
+
+// findOutagePin returns nil unless the standby has recently said that it lacks a control leader.
+func (a *Agent) findOutagePin() *wire.CutPin {
+	dead := a.outages.last.GetDeadNodes()
+	if len(dead) == 0 || a.env.Now()-a.outages.receivedAt >= timing.LinkTimeout || a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
+		return nil
+	}
+	return &wire.CutPin{Node: dead[0], Cause: fmt.Sprintf("the standby has no control leader, because it has lost contact with %d of its nodes", len(dead))}
+}
+
+// describeLagCause returns what a primary's gateways tell the clients that they refuse. It is empty while the lag is low.
+func (l *leader) describeLagCause() string {
+	isLagLow := l.lag.isMeasured && l.lag.getLag(l.env.Now()) < l.getLagLimit()/4
+	if !l.state.Mode.Role.IsPrimary() || l.state.LimitLiftedReason != "" || isLagLow {
+		return ""
+	}
+	switch pin := l.findPin(); {
+	case pin == nil:
+		return fmt.Sprintf("all shards are equally far behind, so the link or the whole standby is too slow (nodes %v)", l.state.ListRemoteNodes())
+	case pin.Node == 0:
+		return fmt.Sprintf("%s (nodes %v)", pin.Cause, l.state.ListRemoteNodes())
+	default:
+		return fmt.Sprintf("%s (node %d)", pin.Cause, pin.Node)
+	}
+}
+
+// stallTimer measures for how long the standby has shown nothing new, although the primary has more.
+type stallTimer struct {
+	visibleCut uint64
+	startTime  time.Duration
+	isRunning  bool
+}
+
+func (s *stallTimer) update(progress *wire.SiteProgress, now time.Duration) (stallTime time.Duration) {
+	if !s.isRunning || progress.VisibleCut != s.visibleCut {
+		s.visibleCut, s.startTime = progress.VisibleCut, now
+	}
+	s.isRunning = progress.VisibleCut < progress.Watermark
+	return now - s.startTime
+}

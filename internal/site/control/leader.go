@@ -1,0 +1,230 @@
+package control
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+const (
+	// evaluationInterval bounds how often the leader aggregates all shards.
+	evaluationInterval = time.Millisecond
+	backlogInterval    = 50 * time.Millisecond
+)
+
+// leader is the volatile state of one leadership of the control group. It has at
+// most one state, one cut and one epoch range in flight.
+type leader struct {
+	*Agent
+	term      uint64
+	startedAt time.Duration
+	sequencer sequencer
+	// termRequests are in the order of their rounds.
+	termRequests []termRequest
+	// versionGrant is for maybeRaiseStateVersion.
+	versionGrant     multiraft.TermGrant
+	nextGrantRequest time.Duration
+
+	table        shardTable
+	shards       failover.Shards
+	redundancy   failover.Redundancy
+	nodes        failover.Nodes
+	frontiers    frontierHistory
+	backlogs     []*wire.ShardBacklog
+	lag          lagProbe
+	lagCause     string
+	standbyStall stallTimer
+
+	// isStale means that something has happened since lastEvaluation.
+	isStale                               bool
+	lastEvaluation, lastCut, lastBacklogs time.Duration
+	isProposingState, isProposingCut      bool
+	// reply is sent when the state in flight has been applied.
+	reply *deferredReply
+	// procedureID has been the site procedure since procedureSeenAt.
+	procedureID     uint64
+	procedureSeenAt time.Duration
+
+	// mergeProgress is the latest from the local collector of lost commits, or nil.
+	mergeProgress   *wire.MergeProgress
+	nextLostSources time.Duration
+
+	rereplicator rereplicator
+
+	refillMeter   refillMeter
+	streamMonitor streamMonitor
+	refillPacing  *wire.RefillPacing
+
+	updates             updateSchedule
+	crossSiteHeartbeats crossSiteHeartbeatSchedule
+}
+
+func newLeader(a *Agent) *leader {
+	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
+	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
+	l.lag.timeline, l.nodes = a.state.Mode.Timeline, a.surveyNodes()
+	l.aggregateShards()
+	l.announceState()
+	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
+	return l
+}
+
+func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
+	for _, report := range reports {
+		l.table.record(from, report, l.env.Now())
+	}
+	l.isStale = true
+}
+
+func (l *leader) tick() {
+	now := l.env.Now()
+	l.isStale, l.view.heardAt, l.nodes = true, now, l.surveyNodes()
+	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now)
+	if now-l.lastBacklogs >= backlogInterval {
+		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
+		l.superviseRefills()
+		l.lagCause = l.describeLagCause()
+	}
+	if !l.isProposingState {
+		l.advanceMembership()
+	}
+	l.maybeUpdateMembers()
+	l.maybeRereplicate()
+	l.maybeRaiseStateVersion()
+	l.sendStatus()
+	l.sendLostSources()
+}
+
+func (l *leader) flush() {
+	if l.state.Mode.Role.IsPrimary() {
+		l.grantTerms()
+		l.sequencer.maybeReserve(l.group)
+	}
+	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
+		l.isStale, l.lastEvaluation = false, now
+		l.aggregateShards()
+		l.maybeProposeCut()
+		l.updateProgress()
+		l.maybeProposeAdoptedState()
+		if !l.isProposingState {
+			l.proposeState(failover.Advance(l.state, l.observe()))
+		}
+	}
+	l.maybeSendUpdates()
+	l.maybeSendCrossSiteHeartbeat()
+	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
+}
+
+func (l *leader) aggregateShards() {
+	l.shards = l.table.aggregate(l.state, l.detector, l.env.Now())
+	l.redundancy = l.assessRedundancy()
+}
+
+func (l *leader) maybeProposeCut() {
+	cut, now := uint64(l.shards.ResolvedTimestamp), l.env.Now()
+	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
+		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
+		l.lastCut = now
+	}
+}
+
+// updateProgress derives the site's watermarks from the reports and, on a primary, from the standby's cross-site heartbeat.
+func (l *leader) updateProgress() {
+	progress := &wire.SiteProgress{Timeline: l.state.Mode.Timeline}
+	if l.state.Mode.Role.IsStandby() {
+		progress.Cut = l.group.machine.Cut
+		cut := kv.Timestamp(progress.Cut)
+		applied := min(l.shards.Applied, cut)
+		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
+			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.shards.AppliedWallTime
+		}
+		l.planRefills(progress)
+	} else {
+		progress.Watermark, progress.LagCause = uint64(l.shards.ResolvedTimestamp), l.lagCause
+		l.adoptStandbyProgress(progress)
+	}
+	if l.adoptProgress(progress) {
+		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
+	}
+	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
+}
+
+func (l *leader) observe() failover.Observation {
+	now := l.env.Now()
+	if id := l.state.SiteProcedure.GetId(); id != l.procedureID {
+		l.procedureID, l.procedureSeenAt = id, now
+	}
+	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
+	return failover.Observation{
+		Shards: l.shards, Redundancy: l.redundancy, Cut: kv.Timestamp(l.progress.Cut),
+		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.listDivergedShards(),
+		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
+		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
+		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
+		Nodes: l.nodes, StandbyStallTime: l.standbyStall.update(l.progress, now),
+		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
+		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
+		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
+		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),
+	}
+}
+
+// proposeState replicates next, which may be nil.
+func (l *leader) proposeState(next *wire.SiteState) {
+	if next == nil {
+		return
+	}
+	failover.StampSummary(l.state, next)
+	l.isProposingState = l.group.propose(&wire.ControlRecord{State: next, MinStateVersion: getMinStateVersion(l.state, next)})
+}
+
+// completeProposal is called after each record is applied. All of them are this leader's own.
+func (l *leader) completeProposal(record *wire.ControlRecord) {
+	l.isStale, l.lastEvaluation = true, l.env.Now()-evaluationInterval
+	switch {
+	case record.State != nil:
+		l.isProposingState, l.nodes = false, l.surveyNodes()
+		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
+		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
+			l.lag, l.frontiers, l.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
+		}
+		l.aggregateShards()
+		l.announceState()
+		l.sendDeferredReply()
+	case record.EpochCeiling != 0:
+		l.sequencer.limit, l.sequencer.isReserving = kv.Epoch(record.EpochCeiling), false
+	default:
+		l.isProposingCut = false
+	}
+}
+
+// lagProbe estimates the standby's lag as the time that an epoch takes to become visible there.
+type lagProbe struct {
+	timeline uint64
+	// epoch was not yet issued at startedAt. It is zero before the first probe.
+	epoch      kv.Epoch
+	startedAt  time.Duration
+	last       time.Duration
+	isMeasured bool
+}
+
+func (p *lagProbe) update(visibleCut kv.Timestamp, nextEpoch kv.Epoch, now time.Duration) {
+	if p.epoch != 0 {
+		if visibleCut.Epoch() < p.epoch {
+			return
+		}
+		p.last, p.isMeasured = max(now-p.startedAt, 0), true
+	}
+	p.epoch, p.startedAt = nextEpoch, now
+}
+
+func (p *lagProbe) getLag(now time.Duration) time.Duration {
+	if p.epoch == 0 {
+		return 0
+	}
+	return max(p.last, now-p.startedAt)
+}

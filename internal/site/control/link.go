@@ -1,0 +1,208 @@
+package control
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+const (
+	// detailsInterval paces wire.CrossSiteDetails.
+	detailsInterval = 200 * time.Millisecond
+	// membersInterval paces the members in the details while the site's state does not change.
+	membersInterval = time.Second
+)
+
+// link is what a node has heard from the other site. Every control replica keeps
+// it, so that a new leader starts with it.
+type link struct {
+	// heartbeat and details are nil before the first ones arrive.
+	heartbeat *wire.CrossSiteHeartbeat
+	details   *wire.CrossSiteDetails
+	// settings has the live nodes in the last details that listed the members.
+	settings     []*wire.NodeSettings
+	heardAt      time.Duration
+	epochCeiling uint64
+	// olderSince is when the current run of older summaries began, or zero.
+	olderSince time.Duration
+	// isReset means that heartbeat is valid although the replicated summary has a higher version.
+	isReset bool
+	// unknownSite is the name in the last cross-site heartbeat that came from no site of the state.
+	unknownSite        string
+	unknownSiteHeardAt time.Duration
+}
+
+type crossSiteHeartbeatSchedule struct {
+	hasUnsentChanges                                   bool
+	lastSend                                           time.Duration
+	nextHeartbeat, nextDetails, nextMembers, nextProbe time.Duration
+	// lostBatchCount is the total in the last details.
+	lostBatchCount int
+	// membersVersion is the version of the state whose members were sent last.
+	membersVersion uint64
+}
+
+func (k *link) getSilence(now time.Duration) time.Duration {
+	if k.heartbeat == nil {
+		return math.MaxInt64
+	}
+	return now - k.heardAt
+}
+
+// describeConflict returns how the other site's configuration contradicts state, or "".
+func (k *link) describeConflict(state *wire.SiteState, now time.Duration) string {
+	remote := k.heartbeat.GetSummary()
+	switch {
+	case k.unknownSite != "" && now-k.unknownSiteHeardAt < probeInterval+timing.LinkTimeout:
+		return fmt.Sprintf("a site with sites.name %q is sending to it, and is not attached", k.unknownSite)
+	case k.getSilence(now) < timing.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
+		return fmt.Sprintf("site %q was initialized with the same sites.role", k.heartbeat.Site)
+	}
+	return ""
+}
+
+// getStandbyProgress returns nil unless the other site is a standby of timeline.
+func (k *link) getStandbyProgress(timeline uint64) *wire.SiteProgress {
+	if k.heartbeat.GetSummary().GetRole().IsStandby() && k.heartbeat.Progress.GetTimeline() == timeline {
+		return k.heartbeat.Progress
+	}
+	return nil
+}
+
+// getCurrentSummary returns the other site's summary and any members in its last details, unless they may be older than those in state.
+func (k *link) getCurrentSummary(state *wire.SiteState, now time.Duration) (*wire.SiteSummary, []*wire.Member) {
+	if k.getSilence(now) >= timing.LinkTimeout || k.heartbeat.Summary.Version < state.Remote.GetVersion() && !k.isReset {
+		return nil, nil
+	}
+	return k.heartbeat.Summary, k.details.GetMembers()
+}
+
+// restoreSummary returns heartbeat with a whole summary, or nil if it has only the version of one that is unknown.
+func (k *link) restoreSummary(heartbeat *wire.CrossSiteHeartbeat) *wire.CrossSiteHeartbeat {
+	if len(heartbeat.Summary.GetTimelines()) > 0 {
+		return heartbeat
+	}
+	if k.heartbeat == nil || k.heartbeat.Site != heartbeat.Site || k.heartbeat.Summary.Version != heartbeat.Summary.GetVersion() {
+		return nil
+	}
+	restored := heartbeat.CloneVT()
+	restored.Summary = k.heartbeat.Summary
+	return restored
+}
+
+// record ignores a cross-site heartbeat whose summary is older than the latest one, or than knownVersion.
+func (k *link) record(heartbeat *wire.CrossSiteHeartbeat, knownVersion uint64, now time.Duration) {
+	k.epochCeiling = max(k.epochCeiling, heartbeat.EpochCeiling)
+	newestVersion := k.heartbeat.GetSummary().GetVersion()
+	if !k.isReset {
+		newestVersion = max(newestVersion, knownVersion)
+	}
+	if heartbeat.Summary.Version < newestVersion {
+		if k.olderSince == 0 {
+			k.olderSince = now
+		}
+		if now-k.olderSince < timing.SummaryResetTimeout {
+			return
+		}
+	}
+	k.heartbeat, k.heardAt, k.olderSince, k.isReset = heartbeat, now, 0, heartbeat.Summary.Version < knownVersion
+	if heartbeat.Details != nil {
+		k.details = heartbeat.Details
+	}
+	if len(heartbeat.Details.GetMembers()) > 0 {
+		k.settings = extractSettings(heartbeat.Details)
+	}
+}
+
+func (a *Agent) receiveCrossSiteHeartbeat(from kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
+	if !a.hasState {
+		a.maybeRestartAsStandby(from, heartbeat)
+		return
+	}
+	isOtherSite := func(member *wire.Member) bool { return member.Site == heartbeat.Site }
+	if heartbeat.Site == a.state.Site || !slices.ContainsFunc(a.state.Members, isOtherSite) {
+		a.link.unknownSite, a.link.unknownSiteHeardAt = strings.Clone(heartbeat.Site), a.env.Now()
+		return
+	}
+	if heartbeat = a.link.restoreSummary(heartbeat); heartbeat == nil {
+		return
+	}
+	isFromOtherSite := a.detector.findPeer(from) == nil
+	if isFromOtherSite {
+		a.detector.recordOtherSite()
+		// A control group without a majority cannot record new members, and needs a term from one.
+		a.host.AddRemoteNode(from)
+	}
+	a.link.record(heartbeat, a.state.Remote.GetVersion(), a.env.Now())
+	if a.leader != nil {
+		a.leader.isStale = true
+		return
+	}
+	// The sender may have an outdated list of this site's control nodes.
+	if leader := a.getControlLeader(); isFromOtherSite && leader != 0 && !slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
+		a.env.Send(leader, heartbeat)
+	}
+}
+
+func (l *leader) maybeSendCrossSiteHeartbeat() {
+	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
+	if now < schedule.nextHeartbeat && (!schedule.hasUnsentChanges || now-schedule.lastSend < timing.CrossSiteHeartbeatInterval) {
+		return
+	}
+	schedule.hasUnsentChanges, schedule.lastSend, schedule.nextHeartbeat = false, now, now.Truncate(timing.MaxUpdateInterval)+timing.MaxUpdateInterval
+	isSilent := l.link.getSilence(now) >= timing.LinkTimeout
+	if !isSilent && (isRunning(l.state.SiteProcedure) || l.state.Fence != nil) {
+		// A lost cross-site heartbeat would prolong the pause in writes. A link that is cut would only queue them.
+		schedule.nextHeartbeat = now + timing.MaxUpdateInterval/4
+	}
+	heartbeat := &wire.CrossSiteHeartbeat{
+		Site: l.state.Site, Summary: failover.Summarize(l.state), KnownSummaryVersion: l.link.heartbeat.GetSummary().GetVersion(),
+		EpochCeiling: l.group.machine.EpochCeiling, LinkSilent: isSilent,
+	}
+	if p := l.progress; l.state.Mode.Role.IsStandby() {
+		heartbeat.Progress = &wire.SiteProgress{
+			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
+		}
+		heartbeat.UnreadyGroupCount = uint32(max(l.shards.PendingCount+l.redundancy.DeficientGroupCount, len(l.shards.Leaderless)))
+		heartbeat.Empty = l.shards.PendingCount == 0 && !l.shards.HasData
+	} else {
+		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.listDivergedShards()}
+	}
+	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
+	// The primary must know of lost batches before it sees this site catch up.
+	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
+		heartbeat.Details = l.takeCrossSiteDetails()
+		if isSilent {
+			recipients = nil
+		}
+	}
+	// A probe avoids the large details, unless this leader is so slow that every cross-site heartbeat has them.
+	isProbeDue := now >= schedule.nextProbe && (heartbeat.Details == nil || now >= schedule.nextProbe+detailsInterval)
+	if isProbeDue || len(recipients) == 0 && heartbeat.Details != nil {
+		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+probeInterval
+	} else if !isSilent && l.link.heartbeat.KnownSummaryVersion == heartbeat.Summary.Version {
+		// The summary grows with every timeline. A replica that lacks it gets it with the next probe.
+		heartbeat.Summary = &wire.SiteSummary{Version: heartbeat.Summary.Version}
+	}
+	for _, node := range recipients {
+		l.env.Send(node, heartbeat)
+	}
+}
+
+func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
+	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
+	schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
+	details := &wire.CrossSiteDetails{Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
+	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
+		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+membersInterval, l.state.Version
+		details.Settings = l.listLocalSettings()
+	}
+	return details
+}

@@ -1,0 +1,225 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+const (
+	// maxCopiesPerNode bounds the replicas that are being copied to one node.
+	maxCopiesPerNode = 8
+)
+
+// startMembershipChange plans the placement that request leads to. It replaces
+// the target of a running change, so that an operator can get past a node that failed meanwhile.
+func startMembershipChange(state *wire.SiteState, request *pb.ProcedureRequest, deadNodes []uint32) (*wire.SiteState, *pb.Procedure, error) {
+	next := state.CloneSuccessor()
+	target := &wire.MembershipTarget{Leaving: next.MembershipTarget.GetLeaving()}
+	var err error
+	switch request.Kind {
+	case pb.ProcedureKind_ADD_NODES:
+		err = addMembers(next, target, request.Nodes)
+	case pb.ProcedureKind_REMOVE_NODES:
+		err = markLeaving(next, target, request.Nodes)
+	default:
+		next.ReplicaCount = request.ReplicaCount
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	nodes := slices.DeleteFunc(next.ListLocalNodes(), func(node kv.NodeID) bool { return slices.Contains(target.Leaving, uint32(node)) })
+	if next.ReplicaCount < 1 || next.ReplicaCount > config.MaxReplicaCount {
+		return nil, nil, fmt.Errorf("the replica count is %d, and must be from 1 to %d", next.ReplicaCount, config.MaxReplicaCount)
+	}
+	if len(nodes) < int(next.ReplicaCount) {
+		return nil, nil, fmt.Errorf("site %q would have %d nodes for %d replicas per shard: add a node or lower the replica count first",
+			state.Site, len(nodes), next.ReplicaCount)
+	}
+	// A dead member whose replicas have been moved away must not hold up the change.
+	replicaCounts := countReplicas(state.Shards)
+	usable := slices.DeleteFunc(slices.Clone(nodes), func(node kv.NodeID) bool {
+		isNamed := slices.ContainsFunc(request.Nodes, func(named *pb.NodeDescription) bool { return named.Id == uint32(node) })
+		return slices.Contains(deadNodes, uint32(node)) && replicaCounts[node] == 0 && !isNamed
+	})
+	if len(usable) >= max(int(next.ReplicaCount), len(state.Control.Nodes)) {
+		nodes = usable
+	}
+	setMembershipTarget(state, next, target, nodes, request)
+	return next, next.MembershipProcedure, nil
+}
+
+// setMembershipTarget completes target with a placement on nodes, and starts its procedure in next, the successor of state.
+func setMembershipTarget(state, next *wire.SiteState, target *wire.MembershipTarget, nodes []kv.NodeID, request *pb.ProcedureRequest) {
+	domains := getFailureDomains(next)
+	target.EffectiveReplicaCount = min(state.GetEffectiveReplicaCount(), next.ReplicaCount)
+	target.Shards = placement.Rebalance(state.Shards, nodes, domains, int(next.ReplicaCount))
+	target.Control = placement.PlaceControlGroup(state.Control, nodes, domains)
+	next.MembershipTarget = target
+	next.MembershipProcedure = &pb.Procedure{
+		Id: next.Version, Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_RUNNING,
+		Message: fmt.Sprintf("site %q copies %d replicas, to have %d per shard on nodes %v",
+			state.Site, placement.CountCopies(state.Shards, target.Shards), next.ReplicaCount, nodes),
+	}
+}
+
+func addMembers(state *wire.SiteState, target *wire.MembershipTarget, nodes []*pb.NodeDescription) error {
+	members, err := wire.NewMembers(nodes)
+	if err != nil {
+		return err
+	}
+	for _, member := range members {
+		existing := state.FindMember(member.Id)
+		if member.Site != state.Site || existing != nil && existing.Site != state.Site {
+			return fmt.Errorf("node %d does not belong to site %q", member.Id, state.Site)
+		}
+		if existing == nil {
+			state.Members = append(state.Members, member)
+		} else {
+			existing.PeerAddress, existing.RemotePeerAddress, existing.ClientAddress = member.PeerAddress, member.RemotePeerAddress, member.ClientAddress
+			existing.FailureDomain = member.FailureDomain
+		}
+		target.Leaving = slices.DeleteFunc(target.Leaving, func(node uint32) bool { return node == member.Id })
+	}
+	return nil
+}
+
+// markLeaving ignores a node that is no member, so that a finished removal can be repeated.
+func markLeaving(state *wire.SiteState, target *wire.MembershipTarget, nodes []*pb.NodeDescription) error {
+	if len(nodes) == 0 {
+		return errors.New("the request names no node")
+	}
+	for _, node := range nodes {
+		member := state.FindMember(node.Id)
+		if member != nil && member.Site != state.Site {
+			return fmt.Errorf("node %d belongs to site %q, not to site %q", node.Id, member.Site, state.Site)
+		}
+		if member != nil && !slices.Contains(target.Leaving, node.Id) {
+			target.Leaving = append(target.Leaving, node.Id)
+		}
+	}
+	return nil
+}
+
+// groupMove compares one group's replicas with its placement and its target.
+type groupMove struct {
+	group           kv.ShardID
+	current, target *wire.Placement
+	voters          []uint32
+	hasLearners     bool
+}
+
+// isSettled reports whether the group's replicas match its current placement.
+func (m groupMove) isSettled() bool {
+	return !m.hasLearners && len(m.voters) == len(m.current.Nodes) && len(m.listJoiningNodes()) == 0
+}
+
+func (m groupMove) isDone() bool {
+	return m.isSettled() && slices.Equal(m.current.Nodes, m.target.Nodes)
+}
+
+func (m groupMove) listJoiningNodes() []uint32 { return placement.Subtract(m.current.Nodes, m.voters) }
+
+// listMoves returns one element per shard, and a last one for the control group.
+func (l *leader) listMoves() []groupMove {
+	target := l.state.MembershipTarget
+	moves := make([]groupMove, 0, len(l.table)+1)
+	for shard := range l.table {
+		entry := &l.table[shard]
+		moves = append(moves, groupMove{kv.ShardID(shard), l.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0})
+	}
+	members := l.group.replica.ListMembers()
+	return append(moves, groupMove{kv.ControlGroup, l.state.Control, target.Control, members.Voters, len(members.Learners) > 0})
+}
+
+// advanceMembership changes one replica in the placement of each group that has
+// caught up with its placement. The groups' leaders carry the changes out.
+func (l *leader) advanceMembership() {
+	if l.state.MembershipTarget == nil {
+		return
+	}
+	moves := l.listMoves()
+	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
+		l.proposeState(finishMembershipChange(l.state))
+		return
+	}
+	copyCounts := map[uint32]int{}
+	for _, move := range moves {
+		for _, node := range move.listJoiningNodes() {
+			copyCounts[node]++
+		}
+	}
+	var next *wire.SiteState
+	for _, move := range moves {
+		step := l.planStep(move, copyCounts)
+		if step == nil {
+			continue
+		}
+		if next == nil {
+			next = l.state.CloneSuccessor()
+		}
+		if move.group == kv.ControlGroup {
+			next.Control = step
+		} else {
+			next.Shards[move.group] = step
+		}
+	}
+	l.proposeState(next)
+}
+
+// planStep returns the group's next placement, or nil if it has to wait.
+func (l *leader) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
+	isDead := func(node uint32) bool { return l.detector.isDead(kv.NodeID(node)) }
+	isAbandoned := func(node uint32) bool {
+		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)
+	}
+	if slices.Equal(move.current.Nodes, move.target.Nodes) || !move.isSettled() && !slices.ContainsFunc(move.current.Nodes, isAbandoned) {
+		return nil
+	}
+	step := placement.StepToward(move.current, move.target, isAbandoned)
+	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
+		if !l.hasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode {
+			return nil
+		}
+		copyCounts[node]++
+	}
+	return step
+}
+
+// hasAnswered reports whether node is alive by evidence, and not only because it is new.
+func (l *leader) hasAnswered(node kv.NodeID) bool {
+	p := l.detector.findPeer(node)
+	return node == l.config.Self || p != nil && p.last != nil && !l.detector.isDead(node)
+}
+
+func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
+	next := state.CloneSuccessor()
+	next.Members = slices.DeleteFunc(next.Members, func(member *wire.Member) bool {
+		return slices.Contains(state.MembershipTarget.Leaving, member.Id)
+	})
+	next.MembershipTarget, next.MembershipProcedure.State = nil, pb.Procedure_SUCCEEDED
+	next.MembershipProcedure.Message = fmt.Sprintf("site %q has %d replicas per shard on nodes %v", next.Site, next.ReplicaCount, next.ListLocalNodes())
+	return next
+}
+
+func (l *leader) describeMembershipStep() string {
+	moves := l.listMoves()
+	doneCount, waiting := 0, ""
+	for _, move := range moves {
+		if move.isDone() {
+			doneCount++
+		}
+		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
+			if !l.hasAnswered(kv.NodeID(node)) {
+				waiting = fmt.Sprintf("; waiting for node %d, which does not answer", node)
+			}
+		}
+	}
+	return fmt.Sprintf("%d of %d groups have their final replicas%s", doneCount, len(moves), waiting)
+}

@@ -1,0 +1,164 @@
+package control
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+const maxPendingCalls = 64
+
+// ErrNoControlLeader reports a request that no control leader answered. The
+// procedure may have started; repeat the request with the same ID.
+var ErrNoControlLeader = errors.New("the site's control group has no reachable leader")
+
+// pendingCall is a local request that awaits the leader's reply.
+type pendingCall struct {
+	request            *pb.ProcedureRequest
+	done               func(*pb.Procedure, error)
+	deadline, nextSend time.Duration
+	// waitUntil is on the detector's clock, which excludes the time for which the process was stalled.
+	waitUntil time.Duration
+}
+
+type deferredReply struct {
+	to      kv.NodeID
+	message *wire.ProcedureReply
+}
+
+func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb.Procedure_RUNNING }
+
+// StartProcedure passes request to the control leader. done runs once, on the
+// loop, when the procedure has been refused, planned or replicated. Follow a
+// running procedure with GetProcedure.
+func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) {
+	if len(a.calls) == maxPendingCalls {
+		done(nil, fmt.Errorf("%d requests are waiting: %w", maxPendingCalls, ErrNoControlLeader))
+		return
+	}
+	if request.RequestId == 0 {
+		request = request.CloneVT()
+		request.RequestId = max(a.env.Random(), 1)
+	}
+	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout})
+	a.retryCalls()
+}
+
+// GetProcedure returns the latest that this node knows about a procedure that
+// StartProcedure reported. It returns ErrNoControlLeader if the procedure is
+// running and the node has been out of contact for long.
+func (a *Agent) GetProcedure(started *pb.Procedure) (*pb.Procedure, error) {
+	procedure := started
+	if isRunning(started) && a.state.Version >= started.Id {
+		procedure = a.findProcedure(started)
+	}
+	if isRunning(procedure) && a.env.Now()-a.view.heardAt >= timing.ProcedureCallTimeout {
+		return nil, ErrNoControlLeader
+	}
+	return procedure, nil
+}
+
+func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
+	status := a.GetStatus()
+	for _, procedure := range []*pb.Procedure{status.SiteProcedure, status.MembershipProcedure} {
+		if procedure.GetId() == started.Id {
+			return procedure
+		}
+	}
+	replaced := withMessage(started, "a later procedure has replaced this one; see `plimsoll status`")
+	replaced.State = pb.Procedure_FAILED
+	return replaced
+}
+
+func (a *Agent) retryCalls() {
+	now := a.env.Now()
+	a.calls = slices.DeleteFunc(a.calls, func(call *pendingCall) bool {
+		if now >= call.deadline {
+			call.done(nil, ErrNoControlLeader)
+		}
+		return now >= call.deadline
+	})
+	for _, call := range a.calls {
+		if leader := a.getControlLeader(); leader != 0 && now >= call.nextSend {
+			call.nextSend = now + timing.ProcedureCallRetryInterval
+			a.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: a.state.Mode.Version, MayWait: a.detector.clock < call.waitUntil})
+		}
+	}
+}
+
+func (a *Agent) completeCall(reply *wire.ProcedureReply) {
+	index := slices.IndexFunc(a.calls, func(call *pendingCall) bool { return call.request.RequestId == reply.RequestId })
+	if index < 0 {
+		return
+	}
+	call := a.calls[index]
+	if reply.Procedure == nil {
+		call.deadline = a.env.Now() + timing.ProcedureCallTimeout
+		return
+	}
+	a.calls = slices.Delete(a.calls, index, index+1)
+	call.done(reply.Procedure, nil)
+}
+
+// receiveCall drops a call that it cannot decide yet. The caller repeats it.
+func (l *leader) receiveCall(from kv.NodeID, call *wire.ProcedureCall) {
+	request := call.Request
+	if request == nil || l.isProposingState || call.ModeVersion != l.state.Mode.Version {
+		return
+	}
+	next, procedure, err := l.startProcedure(request, call.MayWait)
+	switch _, isTransient := errors.AsType[failover.TransientError](err); {
+	case isTransient && call.MayWait:
+		// The reply has no procedure.
+	case err != nil && l.env.Now()-l.startedAt < timing.ControlWarmUpTime:
+		return
+	case err != nil:
+		procedure = &pb.Procedure{Kind: request.Kind, RequestId: request.RequestId, State: pb.Procedure_FAILED, Message: err.Error()}
+	case request.DryRun && next != nil:
+		next, procedure.Id, procedure.State = nil, 0, pb.Procedure_PLANNED
+	}
+	reply := &wire.ProcedureReply{RequestId: request.RequestId, Procedure: procedure}
+	if next == nil {
+		l.env.Send(from, reply)
+		return
+	}
+	if l.proposeState(next); l.isProposingState {
+		l.env.Logger().Info("starting a procedure", "kind", request.Kind, "plan", procedure.Message)
+		l.reply = &deferredReply{from, reply}
+		if request.Kind == pb.ProcedureKind_ATTACH_STANDBY {
+			l.link = link{epochCeiling: l.link.epochCeiling}
+		}
+	}
+}
+
+func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wire.SiteState, *pb.Procedure, error) {
+	for _, procedure := range []*pb.Procedure{l.state.SiteProcedure, l.state.MembershipProcedure} {
+		if procedure != nil && procedure.RequestId == request.RequestId {
+			return nil, procedure, nil
+		}
+	}
+	switch request.Kind {
+	case pb.ProcedureKind_ADD_NODES, pb.ProcedureKind_REMOVE_NODES, pb.ProcedureKind_SET_REPLICA_COUNT:
+		return startMembershipChange(l.state, request, l.detector.liveness.Dead)
+	default:
+		l.aggregateShards()
+		l.updateProgress()
+		observation := l.observe()
+		observation.MayWait = mayWait
+		return failover.Start(l.state, request, observation)
+	}
+}
+
+func (l *leader) sendDeferredReply() {
+	if l.reply != nil {
+		l.env.Send(l.reply.to, l.reply.message)
+		l.reply = nil
+	}
+}

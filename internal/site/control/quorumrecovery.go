@@ -1,0 +1,132 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+// quorumRecoveryEpochGap skips the ranges that the lost replicas may have reserved: 256 of them.
+const quorumRecoveryEpochGap = 256 * epochRangeSize
+
+// ReformGroups reports the groups that have no majority without request.LostNodes
+// and, unless this is a dry run, lets the node's replicas recover them.
+func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsResponse, error) {
+	if !a.hasState {
+		return nil, fmt.Errorf("node %d has an empty disk and has not heard from its site", a.config.Self)
+	}
+	for _, node := range request.LostNodes {
+		if a.detector.findPeer(kv.NodeID(node)) == nil {
+			return nil, fmt.Errorf("lost node %d is not one of the other nodes of site %q", node, a.state.Site)
+		}
+	}
+	hasMajority := func(group *wire.Placement) bool {
+		return len(placement.Subtract(group.Nodes, request.LostNodes)) > len(group.Nodes)/2
+	}
+	response := &pb.ReformGroupsResponse{ControlGroup: !hasMajority(a.state.Control)}
+	for shard, group := range a.state.Shards {
+		if len(placement.Subtract(group.Nodes, request.LostNodes)) == 0 {
+			response.DestroyedShards = append(response.DestroyedShards, uint32(shard))
+		} else if !hasMajority(group) {
+			response.MinorityShards = append(response.MinorityShards, uint32(shard))
+		}
+	}
+	if !request.DryRun {
+		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
+		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
+		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes})
+		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
+			a.createGroup()
+		}
+	}
+	return response, nil
+}
+
+// maybeRecoverQuorum restarts the control group from this replica. Every node has
+// the state, so an empty replica will do. A standby needs no order: it has
+// issued no epochs, and its cut follows from its shards.
+func (a *Agent) maybeRecoverQuorum() {
+	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
+	if a.group == nil || !a.group.replica.ShouldRecoverQuorum(isAllowed) {
+		return
+	}
+	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
+	replica := a.group.replica
+	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
+	if a.state.Mode.Role.IsPrimary() {
+		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
+	} else {
+		record.Cut = a.progress.Cut
+	}
+	a.closeGroup()
+	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.reopenGroup) })
+}
+
+// isStandby includes a fenced standby, which has issued no epochs either.
+func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() }
+
+// maybeProposeAdoptedState brings a standby's group from an old disk up to the state that the
+// site's other nodes have. A primary's group must not do so: it lacks the epochs that were reserved since.
+func (l *leader) maybeProposeAdoptedState() {
+	if known := l.group.machine.State; l.state.Version > known.Version && isStandby(l.state) && isStandby(known) && !l.isProposingState {
+		l.isProposingState = l.group.propose(&wire.ControlRecord{RecoversQuorum: true, State: l.state})
+	}
+}
+
+// maybeRaiseStateVersion lifts a standby's state above the Mode of a shard that has outlived a later state.
+// That shard ignores every lower Mode. A grant is below the version of a promotion that this leader has missed.
+func (l *leader) maybeRaiseStateVersion() {
+	isAhead := func(entry shardEntry) bool { return entry.GetModeVersion() > l.state.Mode.Version }
+	switch now := l.env.Now(); {
+	case !l.state.Mode.Role.IsStandby() || l.shards.PendingCount == 0 || !slices.ContainsFunc(l.table, isAhead):
+		l.versionGrant = multiraft.TermGrant{}
+	case l.versionGrant.Term != 0 && !l.isProposingState:
+		l.isProposingState = l.group.propose(&wire.ControlRecord{State: l.state.CloneSuccessor(), MinStateVersion: l.versionGrant.Term})
+		l.versionGrant = multiraft.TermGrant{}
+	case now >= l.nextGrantRequest:
+		l.nextGrantRequest = now + timing.TermGrantRequestInterval
+		l.versionGrant.Request(l.env, kv.ControlGroup, l.state.ListRemoteNodes()...)
+	}
+}
+
+// findHighestEpoch returns the highest epoch that this node has evidence of.
+func (a *Agent) findHighestEpoch() kv.Epoch {
+	timestamp := max(a.progress.Watermark, a.link.heartbeat.GetProgress().GetCut())
+	for _, report := range a.reporter.reports {
+		timestamp = max(timestamp, report.GetResolvedTimestamp())
+	}
+	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
+}
+
+// maybeRestartAsStandby gives a state to a site that has lost all of its disks,
+// once the other site is the primary. Only the node with the lowest ID does this.
+func (a *Agent) maybeRestartAsStandby(from kv.NodeID, heartbeat *wire.CrossSiteHeartbeat) {
+	mayHaveState := func(p *peer) bool { return p.last == nil || p.last.StateVersion != 0 || a.detector.isDead(p.node) }
+	timelines := heartbeat.Summary.GetTimelines()
+	if heartbeat.Summary.GetRole() != wire.Role_ROLE_PRIMARY || len(timelines) == 0 || heartbeat.Details == nil || heartbeat.Site == a.state.Site ||
+		a.config.Self != slices.Min(a.localNodes) || a.detector.clock < timing.EmptySiteDelay || slices.ContainsFunc(a.detector.peers, mayHaveState) {
+		return
+	}
+	// The lost state versions are unknown. Each was close to a term that the primary had granted, or to zero.
+	version := a.lifecycle.restartGrant.Term
+	if version == 0 {
+		a.lifecycle.restartGrant.Request(a.env, kv.ControlGroup, from)
+		return
+	}
+	if len(heartbeat.Details.Members) == 0 {
+		return
+	}
+	a.env.Logger().Warn("every node of the site has an empty disk; it restarts as the standby", "primary", heartbeat.Site)
+	a.adoptState(&wire.SiteState{
+		Version: version, SummaryVersion: version, Site: a.state.Site, Timelines: timelines,
+		Mode:    &wire.Mode{Version: version, Role: wire.Role_ROLE_STANDBY, Timeline: timelines[len(timelines)-1].Id},
+		Members: slices.Concat(a.state.ListMembers(true), heartbeat.Details.Members),
+		Shards:  a.state.Shards, Control: a.state.Control, ReplicaCount: a.state.ReplicaCount,
+	})
+}

@@ -1,0 +1,53 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+// assessRedundancy finds the groups that are not fit for a primary (P1).
+//
+// After quorum recovery a group grows from one voter. With two, its commits are on two disks, but
+// the loss of either leaves it without a leader. So it also needs the remaining
+// voters, except on nodes that have failed. Those need not be current: a voter
+// without a base still votes. A group that has kept its voters therefore needs only a
+// current majority, and one standby node that is down or being rebuilt delays nothing.
+func (l *leader) assessRedundancy() (redundancy failover.Redundancy) {
+	addGroup := func(awaitedNodes []uint32) {
+		redundancy.DeficientGroupCount++
+		for _, node := range awaitedNodes {
+			if index, isListed := slices.BinarySearch(redundancy.AwaitedNodes, kv.NodeID(node)); !isListed {
+				redundancy.AwaitedNodes = slices.Insert(redundancy.AwaitedNodes, index, kv.NodeID(node))
+			}
+		}
+	}
+	replicaCount := int(l.state.GetEffectiveReplicaCount())
+	for shard, group := range l.state.Shards {
+		entry := &l.table[shard]
+		if l.state.IsDestroyed(kv.ShardID(shard)) || !entry.hasApplied(l.state.Mode) {
+			continue
+		}
+		if 2*len(entry.Synchronized) <= max(len(entry.Voters), replicaCount) {
+			addGroup(placement.Subtract(group.Nodes, entry.Synchronized))
+		} else if nodes := l.listMissingVoters(group, entry.Voters, replicaCount); len(nodes) > 0 {
+			addGroup(nodes)
+		}
+	}
+	// The control group replicates each decision that follows from this result, so its majority is current.
+	if nodes := l.listMissingVoters(l.state.Control, l.group.replica.ListMembers().Voters, len(l.state.Control.Nodes)); len(nodes) > 0 {
+		addGroup(nodes)
+	}
+	return redundancy
+}
+
+// listMissingVoters returns the working nodes of group that are not in voters, if there are fewer than expectedCount of those.
+func (l *leader) listMissingVoters(group *wire.Placement, voters []uint32, expectedCount int) []uint32 {
+	if len(voters) >= expectedCount {
+		return nil
+	}
+	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool { return l.detector.hasFailed(kv.NodeID(node)) })
+}

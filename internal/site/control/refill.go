@@ -1,0 +1,47 @@
+package control
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A standby that has a cut refills in rounds. Every shard of a round fetches its
+// row diff as of one timestamp, and none installs it until all have staged theirs
+// or have received that timestamp by their streams. The old cut is promotable until
+// then, and the round's timestamp right after, without further help from the primary.
+//
+// Safety does not depend on rounds: promotion checks the shards' own reports.
+
+// chooseRefillTimestamp returns the timestamp of the running round, or zero.
+func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
+	current, shards := kv.Timestamp(l.progress.RefillTimestamp), &l.shards
+	isNeeded := shards.FetchingCount+shards.StagedCount > 0
+	if current > shards.ResolvedTimestamp && (isNeeded || !hasCut) {
+		return current
+	}
+	primary := l.link.heartbeat.GetProgress()
+	isPrimaryKnown := l.link.getSilence(l.env.Now()) < timing.LinkTimeout &&
+		l.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == l.state.Mode.Timeline
+	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
+	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.ResolvedTimestamp {
+		return watermark
+	}
+	return 0
+}
+
+// planRefills sets the fields of a standby's progress that control its row diffs.
+func (l *leader) planRefills(progress *wire.SiteProgress) {
+	hasCut := l.shards.HasCut(kv.Timestamp(progress.Cut))
+	timestamp := l.chooseRefillTimestamp(hasCut)
+	progress.RefillTimestamp, progress.RefillPacing = uint64(timestamp), l.refillPacing
+	if l.shards.PendingCount > 0 || !hasCut {
+		progress.RefillsStaged = l.shards.PendingCount == 0
+		return
+	}
+	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
+	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
+	mayBegin := !isPromoting && len(l.shards.Leaderless) == 0
+	progress.RefillsStaged = timestamp != 0 && l.shards.ResolvedUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
+}

@@ -1,0 +1,167 @@
+package control
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+const (
+	rereplicationInterval = time.Second
+	// maxReturnDelay is the longest time for which a node without replicas must be healthy before it gets some.
+	maxReturnDelay = time.Minute
+	// With fewer replicas, a group that has lost one has no majority that could add another.
+	minRereplicatedCount = 3
+	// copyMarginPercent is the disk space that a copy needs, relative to its source. The rest is for compactions.
+	copyMarginPercent = 125
+)
+
+// nodeCondition is what the control leader knows about one node of its site.
+type nodeCondition struct {
+	isDead bool
+	// disk is nil if the node has not reported it.
+	disk *wire.DiskUsage
+}
+
+// rereplicator decides when a site moves replicas by itself: off a node that has been dead for
+// the delay, back onto it once it has returned, and apart when failure domains have changed.
+// The dead node stays a member. A new control leader starts the delay again.
+type rereplicator struct {
+	nodes     map[kv.NodeID]observedNode
+	nextCheck time.Duration
+	// obstacle says why a move that is due cannot start. It is empty otherwise.
+	obstacle string
+}
+
+type observedNode struct {
+	nodeCondition
+	// changedAt is when isDead took its value.
+	changedAt time.Duration
+}
+
+func (r *rereplicator) recordConditions(conditions map[kv.NodeID]nodeCondition, now time.Duration) {
+	nodes := map[kv.NodeID]observedNode{}
+	for id, condition := range conditions {
+		node, isKnown := r.nodes[id]
+		if !isKnown || node.isDead != condition.isDead {
+			node.changedAt = now
+		}
+		nodes[id] = observedNode{condition, node.changedAt}
+	}
+	r.nodes = nodes
+}
+
+// planChange returns the state that starts or redirects a move, or nil. It never interferes with an operator's procedure.
+func (r *rereplicator) planChange(state *wire.SiteState, delay, now time.Duration) *wire.SiteState {
+	r.obstacle = ""
+	isOperatorActive := isRunning(state.SiteProcedure) || isRunning(state.MembershipProcedure) && state.MembershipProcedure.Kind != pb.ProcedureKind_REREPLICATE
+	if delay == 0 || state.ReplicaCount < minRereplicatedCount || isOperatorActive {
+		return nil
+	}
+	shards, control := state.Shards, []*wire.Placement{state.Control}
+	if target := state.MembershipTarget; target != nil {
+		shards, control[0] = target.Shards, target.Control
+	}
+	replicaCounts, domains := countReplicas(slices.Concat(shards, control)), getFailureDomains(state)
+	nodes := r.listUsableNodes(replicaCounts, delay, now)
+	if len(nodes) < int(state.ReplicaCount) {
+		r.obstacle = fmt.Sprintf("%d nodes remain for %d replicas per shard", len(nodes), state.ReplicaCount)
+		return nil
+	}
+	hasEmptyNode := slices.ContainsFunc(nodes, func(node kv.NodeID) bool { return replicaCounts[node] == 0 })
+	if !hasEmptyNode && placement.IsSpread(shards, nodes, domains) && placement.IsSpread(control, nodes, domains) {
+		return nil
+	}
+	next := state.CloneSuccessor()
+	target := &wire.MembershipTarget{}
+	setMembershipTarget(state, next, target, nodes, &pb.ProcedureRequest{Kind: pb.ProcedureKind_REREPLICATE})
+	if placement.CountCopies(slices.Concat(shards, control), slices.Concat(target.Shards, []*wire.Placement{target.Control})) == 0 {
+		return nil
+	}
+	if r.obstacle = r.findDiskShortage(state.Shards, target.Shards); r.obstacle != "" {
+		return nil
+	}
+	return next
+}
+
+// listUsableNodes keeps a node that has replicas until it has been dead for delay. A restart loop thus causes no copies.
+func (r *rereplicator) listUsableNodes(replicaCounts map[kv.NodeID]int, delay, now time.Duration) []kv.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(r.nodes)), func(id kv.NodeID) bool {
+		node := r.nodes[id]
+		if replicaCounts[id] > 0 {
+			return node.isDead && now-node.changedAt >= delay
+		}
+		return node.isDead || now-node.changedAt < min(delay, maxReturnDelay)
+	})
+}
+
+// findDiskShortage describes a node that lacks the space for its replicas in target, or returns "".
+func (r *rereplicator) findDiskShortage(current, target []*wire.Placement) string {
+	currentCounts, targetCounts := countReplicas(current), countReplicas(target)
+	var replicaBytes uint64
+	for id, count := range currentCounts {
+		replicaBytes = max(replicaBytes, r.nodes[id].disk.GetDataBytes()/uint64(count))
+	}
+	for _, id := range slices.Sorted(maps.Keys(targetCounts)) {
+		neededBytes := uint64(max(targetCounts[id]-currentCounts[id], 0)) * replicaBytes * copyMarginPercent / 100
+		if spareBytes := r.nodes[id].disk.GetSpareBytes(); neededBytes > spareBytes {
+			return fmt.Sprintf("node %d would need %d bytes of disk space, and has %d above min_free_disk", id, neededBytes, spareBytes)
+		}
+	}
+	return ""
+}
+
+func countReplicas(groups []*wire.Placement) map[kv.NodeID]int {
+	counts := map[kv.NodeID]int{}
+	for _, group := range groups {
+		for _, node := range group.Nodes {
+			counts[kv.NodeID(node)]++
+		}
+	}
+	return counts
+}
+
+// getFailureDomains returns nil unless every node has a domain, so that a rolling restart that adds them causes one move.
+func getFailureDomains(state *wire.SiteState) placement.Domains {
+	domains := placement.Domains{}
+	for _, member := range state.ListMembers(true) {
+		if member.FailureDomain == "" {
+			return nil
+		}
+		domains[kv.NodeID(member.Id)] = member.FailureDomain
+	}
+	return domains
+}
+
+// SetDiskUsage replaces what the node announces about its disk.
+func (a *Agent) SetDiskUsage(usage *wire.DiskUsage) { a.diskUsage = usage }
+
+func (l *leader) maybeRereplicate() {
+	r, now := &l.rereplicator, l.detector.clock
+	if now < r.nextCheck || l.isProposingState {
+		return
+	}
+	r.nextCheck = now + rereplicationInterval
+	conditions := map[kv.NodeID]nodeCondition{}
+	for _, node := range l.localNodes {
+		conditions[node] = nodeCondition{disk: l.diskUsage}
+		if p := l.detector.findPeer(node); p != nil {
+			conditions[node] = nodeCondition{l.detector.isDead(node), p.last.GetDiskUsage()}
+		}
+	}
+	// A group without a majority needs its dead nodes back, so they must keep their replicas.
+	if r.recordConditions(conditions, now); len(l.shards.Leaderless) > 0 {
+		return
+	}
+	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)
+	if next := r.planChange(l.state, delay, now); next != nil {
+		l.env.Logger().Warn("moving replicas automatically", "dead", l.detector.liveness.Dead, "plan", next.MembershipProcedure.Message)
+		l.proposeState(next)
+	}
+}

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+const testDelay = 10 * time.Minute
+
+type rereplicationTest struct {
+	*testing.T
+	rereplicator
+	state      *wire.SiteState
+	now, delay time.Duration
+	disk       *wire.DiskUsage
+}
+
+func newRereplicationTest(t *testing.T, nodeCount kv.NodeID) *rereplicationTest {
+	deployment := config.New()
+	deployment.Sites = []config.Site{{Name: "east", Role: config.Primary, ReplicaCount: 3}}
+	for node := range nodeCount {
+		deployment.Nodes = append(deployment.Nodes, config.Node{ID: node + 1, Site: "east"})
+	}
+	return &rereplicationTest{T: t, state: NewInitialState(deployment, "east"), delay: testDelay, disk: &wire.DiskUsage{DataBytes: 3e12, SpareBytes: 1e12}}
+}
+
+// expectPlan lets duration pass with the given dead nodes, and checks whether a move starts.
+func (test *rereplicationTest) expectPlan(isExpected bool, duration time.Duration, dead ...kv.NodeID) {
+	test.Helper()
+	conditions := map[kv.NodeID]nodeCondition{}
+	for _, node := range test.state.ListLocalNodes() {
+		conditions[node] = nodeCondition{slices.Contains(dead, node), test.disk}
+	}
+	test.recordConditions(conditions, test.now)
+	test.now += duration
+	next := test.planChange(test.state, test.delay, test.now)
+	if (next != nil) != isExpected {
+		test.Fatalf("the procedure is {%v} and the obstacle %q, expected a plan: %t", next.GetMembershipProcedure(), test.obstacle, isExpected)
+	}
+	if next != nil {
+		test.state = next
+	}
+}
+
+func (test *rereplicationTest) finishMove(node kv.NodeID, expectedReplicaCount int) {
+	test.Helper()
+	test.state.Shards, test.state.Control = test.state.MembershipTarget.Shards, test.state.MembershipTarget.Control
+	test.state = finishMembershipChange(test.state)
+	if count := countReplicas(test.state.Shards)[node]; count != expectedReplicaCount {
+		test.Fatalf("node %d has %d replicas, expected %d", node, count, expectedReplicaCount)
+	}
+}
+
+func TestReplicasLeaveDeadNodeAndReturn(t *testing.T) {
+	test := newRereplicationTest(t, 6)
+	test.expectPlan(false, time.Hour)
+	test.expectPlan(false, testDelay-time.Second, 1)
+	test.expectPlan(false, time.Second)
+	test.expectPlan(false, testDelay-time.Second, 1)
+	test.expectPlan(true, time.Second, 1)
+	test.expectPlan(false, time.Hour, 1)
+	test.expectPlan(false, testDelay, 1, 5)
+	test.disk.SpareBytes = 4e12
+	test.expectPlan(true, time.Second, 1, 5)
+	test.finishMove(1, 0)
+	test.expectPlan(false, time.Hour, 1, 5)
+	test.expectPlan(false, maxReturnDelay-time.Second)
+	test.expectPlan(true, time.Second)
+	test.finishMove(1, 32)
+	test.expectPlan(false, time.Hour)
+}
+
+func TestRereplicationNeedsRoomAndPermission(t *testing.T) {
+	for name, change := range map[string]func(*rereplicationTest) (expectedObstacle string){
+		"turned off":    func(test *rereplicationTest) string { test.delay = 0; return "" },
+		"too few nodes": func(test *rereplicationTest) string { *test = *newRereplicationTest(t, 3); return "2 nodes remain" },
+		"full disks":    func(test *rereplicationTest) string { test.disk.SpareBytes = 5e11; return "disk space" },
+		"operator's procedure": func(test *rereplicationTest) string {
+			test.state.SiteProcedure = &pb.Procedure{State: pb.Procedure_RUNNING}
+			return ""
+		},
+	} {
+		test := newRereplicationTest(t, 6)
+		expectedObstacle := change(test)
+		if test.expectPlan(false, time.Hour, 1); !strings.Contains(test.obstacle, expectedObstacle) {
+			t.Errorf("%s: the obstacle is %q, expected %q", name, test.obstacle, expectedObstacle)
+		}
+	}
+}
+
+func TestReplicasSpreadOnceAllNodesHaveFailureDomains(t *testing.T) {
+	test := newRereplicationTest(t, 6)
+	for index, member := range test.state.Members {
+		member.FailureDomain = fmt.Sprint("rack-", index/2)
+		test.expectPlan(index == 5, time.Second)
+	}
+	test.finishMove(1, 32)
+	test.expectPlan(false, time.Hour)
+}

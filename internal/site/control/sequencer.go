@@ -1,0 +1,69 @@
+package control
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	// epochRangeSize is the number of epochs that a leader reserves at a time.
+	epochRangeSize kv.Epoch = 1 << 24
+	// maxWaitingEpochRequests bounds the requests that wait for a leader's first range.
+	maxWaitingEpochRequests = 1024
+)
+
+type epochRequest struct {
+	from     kv.NodeID
+	sequence uint64
+}
+
+// sequencer issues the epochs in [next, limit], which its leader has reserved.
+type sequencer struct {
+	next, limit kv.Epoch
+	isReserving bool
+}
+
+// raiseFloor skips the epochs up to floor.
+func (s *sequencer) raiseFloor(floor kv.Epoch) { s.next = max(s.next, floor+1) }
+
+// maybeReserve extends the range before it runs out.
+func (s *sequencer) maybeReserve(g *group) {
+	if !s.isReserving && s.limit < s.next+epochRangeSize/2 {
+		s.isReserving = g.propose(&wire.ControlRecord{EpochCeiling: uint64(s.next + epochRangeSize)})
+	}
+}
+
+func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
+	if len(a.epochRequests) == maxWaitingEpochRequests {
+		a.answerEpochRequests()
+		a.epochRequests = a.epochRequests[:0]
+	}
+	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence})
+}
+
+// answerEpochRequests reports this replica's term and, on a primary's leader, a
+// new epoch. Requests stay queued while the leader has no range.
+func (a *Agent) answerEpochRequests() {
+	if len(a.epochRequests) == 0 || a.group == nil || !a.group.replica.MayAnswer() {
+		a.epochRequests = a.epochRequests[:0]
+		return
+	}
+	replica, mode := a.group.replica, a.group.machine.State.Mode
+	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
+	voters := replica.AppliedPosition().Voters
+	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {
+		response := &wire.EpochResponse{Sequence: request.sequence, ReplicaId: replica.ID(), Term: replica.Term()}
+		if isIssuing {
+			s := &a.leader.sequencer
+			if s.next > s.limit {
+				return false
+			}
+			response.Epoch, response.Voters, response.Timeline = uint64(s.next), voters, mode.Timeline
+			s.next++
+		}
+		a.env.Send(request.from, response)
+		return true
+	})
+}

@@ -1,0 +1,144 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+func newNodeSettings(config Config, processID uint64) *wire.NodeSettings {
+	return &wire.NodeSettings{
+		Node: uint32(config.Self), BinaryVersion: uint32(cmp.Or(config.BinaryVersion, version.Latest)),
+		LagLimitMs: uint64(config.LagLimit.Milliseconds()), RereplicationDelayMs: uint64(config.RereplicationDelay.Milliseconds()),
+		RefillBytesPerSecond: config.RefillBytesPerSecond, AutoSuspendDelayMs: uint64(config.AutoSuspendDelay.Milliseconds()), ProcessId: processID,
+	}
+}
+
+// newFirstReleaseSettings describes a node that announces no settings.
+func newFirstReleaseSettings(node uint32) *wire.NodeSettings {
+	return &wire.NodeSettings{Node: node, BinaryVersion: uint32(version.V1)}
+}
+
+// extractSettings returns the settings of the other site's live nodes. details must list the members.
+func extractSettings(details *wire.CrossSiteDetails) []*wire.NodeSettings {
+	settings := details.Settings
+	if len(settings) == 0 {
+		for _, member := range details.Members {
+			settings = append(settings, newFirstReleaseSettings(member.Id))
+		}
+	}
+	return settings
+}
+
+// getSettings returns nil unless the peer has sent a heartbeat.
+func (p *peer) getSettings() *wire.NodeSettings {
+	if p.last != nil && p.last.Settings == nil {
+		return newFirstReleaseSettings(uint32(p.node))
+	}
+	return p.last.GetSettings()
+}
+
+// listLocalSettings returns the settings of the site's live nodes, this node's first.
+func (a *Agent) listLocalSettings() []*wire.NodeSettings {
+	settings := []*wire.NodeSettings{a.settings}
+	for _, p := range a.detector.peers {
+		if p.last != nil && !a.detector.isDead(p.node) {
+			settings = append(settings, p.getSettings())
+		}
+	}
+	return settings
+}
+
+// listSettings returns the settings of the live nodes of both sites.
+func (a *Agent) listSettings() []*wire.NodeSettings {
+	settings := a.listLocalSettings()
+	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
+		settings = append(settings, a.link.settings...)
+	}
+	return settings
+}
+
+func (a *Agent) surveyNodes() failover.Nodes {
+	nodes := failover.Nodes{
+		LowestVersion: version.Deployment(a.settings.BinaryVersion), Oldest: a.config.Self, LowestLagLimit: a.config.LagLimit,
+		HaveCurrentState: !slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < a.state.Version }),
+	}
+	all := a.listSettings()
+	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
+	for _, settings := range all {
+		supported := version.Deployment(settings.BinaryVersion)
+		if supported < nodes.LowestVersion {
+			nodes.LowestVersion, nodes.Oldest = supported, kv.NodeID(settings.Node)
+		}
+		nodes.HighestVersion = max(nodes.HighestVersion, supported)
+		if limit := time.Duration(settings.LagLimitMs) * time.Millisecond; limit != 0 {
+			nodes.LowestLagLimit, nodes.HighestLagLimit = min(nodes.LowestLagLimit, limit), max(nodes.HighestLagLimit, limit)
+		}
+	}
+	for _, member := range a.state.Members {
+		if !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return settings.Node == member.Id }) {
+			nodes.Silent = append(nodes.Silent, kv.NodeID(member.Id))
+		}
+	}
+	return nodes
+}
+
+// findSafestDelay returns the longest delay of an automatic action, or zero if a node has turned that off.
+func findSafestDelay(all []*wire.NodeSettings, getMilliseconds func(*wire.NodeSettings) uint64) (delay time.Duration) {
+	for _, settings := range all {
+		if getMilliseconds(settings) == 0 {
+			return 0
+		}
+		delay = max(delay, time.Duration(getMilliseconds(settings))*time.Millisecond)
+	}
+	return delay
+}
+
+// listNodesWithoutAutoSuspension returns nil if no node has auto_suspend_delay.
+func listNodesWithoutAutoSuspension(all []*wire.NodeSettings) (nodes []uint32) {
+	for _, settings := range all {
+		if settings.AutoSuspendDelayMs == 0 {
+			nodes = append(nodes, settings.Node)
+		}
+	}
+	if len(nodes) == len(all) {
+		return nil
+	}
+	return nodes
+}
+
+func (a *Agent) getLagLimit() time.Duration { return a.state.GetEnforcedLagLimit(a.config.LagLimit) }
+
+// findChangedMember returns the node's record as its configuration file has it, or nil if the state agrees.
+func (a *Agent) findChangedMember() *wire.Member {
+	if stored := a.state.FindMember(uint32(a.config.Self)); stored == nil || proto.Equal(stored, a.config.Member) {
+		return nil
+	}
+	return a.config.Member
+}
+
+// maybeUpdateMembers replicates the addresses that a node has been restarted with. Its own file is their source.
+func (l *leader) maybeUpdateMembers() {
+	changed := l.changedMember
+	for _, p := range l.detector.peers {
+		if p.last.GetStateVersion() == l.state.Version && !l.detector.isDead(p.node) {
+			changed = cmp.Or(changed, p.last.ChangedMember)
+		}
+	}
+	if changed == nil || l.isProposingState {
+		return
+	}
+	next := l.state.CloneSuccessor()
+	if index := slices.IndexFunc(next.Members, func(member *wire.Member) bool { return member.Id == changed.Id }); index >= 0 {
+		next.Members[index] = changed.CloneVT()
+		l.proposeState(next)
+	}
+}

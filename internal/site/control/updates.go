@@ -1,0 +1,127 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	// updateCostPerNode stretches the interval between updates in a large site.
+	updateCostPerNode = 400 * time.Microsecond
+	// statusCostPerShard is the time budgeted for sending one shard's status to one node.
+	statusCostPerShard = 10 * time.Microsecond
+)
+
+// leaderView is what a node has heard from the control leader.
+type leaderView struct {
+	leader  kv.NodeID
+	term    uint64
+	heardAt time.Duration
+	// status is the last update that had a status, or nil.
+	status *wire.SiteUpdate
+}
+
+type updateSchedule struct {
+	hasUnsentChanges     bool
+	lastSend, nextStatus time.Duration
+}
+
+// getControlLeader returns zero unless a live leader has been heard from recently.
+func (a *Agent) getControlLeader() kv.NodeID {
+	if a.env.Now()-a.view.heardAt >= timing.ControlLeaderTimeout || a.detector.isDead(a.view.leader) || a.view.leader == a.config.Self && a.leader == nil {
+		return 0
+	}
+	return a.view.leader
+}
+
+func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
+	// Even a deposed leader sends only committed values.
+	if state := update.State; state != nil {
+		if state.Site != a.state.Site || len(state.Shards) != len(a.state.Shards) || state.Mode == nil {
+			return
+		}
+		if a.leader == nil || isStandby(a.state) && isStandby(state) {
+			a.adoptState(state)
+		}
+	}
+	if a.detector.findPeer(from) == nil {
+		a.requestState(from, update.StateVersion)
+	}
+	// After quorum recovery a group may have a lower term.
+	if update.Term == 0 || !a.hasState || a.leader != nil || update.Term < a.view.term && a.getControlLeader() != 0 {
+		return
+	}
+	a.view.leader, a.view.term, a.view.heardAt = from, update.Term, a.env.Now()
+	if len(update.Status) > 0 {
+		a.view.status = update
+	}
+	a.adoptProgress(update.Progress)
+}
+
+func (a *Agent) maybeConfirmState() {
+	mayHaveNewerState := func(p *peer) bool {
+		return !a.detector.isDead(p.node) && (p.last == nil || p.last.StateVersion > a.state.Version)
+	}
+	if !a.isStateConfirmed && a.getControlLeader() != 0 && !slices.ContainsFunc(a.detector.peers, mayHaveNewerState) {
+		a.isStateConfirmed = true
+		a.env.Send(a.config.Self, &wire.StateConfirmed{})
+	}
+}
+
+// requestState asks a node for its state if its version is higher. Members get
+// the same request with every heartbeat, but node may have joined since this node's state.
+func (a *Agent) requestState(node kv.NodeID, version uint64) {
+	if version > a.getStateVersion() {
+		a.env.Send(node, &wire.Heartbeat{StateVersion: a.getStateVersion(), Settings: a.settings})
+	}
+}
+
+func (l *leader) newUpdate() *wire.SiteUpdate {
+	return &wire.SiteUpdate{Term: l.term, Progress: l.progress, StateVersion: l.state.Version, ModeVersion: l.state.Mode.Version}
+}
+
+func (l *leader) broadcast(update *wire.SiteUpdate) {
+	for _, node := range l.localNodes {
+		if node != l.config.Self {
+			l.env.Send(node, update)
+		}
+	}
+	l.updates.hasUnsentChanges, l.updates.lastSend = false, l.env.Now()
+}
+
+// announceState sends the state to all nodes, and its summary to the other site.
+func (l *leader) announceState() {
+	update := l.newUpdate()
+	update.State = l.state
+	l.broadcast(update)
+	l.crossSiteHeartbeats, l.updates.nextStatus = crossSiteHeartbeatSchedule{}, 0
+}
+
+func (l *leader) maybeSendUpdates() {
+	interval := timing.MaxUpdateInterval
+	if l.updates.hasUnsentChanges {
+		interval = max(timing.UrgentReportInterval, time.Duration(len(l.localNodes))*updateCostPerNode)
+		if isSteadyPrimary(l.state) {
+			interval = max(interval, timing.PrimaryUpdateInterval)
+		}
+	}
+	if l.env.Now()-l.updates.lastSend >= interval {
+		l.broadcast(l.newUpdate())
+	}
+}
+
+// sendStatus gives every node the material to answer GetStatus on its own.
+func (l *leader) sendStatus() {
+	if l.env.Now() < l.updates.nextStatus {
+		return
+	}
+	interval := max(timing.MaxUpdateInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
+	update := l.newUpdate()
+	update.Status = wire.Marshal(l.buildStatus())
+	l.view.status, l.updates.nextStatus = update, l.env.Now()+interval
+	l.broadcast(update)
+}

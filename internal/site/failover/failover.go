@@ -1,0 +1,345 @@
+// Package failover decides a site's role: fencing, switchover, promotion,
+// rejoin, and when the lag limit applies.
+//
+// Its functions map a wire.SiteState and an Observation to the next state, which
+// the control leader replicates before it takes effect. The state alone says
+// which step is next, so any leader continues a procedure after a crash. The
+// sites exchange only summaries of their replicated states, so a lost or repeated
+// message changes nothing.
+//
+// Invariants:
+//   - The timeline changes only while every shard has applied a fenced Mode and
+//     has no transaction in doubt. A rejoin excepts the shards that an operator has
+//     declared destroyed, and the transactions that only they could resolve.
+//   - A standby's fork timestamp is at or above every cut that it has confirmed.
+//   - A primary that has offered a handover accepts writes on its timeline again
+//     only after the standby has replicated that it declines.
+//   - A new primary accepts no write before each group has had the redundancy that P1 requires.
+//   - A primary that learns of a descendant or sibling timeline fences itself. So does one whose
+//     standby has a part of its timeline that it lacks; it serves again only on a new timeline.
+//   - A handover is offered only while every shard has accepted its standby's history.
+//   - A newly initialized primary serves nothing until its standby has reported
+//     that it is empty, or an operator has suspended the standby.
+package failover
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// TransientError is a refusal whose cause can end without an operator.
+type TransientError struct{ error }
+
+// Shards aggregates the reports of a site's shard leaders.
+type Shards struct {
+	// PendingCount shards have not reported the current Mode; FirstPending is one
+	// of them. The timestamps below are meaningful only if there are none.
+	PendingCount int
+	FirstPending kv.ShardID
+	// Leaderless lists the shards without a live leader. No other field covers a destroyed shard.
+	Leaderless     []kv.ShardID
+	InDoubtCount   int
+	LostBatchCount int
+	// Histories is set on a primary.
+	Histories HistoryChecks
+	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
+	FetchingCount, StagedCount int
+	// ResolvedUnlessStaged is ResolvedTimestamp among the shards without a staged diff.
+	ResolvedUnlessStaged kv.Timestamp
+	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
+	Floor kv.Timestamp
+	// ResolvedTimestamp is the lowest resolved or received timestamp, which SlowestShard
+	// has. A standby shard with a stale base counts as zero.
+	ResolvedTimestamp kv.Timestamp
+	SlowestShard      kv.ShardID
+	// HasData means that some shard has a resolved or received timestamp, or a commit.
+	HasData bool
+	// Applied is a standby's lowest applied timestamp.
+	Applied kv.Timestamp
+	// AppliedWallTime is the primary's wall time at Applied, in Unix nanoseconds.
+	AppliedWallTime int64
+	// EarliestWallTime precedes every commit above ResolvedTimestamp. ResolvedWallTime follows the issue of
+	// ResolvedTimestamp, and of every visible cut that the standby has lost with its disks.
+	EarliestWallTime, ResolvedWallTime int64
+	LastCommit                         kv.Timestamp
+}
+
+// HasCut reports whether a standby with the given cut can be promoted.
+func (s Shards) HasCut(cut kv.Timestamp) bool {
+	return cut > 0 && s.ResolvedTimestamp >= max(cut, s.Floor)
+}
+
+// Redundancy describes the Raft groups that one lost disk could destroy or leave without a leader.
+type Redundancy struct {
+	// DeficientGroupCount groups have no majority of current replicas, or lack a voter that a working node will provide.
+	DeficientGroupCount int
+	// AwaitedNodes are the nodes whose replicas those groups need, in ascending order.
+	AwaitedNodes []kv.NodeID
+}
+
+// Observation is what the control leader knows beyond the replicated state.
+type Observation struct {
+	Shards Shards
+	// Redundancy omits the shards that are pending.
+	Redundancy Redundancy
+	// Cut is the replicated cut on a standby, and the confirmed cut on a primary.
+	Cut kv.Timestamp
+	// RemoteCut is the cut that a standby of this timeline reports, even if its history is another.
+	RemoteCut kv.Timestamp
+	// DivergedShards are the primary's HistoryChecks.DivergedShards, on either site.
+	DivergedShards []uint32
+	// IsInstallingRefills means that a standby is moving from one cut to the next.
+	IsInstallingRefills bool
+	// Remote and RemoteMembers are the latest from the other site, or nil if it is silent.
+	// RemoteMembers is also nil between the cross-site heartbeats that list them.
+	Remote        *wire.SiteSummary
+	RemoteMembers []*wire.Member
+	LinkSilence   time.Duration
+	// RemoteUnreadyCount is the number of the standby's groups that could not take over now.
+	RemoteUnreadyCount int
+	// IsStandbyEmpty means that no shard of the standby has received anything.
+	IsStandbyEmpty bool
+	Nodes          Nodes
+	// MayWait means that the request being started is repeated after a TransientError.
+	MayWait bool
+	// Lag is a lower bound on the standby's lag. IsLagMeasured means that it is also an estimate.
+	Lag           time.Duration
+	IsLagMeasured bool
+	LagLimit      time.Duration
+	// StandbyStallTime is how long the visible cut has stood still below a primary's watermark.
+	StandbyStallTime time.Duration
+	// ProcedureTime is how long this leader has seen the current site procedure.
+	ProcedureTime time.Duration
+	// LeadershipTime is how long this leader has led.
+	LeadershipTime time.Duration
+	// NextEpoch is above every epoch that this site has issued, or zero if unknown.
+	NextEpoch kv.Epoch
+	// EpochCeiling is the highest epoch that either site is known to have reserved.
+	EpochCeiling kv.Epoch
+	WallTime     time.Time
+	// FinishedTombstones is the tombstone state that the collector has found may end, or NONE.
+	FinishedTombstones wire.Timeline_TombstoneState
+	// Random returns the ID for a new timeline.
+	Random func() uint64
+}
+
+// transition builds the successor of a state. It copies the state on the first change.
+type transition struct {
+	Observation
+	state     *wire.SiteState
+	isChanged bool
+}
+
+// Advance returns the state that follows state, or nil if there is nothing to do.
+func Advance(state *wire.SiteState, observation Observation) *wire.SiteState {
+	t := &transition{Observation: observation, state: state}
+	t.recordRemote()
+	t.advanceVersion()
+	t.recordDrainedFence()
+	t.recordRedundancy()
+	t.fenceForLostHistory()
+	if t.state.Remote != nil {
+		t.reactToRemote()
+	}
+	if procedure := t.state.SiteProcedure; procedure.GetState() == pb.Procedure_RUNNING {
+		switch procedure.Kind {
+		case pb.ProcedureKind_SWITCHOVER:
+			t.advanceSwitchover()
+		case pb.ProcedureKind_PROMOTE:
+			t.advancePromotion()
+		case pb.ProcedureKind_REJOIN:
+			t.advanceRejoin()
+		}
+	}
+	t.advanceLimit()
+	t.advanceLagLimit()
+	t.advanceAutoSuspension()
+	t.advanceTombstones()
+	if !t.state.HasStartedShards && t.Shards.PendingCount == 0 {
+		t.edit().HasStartedShards = true
+	}
+	return t.getResult()
+}
+
+// Start checks request. It returns the procedure, and the state that starts it
+// or nil if nothing changes. An error is a refusal.
+func Start(state *wire.SiteState, request *pb.ProcedureRequest, observation Observation) (*wire.SiteState, *pb.Procedure, error) {
+	t := &transition{Observation: observation, state: state}
+	// A rejoin that still waits for its shards can be told that some are destroyed.
+	if t.isRunning(request.Kind) && (len(request.Nodes) == 0 || !t.getRole().IsPrimary()) {
+		return nil, state.SiteProcedure, nil
+	}
+	var start func(*pb.ProcedureRequest) (*pb.Procedure, error)
+	switch request.Kind {
+	case pb.ProcedureKind_SUSPEND_STANDBY:
+		start = t.suspendStandby
+	case pb.ProcedureKind_RESUME_STANDBY:
+		start = t.resumeStandby
+	case pb.ProcedureKind_ATTACH_STANDBY:
+		start = t.attachStandby
+	case pb.ProcedureKind_SWITCHOVER:
+		start = t.startSwitchover
+	case pb.ProcedureKind_PROMOTE:
+		start = t.startPromotion
+	case pb.ProcedureKind_REJOIN:
+		start = t.startRejoin
+	case pb.ProcedureKind_FINALIZE_UPGRADE:
+		start = t.finalizeUpgrade
+	default:
+		return nil, nil, fmt.Errorf("procedure kind %v is not supported", request.Kind)
+	}
+	procedure, err := start(request)
+	if err != nil {
+		return nil, nil, err
+	}
+	procedure.Kind, procedure.RequestId = request.Kind, request.RequestId
+	return t.getResult(), procedure, nil
+}
+
+// Summarize returns what the other site needs to know about state.
+func Summarize(state *wire.SiteState) *wire.SiteSummary {
+	summary := &wire.SiteSummary{
+		Version: state.SummaryVersion, Role: state.Mode.Role, Timelines: state.Timelines,
+		Control: state.Control, ReplicaCount: state.GetEffectiveReplicaCount(), LimitState: state.LimitState,
+		Fence: state.Fence, DeclinedHandover: state.DeclinedHandover, KnownRejoinId: state.Remote.GetRejoinId(),
+		DeploymentVersion: state.DeploymentVersion, LagLimit: state.LagLimit,
+		KnownLagLimitAnnouncement: state.Remote.GetLagLimit().GetAnnouncement(),
+	}
+	switch t := (&transition{state: state}); {
+	case t.isRunning(pb.ProcedureKind_PROMOTE) && state.Mode.Role.IsStandby():
+		summary.PromotionId = state.SiteProcedure.Id
+	case t.isRunning(pb.ProcedureKind_REJOIN) && state.Mode.Role.IsPrimary():
+		summary.RejoinId = state.SiteProcedure.Id
+	}
+	return summary
+}
+
+// StampSummary gives next, the successor of current, a new summary version if
+// its summary differs. The other site acts on a summary only if its version is new.
+func StampSummary(current, next *wire.SiteState) {
+	if !proto.Equal(Summarize(next), Summarize(current)) {
+		next.SummaryVersion = next.Version
+	}
+}
+
+func (t *transition) edit() *wire.SiteState {
+	if !t.isChanged {
+		t.state, t.isChanged = t.state.CloneSuccessor(), true
+	}
+	return t.state
+}
+
+func (t *transition) getResult() *wire.SiteState {
+	if !t.isChanged {
+		return nil
+	}
+	return t.state
+}
+
+func (t *transition) getRole() wire.Role { return t.state.Mode.Role }
+
+// setRole starts a new Mode, which no shard has applied yet.
+func (t *transition) setRole(role wire.Role) {
+	state := t.edit()
+	state.Mode.Version++
+	state.Mode.Role, state.Fence = role, nil
+	t.Shards.PendingCount = len(state.Shards)
+}
+
+// enterTimeline replaces the history. The shards fork at forkTimestamp.
+func (t *transition) enterTimeline(role wire.Role, timelines []*wire.Timeline, forkTimestamp kv.Timestamp) {
+	t.setRole(role)
+	state := t.edit()
+	state.Timelines, state.AwaitsRedundancy = timelines, false
+	state.Mode.Timeline, state.Mode.ForkTimestamp = timelines[len(timelines)-1].Id, uint64(forkTimestamp)
+	state.Mode.ExportsPrepares = len(state.DestroyedShards) > 0
+	state.LostNodes, state.DestroyedShards = nil, nil
+	state.SiteProcedure.Timeline, state.SiteProcedure.ForkTimestamp = state.Mode.Timeline, state.Mode.ForkTimestamp
+}
+
+// isDrained reports whether every shard has applied a fenced Mode and has no transaction in doubt.
+func (t *transition) isDrained() bool {
+	isFenced := t.getRole() == wire.Role_ROLE_FENCED_PRIMARY || t.getRole() == wire.Role_ROLE_FENCED_STANDBY
+	return isFenced && t.Shards.PendingCount == 0 && t.Shards.InDoubtCount == 0
+}
+
+func (t *transition) isRunning(kind pb.ProcedureKind) bool {
+	return t.state.SiteProcedure.GetState() == pb.Procedure_RUNNING && t.state.SiteProcedure.Kind == kind
+}
+
+// beginProcedure replaces the site procedure. plan is the message of a dry run.
+func (t *transition) beginProcedure(kind pb.ProcedureKind, plan string) *pb.Procedure {
+	state := t.edit()
+	state.SiteProcedure = &pb.Procedure{Id: state.Version, Kind: kind, State: pb.Procedure_RUNNING, Message: plan}
+	state.LostNodes, state.DestroyedShards, t.ProcedureTime = nil, nil, 0
+	return state.SiteProcedure
+}
+
+func (t *transition) finishProcedure(result pb.Procedure_State, format string, arguments ...any) {
+	state := t.edit()
+	procedure := state.SiteProcedure
+	state.LostNodes, state.DestroyedShards = nil, nil
+	procedure.State, procedure.Message = result, fmt.Sprintf(format, arguments...)
+}
+
+// newSuccess returns a procedure that has finished in one step.
+func newSuccess(format string, arguments ...any) *pb.Procedure {
+	return &pb.Procedure{State: pb.Procedure_SUCCEEDED, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// recordRemote replicates the other site's summary and members.
+func (t *transition) recordRemote() {
+	if t.Remote != nil && (t.state.Remote == nil || t.Remote.Version != t.state.Remote.Version) {
+		t.edit().Remote = t.Remote
+	}
+	isEqual := func(left, right *wire.Member) bool {
+		return left.Id == right.Id && left.PeerAddress == right.PeerAddress &&
+			left.RemotePeerAddress == right.RemotePeerAddress && left.ClientAddress == right.ClientAddress
+	}
+	if len(t.RemoteMembers) > 0 && !slices.EqualFunc(t.RemoteMembers, t.state.ListMembers(false), isEqual) {
+		t.edit().Members = slices.Concat(t.state.ListMembers(true), t.RemoteMembers)
+	}
+}
+
+func (t *transition) requirePrimary() error {
+	if t.getRole() != wire.Role_ROLE_PRIMARY {
+		return fmt.Errorf("site %q is %s, and this procedure runs on the primary", t.state.Site, describeRole(t.getRole()))
+	}
+	return nil
+}
+
+func (t *transition) requireLink() error {
+	if t.state.Remote == nil || t.LinkSilence >= timing.LinkTimeout {
+		return fmt.Errorf("site %q has heard nothing from the other site for more than %v", t.state.Site, timing.LinkTimeout)
+	}
+	return nil
+}
+
+func (t *transition) requireShardLeaders() error {
+	if shards := t.Shards.Leaderless; len(shards) > 0 {
+		return fmt.Errorf("%d shards of site %q have no leader, shard %d among them", len(shards), t.state.Site, shards[0])
+	}
+	if t.Shards.PendingCount > 0 {
+		return fmt.Errorf("%d shards of site %q have not applied its role yet, shard %d among them", t.Shards.PendingCount, t.state.Site, t.Shards.FirstPending)
+	}
+	return nil
+}
+
+func describeRole(role wire.Role) string {
+	switch role {
+	case wire.Role_ROLE_PRIMARY:
+		return "the primary"
+	case wire.Role_ROLE_STANDBY:
+		return "the standby"
+	default:
+		return "fenced"
+	}
+}

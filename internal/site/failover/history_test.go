@@ -1,0 +1,55 @@
+package failover
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func TestSwitchoverRequiresCommonHistory(t *testing.T) {
+	for verdict, expectedText := range map[wire.HistoryCheck]string{
+		wire.HistoryCheck_HISTORY_PENDING: "have not compared their history", wire.HistoryCheck_HISTORY_DIVERGED: "different histories",
+	} {
+		east, _ := newSites(t)
+		east.historyCheck = verdict
+		east.runBoth(time.Second)
+		east.requireRole(wire.Role_ROLE_PRIMARY)
+		east.requireRefusal(pb.ProcedureKind_SWITCHOVER, expectedText)
+	}
+}
+
+func TestDivergenceDuringSwitchoverPreventsHandover(t *testing.T) {
+	east, _ := newSites(t)
+	east.start(pb.ProcedureKind_SWITCHOVER)
+	east.historyCheck = wire.HistoryCheck_HISTORY_DIVERGED
+	east.runBoth(2 * timing.SwitchoverTimeout)
+	east.requireResult(pb.Procedure_FAILED)
+	east.requireRole(wire.Role_ROLE_PRIMARY)
+}
+
+func TestFenceForLostHistoryLastsUntilPromotionAndBoundsNoLoss(t *testing.T) {
+	east, west := newSites(t)
+	east.historyCheck = wire.HistoryCheck_HISTORY_LOST
+	east.runBoth(time.Second)
+	east.historyCheck = wire.HistoryCheck_HISTORY_PROVEN
+	east.runBoth(time.Second)
+	east.requireRole(wire.Role_ROLE_FENCED_PRIMARY)
+	west.start(pb.ProcedureKind_PROMOTE)
+	east.runBoth(time.Second)
+	if window := west.state.SiteProcedure.LossWindow; window.Bound != pb.LossWindow_LAG_LIMIT {
+		t.Fatalf("the loss window is {%v}, expected one that does not rely on the fence", window)
+	}
+}
+
+func TestLossByRecoveryStartsTimelineThatStandbyFollows(t *testing.T) {
+	east, west := newSites(t)
+	east.historyCheck = wire.HistoryCheck_HISTORY_LOST_BY_RECOVERY
+	east.runBoth(2 * time.Second)
+	east.requireRole(wire.Role_ROLE_PRIMARY)
+	if len(east.state.Timelines) != 2 || west.state.Mode.Timeline != east.state.Mode.Timeline {
+		t.Fatalf("the timelines are %v and %v, expected the same two", east.state.Timelines, west.state.Timelines)
+	}
+}

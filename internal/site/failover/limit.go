@@ -1,0 +1,122 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A standby has caught up at LagLimit/caughtUpDivisor, and has fallen behind at LagLimit/behindDivisor.
+const (
+	caughtUpDivisor = 5
+	behindDivisor   = 2
+)
+
+const catchingUpReason = "suspended by an operator until the standby has caught up"
+
+func (t *transition) setLimit(limit wire.LimitState, reason string) {
+	if t.state.IsAwaitingStandby() && t.getRole() == wire.Role_ROLE_PRIMARY {
+		t.chooseFirstVersion()
+	}
+	if t.state.LimitState != limit || t.state.LimitLiftedReason != reason {
+		state := t.edit()
+		state.LimitState, state.LimitLiftedReason, state.Maintenance = limit, reason, nil
+	}
+}
+
+// advanceLimit brings a lifted lag limit back. A suspension outlasts a healthy
+// standby, so that an operator can suspend before taking the standby down.
+func (t *transition) advanceLimit() {
+	if t.getRole() != wire.Role_ROLE_PRIMARY || t.isChanged {
+		return
+	}
+	switch t.state.LimitState {
+	case wire.LimitState_LIMIT_ENFORCED:
+		t.maybeSuspendAutomatically()
+	case wire.LimitState_LIMIT_SUSPENDED:
+		if t.state.Maintenance != nil {
+			t.advanceMaintenance()
+		} else if t.Lag >= t.LagLimit/behindDivisor {
+			t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, catchingUpReason)
+		}
+	case wire.LimitState_LIMIT_CATCHING_UP, wire.LimitState_LIMIT_FIRST_COPY:
+		if t.hasStandbyCaughtUp() {
+			t.setLimit(wire.LimitState_LIMIT_ENFORCED, "")
+		}
+	}
+}
+
+func (t *transition) getCaughtUpLag() time.Duration {
+	return max(t.LagLimit/caughtUpDivisor, timing.MinCaughtUpLag)
+}
+
+func (t *transition) hasStandbyCaughtUp() bool {
+	return t.IsLagMeasured && t.Lag <= t.getCaughtUpLag() && t.LinkSilence < timing.LinkTimeout
+}
+
+func (t *transition) suspendStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	if limit := t.state.LimitState; limit == wire.LimitState_LIMIT_NO_STANDBY || limit == wire.LimitState_LIMIT_FIRST_COPY {
+		return newSuccess("the lag limit is already lifted: %s", t.state.LimitLiftedReason), nil
+	}
+	maintenance, err := t.addMaintenanceNodes(request.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	if len(request.Nodes) > 0 && t.state.Allows(version.V2) {
+		return t.beginMaintenance(maintenance), nil
+	}
+	t.setLimit(wire.LimitState_LIMIT_SUSPENDED, "suspended by an operator")
+	return newSuccess("the lag limit is lifted, so a failover can lose any number of commits; " +
+		"it returns once the standby has fallen behind and caught up, or after `plimsoll standby resume`"), nil
+}
+
+func (t *transition) resumeStandby(*pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	switch t.state.LimitState {
+	case wire.LimitState_LIMIT_NO_STANDBY:
+		return nil, errors.New("the deployment has no standby site: run `plimsoll standby attach`")
+	case wire.LimitState_LIMIT_ENFORCED, wire.LimitState_LIMIT_AWAITING_STANDBY:
+		return newSuccess("the lag limit is in force"), nil
+	case wire.LimitState_LIMIT_SUSPENDED:
+		t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "resumed, and the standby has not caught up yet")
+	}
+	return newSuccess("the lag limit returns as soon as the standby lags by at most %v", t.getCaughtUpLag()), nil
+}
+
+// attachStandby adds a standby site, or replaces one that is lost.
+func (t *transition) attachStandby(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	members, err := wire.NewMembers(request.Nodes)
+	if err != nil {
+		return nil, err
+	}
+	site := members[0].Site
+	for _, member := range members {
+		if member.Site != site || site == t.state.Site {
+			return nil, fmt.Errorf("node %d is in site %q, but all nodes must be in one site other than %q", member.Id, member.Site, t.state.Site)
+		}
+		if existing := t.state.FindMember(member.Id); existing.GetSite() == t.state.Site {
+			return nil, fmt.Errorf("node %d is a member of site %q", member.Id, t.state.Site)
+		}
+	}
+	if t.state.LimitLiftedReason == "" {
+		return nil, errors.New("a standby is attached and the lag limit is in force: to replace it, run `plimsoll standby suspend` first")
+	}
+	state := t.edit()
+	state.Members, state.Remote, state.RejectedTimeline = slices.Concat(state.ListMembers(true), members), nil, 0
+	t.setLimit(wire.LimitState_LIMIT_FIRST_COPY, "the standby is taking its first copy")
+	return newSuccess("site %q is the standby; the lag limit applies once it has taken its first copy", site), nil
+}

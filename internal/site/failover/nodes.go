@@ -1,0 +1,24 @@
+package failover
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Nodes aggregates what the live nodes of both sites say about their binaries and configuration files.
+type Nodes struct {
+	// LowestVersion and HighestVersion are deployment versions that the binaries support. Oldest has LowestVersion.
+	LowestVersion, HighestVersion   version.Deployment
+	Oldest                          kv.NodeID
+	LowestLagLimit, HighestLagLimit time.Duration
+	// AutoSuspendDelay is the longest auto_suspend_delay, or zero unless all have one.
+	AutoSuspendDelay time.Duration
+	Live             []*wire.NodeSettings
+	// Silent are the other members, in the order of wire.SiteState.Members.
+	Silent []kv.NodeID
+	// HaveCurrentState means that every node of this site has the current wire.SiteState.
+	HaveCurrentState bool
+}

@@ -1,0 +1,192 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// wallTimeMargin widens the start of a loss window, because the clocks of
+// the primary's nodes differ.
+const wallTimeMargin = 250 * time.Millisecond
+
+func (t *transition) startPromotion(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if t.getRole() == wire.Role_ROLE_PRIMARY {
+		if last := t.state.SiteProcedure; last.GetKind() == pb.ProcedureKind_PROMOTE && last.State == pb.Procedure_SUCCEEDED {
+			return last.CloneVT(), nil
+		}
+		return newSuccess("site %q is already the primary", t.state.Site), nil
+	}
+	if !request.Force && !request.DryRun {
+		return nil, errors.New("a promotion can lose acknowledged commits: pass --force, or use `plimsoll switchover` while both sites work")
+	}
+	if err := t.requirePromotable(); err != nil {
+		return nil, err
+	}
+	procedure := t.beginProcedure(pb.ProcedureKind_PROMOTE, "")
+	procedure.ForkTimestamp, procedure.LossWindow = uint64(t.Shards.ResolvedTimestamp), t.computeLossWindow()
+	procedure.Message = fmt.Sprintf("site %q becomes the primary at timestamp %v or later; %s",
+		t.state.Site, t.Shards.ResolvedTimestamp, describeLoss(procedure.LossWindow))
+	switch {
+	case t.getRole() != wire.Role_ROLE_STANDBY:
+	case t.LinkSilence >= timing.PrimarySilenceTimeout:
+		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+	default:
+		procedure.Message = "the old primary is asked to fence itself, which narrows the loss; " + procedure.Message
+	}
+	return procedure, nil
+}
+
+func (t *transition) requirePromotable() error {
+	if err := t.requireShardLeaders(); err != nil {
+		return err
+	}
+	if len(t.state.DestroyedShards) > 0 {
+		return fmt.Errorf("site %q is rejoining without %d destroyed shards", t.state.Site, len(t.state.DestroyedShards))
+	}
+	if t.getRole().IsPrimary() {
+		if t.requireLink() == nil && t.state.Remote.Role == wire.Role_ROLE_PRIMARY {
+			return errors.New("the other site is a working primary: run `plimsoll rejoin`, then `plimsoll switchover`")
+		}
+		return nil
+	}
+	if t.Cut == 0 || t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_FIRST_COPY {
+		return fmt.Errorf("site %q has no complete cut: it is still taking its first copy; %d of %d shards are fetching rows, and shard %d is at timestamp %v",
+			t.state.Site, t.Shards.FetchingCount, len(t.state.Shards), t.Shards.SlowestShard, t.Shards.ResolvedTimestamp)
+	}
+	if t.IsInstallingRefills {
+		return TransientError{fmt.Errorf("site %q is installing row diffs that give it a later cut, which does not need the primary: repeat the command", t.state.Site)}
+	}
+	return t.requireCompleteCut()
+}
+
+func (t *transition) requireCompleteCut() error {
+	if t.getRole().IsStandby() && !t.Shards.HasCut(t.Cut) {
+		return fmt.Errorf("site %q has no complete cut: shard %d is at timestamp %v and must reach %v, which needs the primary",
+			t.state.Site, t.Shards.SlowestShard, t.Shards.ResolvedTimestamp, max(t.Cut, t.Shards.Floor))
+	}
+	return nil
+}
+
+func (t *transition) advancePromotion() {
+	switch t.getRole() {
+	case wire.Role_ROLE_STANDBY:
+		fence := t.findRemoteFence()
+		if fence != nil && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) || t.ProcedureTime >= timing.FenceTimeout || t.LinkSilence >= timing.PrimarySilenceTimeout {
+			t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+		}
+	case wire.Role_ROLE_PRIMARY:
+		if t.Shards.PendingCount == 0 && !t.state.AwaitsRedundancy {
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is the primary from timestamp %v; %s%s",
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp), describeLoss(t.state.SiteProcedure.LossWindow), t.describeRedundancy())
+		}
+	default:
+		// A fenced primary keeps all of its commits, so it waits until they are resolved.
+		if t.isDrained() && (t.getRole().IsStandby() || t.Shards.ResolvedTimestamp >= t.Shards.LastCommit) {
+			t.completePromotion()
+		} else if t.getRole().IsStandby() && t.Shards.PendingCount > 0 && min(t.ProcedureTime, t.LinkSilence) >= timing.RoleChangeTimeout {
+			t.finishProcedure(pb.Procedure_FAILED, "%d shards of site %q have not changed their role within %v, shard %d among them: each needs a majority of its replicas",
+				t.Shards.PendingCount, t.state.Site, timing.RoleChangeTimeout, t.Shards.FirstPending)
+			t.setRole(wire.Role_ROLE_STANDBY)
+		}
+	}
+}
+
+func (t *transition) completePromotion() {
+	if err := t.requireCompleteCut(); err != nil {
+		t.finishProcedure(pb.Procedure_FAILED, "%v", err)
+		t.setRole(wire.Role_ROLE_STANDBY)
+		return
+	}
+	if t.state.SiteProcedure.Timeline != 0 {
+		// This promotion has had its effect, and the site was fenced afterwards.
+		t.finishProcedure(pb.Procedure_FAILED, "%s", DescribeFence(t.state))
+		return
+	}
+	if t.state.Fence.GetCause() == wire.Fence_SIBLING {
+		timelines := t.state.Remote.Timelines
+		t.edit().RejectedTimeline = timelines[len(timelines)-1].Id
+	}
+	t.edit().SiteProcedure.LossWindow = t.computeLossWindow()
+	t.startTimeline(false)
+	// Waiting before the fork could last forever: a replica is copied from a checkpoint, which needs new timestamps.
+	t.edit().AwaitsRedundancy = t.Redundancy.DeficientGroupCount > 0
+	t.setLimit(wire.LimitState_LIMIT_CATCHING_UP, "the other site has not rejoined and caught up since the forced promotion")
+}
+
+func (t *transition) describeRedundancy() string {
+	if t.state.ReplicaCount > 1 {
+		return ""
+	}
+	return "; the site has one replica per shard, so run `plimsoll site set-replicas 3` before a disk fails"
+}
+
+// recordRedundancy ends the pause in writes that completePromotion has begun.
+func (t *transition) recordRedundancy() {
+	if t.state.AwaitsRedundancy && t.Shards.PendingCount == 0 && t.Redundancy.DeficientGroupCount == 0 {
+		t.edit().AwaitsRedundancy = false
+	}
+}
+
+// findRemoteFence returns the old primary's fence if it is drained and lasts until this promotion ends.
+func (t *transition) findRemoteFence() *wire.Fence {
+	relation, _ := t.compareWithRemote()
+	fence := t.state.Remote.GetFence()
+	if t.state.Remote.GetLimitState() == wire.LimitState_LIMIT_AWAITING_STANDBY || fence.GetCause() == wire.Fence_LOST_HISTORY || fence.GetIsHistoryUnchecked() {
+		// The site may have been restored or initialized again, and its fence says nothing about the commits before that.
+		return nil
+	}
+	if relation == same && fence.GetDrained() && (fence.PromotionId == t.state.SiteProcedure.Id || t.hasHandoverOffer()) {
+		return fence
+	}
+	return nil
+}
+
+// computeLossWindow returns what a fork at the shards' resolved timestamp loses.
+func (t *transition) computeLossWindow() *pb.LossWindow {
+	if t.state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED}
+	}
+	if t.getRole().IsPrimary() {
+		// The other site may have been the primary ever since this one was fenced.
+		return &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.state.Fence.WallTime).Add(-wallTimeMargin).UnixMilli()}
+	}
+	window := &pb.LossWindow{Bound: pb.LossWindow_OPEN_ENDED, StartUnixMs: time.Unix(0, t.Shards.EarliestWallTime).Add(-wallTimeMargin).UnixMilli()}
+	relation, _ := t.compareWithRemote()
+	switch fence := t.findRemoteFence(); {
+	case fence != nil && kv.Timestamp(fence.LastCommitTimestamp) <= t.Shards.ResolvedTimestamp:
+		return &pb.LossWindow{Bound: pb.LossWindow_EMPTY}
+	case fence != nil:
+		window.Bound, window.LastCommitTimestamp = pb.LossWindow_FENCE, fence.LastCommitTimestamp
+		window.EndUnixMs = time.Unix(0, fence.WallTime).UnixMilli() + 1
+	case relation == same && t.state.Remote.LimitState == wire.LimitState_LIMIT_ENFORCED && t.Shards.ResolvedWallTime != 0 && !t.mayRemoteSuspendAutomatically():
+		// The primary measures lag from the visible cut that it last heard of. That can be above Applied after a restart.
+		// If the site's disks have been rolled back, it can be above ResolvedTimestamp too, but it precedes this leader.
+		cutWallTime := max(t.Shards.ResolvedWallTime, t.WallTime.Add(-t.LeadershipTime).UnixNano())
+		window.Bound, window.EndUnixMs = pb.LossWindow_LAG_LIMIT, time.Unix(0, cutWallTime).Add(t.getRemoteLagLimit()).UnixMilli()+1
+	}
+	return window
+}
+
+func describeLoss(window *pb.LossWindow) string {
+	const layout = "2006-01-02T15:04:05.000Z"
+	start, end := time.UnixMilli(window.StartUnixMs).UTC().Format(layout), time.UnixMilli(window.EndUnixMs).UTC().Format(layout)
+	if window.Bound == pb.LossWindow_OPEN_ENDED && window.StartUnixMs == 0 {
+		return "the commits that only the other site has go to the reconciliation log"
+	}
+	switch window.Bound {
+	case pb.LossWindow_EMPTY:
+		return "the old primary has fenced itself and no commit is lost"
+	case pb.LossWindow_FENCE:
+		return fmt.Sprintf("commits from %s until the old primary's fence at %s may be lost", start, end)
+	case pb.LossWindow_LAG_LIMIT:
+		return fmt.Sprintf("commits from %s to %s may be lost, unless `standby suspend` ran on the old primary while it was unreachable", start, end)
+	default:
+		return fmt.Sprintf("any commit on the other site from %s on may be lost, because its lag limit was not known to be in force", start)
+	}
+}

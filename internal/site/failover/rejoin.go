@@ -1,0 +1,127 @@
+package failover
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/site/placement"
+)
+
+func (t *transition) startRejoin(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requireLink(); err != nil {
+		return nil, err
+	}
+	relation, divergence := t.compareWithRemote()
+	if t.getRole() == wire.Role_ROLE_STANDBY && relation == same {
+		return newSuccess("site %q is already the standby", t.state.Site), nil
+	}
+	if err := t.requireLaterPrimary(); err != nil && t.state.Remote.PromotionId != 0 {
+		// The announcement of the new timeline may still be in flight.
+		return nil, TransientError{err}
+	} else if err != nil {
+		return nil, err
+	}
+	lostNodes, err := t.listLostNodes(request)
+	if err != nil {
+		return nil, err
+	}
+	procedure := t.beginProcedure(pb.ProcedureKind_REJOIN, fmt.Sprintf(
+		"site %q moves its commits above timestamp %v to the reconciliation log and becomes the standby; its last commit is at %v",
+		t.state.Site, divergence, t.Shards.LastCommit))
+	procedure.ForkTimestamp = uint64(divergence)
+	if len(lostNodes) > 0 && t.getRole().IsPrimary() {
+		t.edit().LostNodes = lostNodes
+		procedure.Message += fmt.Sprintf("; it gives up the later commits of the shards that only nodes %v had", lostNodes)
+	}
+	switch t.getRole() {
+	case wire.Role_ROLE_PRIMARY:
+		if relation == sibling {
+			// This cause ends by itself if the other site rejoins first.
+			t.fence(wire.Fence_SIBLING)
+		} else {
+			t.fence(wire.Fence_SUPERSEDED)
+		}
+	case wire.Role_ROLE_STANDBY:
+		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+	}
+	return procedure, nil
+}
+
+func (t *transition) listLostNodes(request *pb.ProcedureRequest) (lostNodes []uint32, err error) {
+	for _, node := range request.Nodes {
+		if t.state.FindMember(node.Id).GetSite() != t.state.Site {
+			return nil, fmt.Errorf("lost node %d is not a member of site %q", node.Id, t.state.Site)
+		}
+		lostNodes = append(lostNodes, node.Id)
+	}
+	return lostNodes, nil
+}
+
+// isOnLostNodes reports whether all replicas of group are on nodes that the operator has declared lost.
+func (t *transition) isOnLostNodes(group *wire.Placement) bool {
+	return len(t.state.LostNodes) > 0 && len(placement.Subtract(group.Nodes, t.state.LostNodes)) == 0
+}
+
+// recordDestroyedShards discards the shards of lost nodes. One that has a leader is evidently not lost.
+func (t *transition) recordDestroyedShards() {
+	for _, shard := range t.Shards.Leaderless {
+		if t.isOnLostNodes(t.state.Shards[shard]) && !t.state.IsDestroyed(shard) {
+			state := t.edit()
+			state.DestroyedShards = append(state.DestroyedShards, uint32(shard))
+			slices.Sort(state.DestroyedShards)
+		}
+	}
+}
+
+func (t *transition) requireLaterPrimary() error {
+	if relation, _ := t.compareWithRemote(); relation == same || relation == ancestor {
+		return fmt.Errorf("site %q has the latest timeline, so there is nothing for it to rejoin", t.state.Site)
+	}
+	if !t.state.Remote.Role.IsPrimary() {
+		return errors.New("the other site is not a primary")
+	}
+	if t.state.Remote.RejoinId != 0 {
+		return errors.New("the other site is rejoining this one: run `plimsoll rejoin` on one site only")
+	}
+	return nil
+}
+
+// maySiblingRejoin reports whether the other site could still start a rejoin of its
+// own. If both rolled back, neither might keep a valid copy of a shard.
+func (t *transition) maySiblingRejoin() bool {
+	relation, _ := t.compareWithRemote()
+	return relation == sibling && t.getRole().IsPrimary() && t.state.Remote.KnownRejoinId != t.state.SiteProcedure.Id
+}
+
+// awaitsResolvedTimestamp keeps a former primary from forking below the other site's fork while it has commits there.
+// Those would count as part of the other site's timeline, which only the shards' histories can tell.
+func (t *transition) awaitsResolvedTimestamp() bool {
+	_, divergence := t.compareWithRemote()
+	return t.getRole().IsPrimary() && len(t.state.DestroyedShards) == 0 &&
+		t.Shards.ResolvedTimestamp < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < timing.RejoinResolutionTimeout
+}
+
+func (t *transition) advanceRejoin() {
+	switch {
+	case t.getRole() == wire.Role_ROLE_STANDBY:
+		isCaughtUp := t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) && t.state.Remote.LimitState != wire.LimitState_LIMIT_CATCHING_UP
+		if t.Shards.PendingCount == 0 && isCaughtUp {
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q rolled back to timestamp %v, is the standby and has caught up",
+				t.state.Site, kv.Timestamp(t.state.Mode.ForkTimestamp))
+		}
+	case t.requireLaterPrimary() != nil:
+		t.finishProcedure(pb.Procedure_FAILED, "%v", t.requireLaterPrimary())
+		if t.getRole() == wire.Role_ROLE_FENCED_STANDBY {
+			t.setRole(wire.Role_ROLE_STANDBY)
+		}
+	case t.isDrained() && !t.maySiblingRejoin() && !t.awaitsResolvedTimestamp():
+		t.followRemote()
+	default:
+		t.recordDestroyedShards()
+	}
+}

@@ -1,0 +1,137 @@
+package failover
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A switchover takes these steps, each a replicated state:
+//
+//	primary: fence; once the standby has confirmed the last commit, offer the handover
+//	standby: fence; start a lossless timeline as its primary, or decline on a timeout
+//	primary: become the standby of that timeline, or resume writes if declined
+
+func (t *transition) startSwitchover(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	if err := t.requireLink(); err != nil {
+		return nil, TransientError{err}
+	}
+	if local, remote := t.state.ReplicaCount, t.state.Remote.ReplicaCount; remote < local && !request.Force {
+		// The announcement of a finished `site set-replicas` may still be in flight.
+		return nil, TransientError{fmt.Errorf("the standby has %d replicas per shard and the primary has %d: "+
+			"run `plimsoll site set-replicas` on the standby first, or pass --allow-fewer-replicas", remote, local)}
+	}
+	if err := cmp.Or(t.requireShardLeaders(), t.requireCurrentStandby()); err != nil {
+		return nil, TransientError{err}
+	}
+	procedure := t.beginProcedure(pb.ProcedureKind_SWITCHOVER,
+		fmt.Sprintf("site %q pauses writes, ships its last commits and becomes the standby", t.state.Site))
+	t.fence(wire.Fence_SWITCHOVER)
+	return procedure, nil
+}
+
+// requireCurrentStandby returns an error unless the standby could take over with a short pause in writes.
+func (t *transition) requireCurrentStandby() error {
+	switch relation, _ := t.compareWithRemote(); {
+	case relation != same || t.state.Remote.Role != wire.Role_ROLE_STANDBY:
+		return errors.New("the other site is not a standby of this timeline")
+	case t.state.IsAwaitingStandby():
+		return errors.New(wire.AwaitingStandbyReason)
+	case !t.Shards.Histories.IsCommon():
+		return t.Shards.Histories.newError()
+	case t.state.LimitState != wire.LimitState_LIMIT_ENFORCED:
+		return fmt.Errorf("the lag limit is lifted: %s", t.state.LimitLiftedReason)
+	case t.Cut == 0:
+		return errors.New("the standby has not confirmed a cut yet")
+	case t.Lag > timing.MaxSwitchoverLag || t.MayWait && t.Lag > timing.PreferredSwitchoverLag:
+		return fmt.Errorf("the standby lags by at least %v, and a switchover requires at most %v", t.Lag.Round(time.Millisecond), timing.MaxSwitchoverLag)
+	case t.RemoteUnreadyCount > 0:
+		return fmt.Errorf("%d groups of the standby have no leader, or replicas that have not caught up", t.RemoteUnreadyCount)
+	default:
+		return nil
+	}
+}
+
+func (t *transition) advanceSwitchover() {
+	switch t.getRole() {
+	case wire.Role_ROLE_FENCED_PRIMARY:
+		t.advanceHandover()
+	case wire.Role_ROLE_FENCED_STANDBY:
+		t.advanceTakeover()
+	default:
+		// A cut above the fork shows that the streams have reversed.
+		if t.Shards.PendingCount == 0 && t.Cut > kv.Timestamp(t.state.Mode.ForkTimestamp) {
+			t.finishProcedure(pb.Procedure_SUCCEEDED, "site %q is now %s; no commit was lost", t.state.Site, describeRole(t.getRole()))
+		}
+	}
+}
+
+// advanceHandover runs on the old primary.
+func (t *transition) advanceHandover() {
+	fence := t.state.Fence
+	switch {
+	case fence.Cause == wire.Fence_SWITCHOVER && fence.Drained && t.Cut >= kv.Timestamp(fence.LastCommitTimestamp) && t.Shards.Histories.IsCommon():
+		t.fence(wire.Fence_HANDOVER)
+	case fence.Cause == wire.Fence_SWITCHOVER && t.ProcedureTime >= timing.SwitchoverTimeout:
+		t.finishProcedure(pb.Procedure_FAILED, "the switchover timed out after %v while %s; site %q has resumed writes",
+			timing.SwitchoverTimeout, t.describeStep(), t.state.Site)
+		t.setRole(wire.Role_ROLE_PRIMARY)
+	case t.isHandoverAccepted():
+		if t.isDrained() {
+			t.followRemote()
+		}
+	case fence.Cause == wire.Fence_HANDOVER && t.state.Remote.DeclinedHandover >= fence.Id:
+		t.finishProcedure(pb.Procedure_FAILED, "the standby could not take over within %v; site %q has resumed writes", timing.SwitchoverTimeout, t.state.Site)
+		if fence.PromotionId != 0 {
+			t.fence(wire.Fence_PROMOTION)
+			return
+		}
+		t.setRole(wire.Role_ROLE_PRIMARY)
+	}
+}
+
+// isHandoverAccepted reports whether the other site has started a timeline from this site's handover.
+func (t *transition) isHandoverAccepted() bool {
+	relation, _ := t.compareWithRemote()
+	return t.isRunning(pb.ProcedureKind_SWITCHOVER) && t.state.Fence.GetCause() == wire.Fence_HANDOVER &&
+		relation == descendant && t.state.Remote.Timelines[len(t.state.Timelines)].Lossless
+}
+
+// hasHandoverOffer reports whether the primary has offered a handover that this site has not declined.
+func (t *transition) hasHandoverOffer() bool {
+	relation, _ := t.compareWithRemote()
+	fence := t.state.Remote.GetFence()
+	return relation == same && fence.GetCause() == wire.Fence_HANDOVER && fence.Id > t.state.DeclinedHandover
+}
+
+func (t *transition) maybeAcceptHandover() {
+	if t.hasHandoverOffer() {
+		t.beginProcedure(pb.ProcedureKind_SWITCHOVER, "the standby takes over")
+		t.setRole(wire.Role_ROLE_FENCED_STANDBY)
+	}
+}
+
+// advanceTakeover runs on the standby.
+func (t *transition) advanceTakeover() {
+	offer := t.state.Remote.GetFence()
+	switch {
+	case !t.hasHandoverOffer():
+		t.finishProcedure(pb.Procedure_FAILED, "the primary no longer offers a handover")
+		t.setRole(wire.Role_ROLE_STANDBY)
+	case t.isDrained() && t.Redundancy.DeficientGroupCount == 0 && t.Shards.HasCut(max(t.Cut, kv.Timestamp(offer.LastCommitTimestamp))):
+		t.startTimeline(true)
+	case t.ProcedureTime >= timing.SwitchoverTimeout:
+		t.finishProcedure(pb.Procedure_FAILED, "declined the handover after %v of %s", timing.SwitchoverTimeout, t.describeStep())
+		t.edit().DeclinedHandover = offer.Id
+		t.setRole(wire.Role_ROLE_STANDBY)
+	}
+}

@@ -1,0 +1,47 @@
+package failover
+
+import (
+	"fmt"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func (t *transition) raiseVersion(target version.Deployment) {
+	if !t.state.Allows(target) {
+		t.edit().DeploymentVersion = uint32(target)
+	}
+}
+
+// chooseFirstVersion runs when a new primary starts to serve. It has no data that a rollback would have to keep.
+func (t *transition) chooseFirstVersion() { t.raiseVersion(t.Nodes.LowestVersion) }
+
+// advanceVersion follows the other site's deployment version.
+func (t *transition) advanceVersion() {
+	if !t.state.HasStartedShards && t.state.LimitState == wire.LimitState_LIMIT_NO_STANDBY {
+		t.chooseFirstVersion()
+	}
+	t.raiseVersion(min(wire.ToDeploymentVersion(t.state.Remote.GetDeploymentVersion()), t.Nodes.LowestVersion))
+}
+
+func (t *transition) finalizeUpgrade(request *pb.ProcedureRequest) (*pb.Procedure, error) {
+	if err := t.requirePrimary(); err != nil {
+		return nil, err
+	}
+	switch nodes := t.Nodes; {
+	case t.state.Allows(nodes.HighestVersion):
+		return newSuccess("the deployment version is already %d", wire.ToDeploymentVersion(t.state.DeploymentVersion)), nil
+	case nodes.LowestVersion < nodes.HighestVersion:
+		return nil, TransientError{fmt.Errorf("node %d supports only deployment version %d: restart it with the new binary", nodes.Oldest, nodes.LowestVersion)}
+	case len(nodes.Silent) > 0 && !request.Force:
+		return nil, TransientError{fmt.Errorf("nodes %v are silent, so their versions are unknown: start or remove them, "+
+			"or pass --force, after which they can return only with the new binary", nodes.Silent)}
+	case t.countUnprovenShards() > 0 && !request.Force:
+		return nil, TransientError{fmt.Errorf("%d shards of the other site have received nothing from the new binary: let it rejoin and catch up, "+
+			"or pass --force, after which they compare all of their rows with the primary's", t.countUnprovenShards())}
+	default:
+		t.raiseVersion(nodes.HighestVersion)
+		return newSuccess("the deployment version rises to %d, after which no earlier binary can open the data directories", nodes.HighestVersion), nil
+	}
+}

@@ -1,0 +1,324 @@
+package reconcile
+
+import (
+	"cmp"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+const (
+	// maxActiveSources bounds the shards whose batches are being fetched or merged.
+	maxActiveSources = 64
+	// maxCommitsInFlight leaves most of the site's capacity to its clients.
+	maxCommitsInFlight = 4
+	maxCommitRows      = 4000
+	maxCommitBytes     = 2 << 20
+	// fetchTimeout allows for a large batch on a slow link.
+	fetchTimeout    = 3 * time.Second
+	maxFetchBackoff = 2 * fetchTimeout
+	pollInterval    = 250 * time.Millisecond
+	retryDelay      = 50 * time.Millisecond
+	// assignmentTimeout stops a collector whose node no longer leads the control group.
+	assignmentTimeout = time.Second
+	// maxMergedDigestCount bounds the digests of one source. Further batches may be merged twice.
+	maxMergedDigestCount = 1024
+)
+
+// Collector is the actor that merges lost batches. It shares the loop of the
+// gateway that it calls, and merges while the local agent sends it wire.LostSources. It
+// keeps nothing durable, so its successor starts over, which is harmless.
+type Collector struct {
+	gateway *gateway.Gateway
+	env     actor.Env
+	self    kv.NodeID
+
+	state      *wire.SiteState
+	visibleCut kv.Timestamp
+
+	sources []*source
+	// mergedDigests names the batches that have been merged in the current Mode. It outlives a
+	// source's position, so that no batch crosses the link again after a shard's leader has changed.
+	mergedDigests map[wire.LostSourceID][]uint64
+	// sweeper is nil unless the tombstones need attention.
+	sweeper     *sweeper
+	assignedAt  time.Duration
+	commitCount int
+	// counter is nil without an assignment.
+	counter            *pendingCounter
+	isRecountRequested atomic.Bool
+}
+
+// task paces one sequence of gateway calls.
+type task struct {
+	// isBusy is set while a job or a gateway call is in flight.
+	isBusy   bool
+	nextStep time.Duration
+}
+
+// source is the collector's position in one shard's lost batches.
+type source struct {
+	task
+	*wire.LostSource
+	// mergedSequence is the last batch whose rows are committed, and mergedCount counts such batches.
+	mergedSequence uint64
+	mergedCount    uint32
+	// barrier is above the commits of the batches up to barrierSequence. Those
+	// may be discarded once the standby has reached it.
+	barrier         kv.Timestamp
+	barrierSequence uint64
+	// skippedDigests names the batches that were merged from earlier positions, until this one reaches the end.
+	skippedDigests []uint64
+
+	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
+	requestID      uint64
+	requestedCount uint32
+	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
+	lateRequestID uint64
+	backoff       time.Duration
+	// sequence is the last of batchCount batches that are being merged, or zero.
+	// rows are their uncommitted writes, and digests names those that have commits.
+	sequence   uint64
+	batchCount uint32
+	rows       []*pb.Mutation
+	digests    []uint64
+}
+
+// NewCollector returns an actor that commits through target, the gateway of node self.
+func NewCollector(env actor.Env, self kv.NodeID, target *gateway.Gateway) *Collector {
+	return &Collector{gateway: target, env: env, self: self, mergedDigests: map[wire.LostSourceID][]uint64{}}
+}
+
+// Receive implements actor.Actor.
+func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.LostSources:
+		c.assignSources(message)
+	case *wire.FetchLostResult:
+		c.receiveBatches(message)
+	case *wire.SiteState:
+		if message.Mode.Version != c.state.GetMode().GetVersion() {
+			c.sources, c.sweeper, c.counter, c.visibleCut = nil, nil, nil, 0
+			clear(c.mergedDigests)
+		}
+		c.state = message
+	case *wire.SiteProgress:
+		if message.Timeline == c.state.GetMode().GetTimeline() {
+			c.visibleCut = kv.Timestamp(message.VisibleCut)
+		}
+	}
+}
+
+// Tick implements actor.Actor.
+func (c *Collector) Tick() {
+	if c.env.Now()-c.assignedAt >= assignmentTimeout {
+		c.sources, c.sweeper, c.counter = nil, nil, nil
+	}
+	c.advanceSources()
+	c.advanceSweep()
+	c.advanceCount()
+}
+
+// Flush implements actor.Actor.
+func (*Collector) Flush() {}
+
+func (c *Collector) assignSources(assignment *wire.LostSources) {
+	if assignment.Timeline != c.state.GetMode().GetTimeline() {
+		return
+	}
+	known := map[wire.LostSourceID]*source{}
+	for _, s := range c.sources {
+		known[s.ID()] = s
+	}
+	progress := &wire.MergeProgress{Timeline: assignment.Timeline, FinishedTombstones: c.assignSweep(assignment.Tombstones)}
+	progress.PendingCount = c.assignCount(assignment)
+	c.sources, c.assignedAt = nil, c.env.Now()
+	for _, assigned := range assignment.Sources {
+		s := known[assigned.ID()]
+		if s == nil || s.Leader != assigned.Leader {
+			// Replicas that had checkpointed past the fork number their batches differently.
+			s = &source{skippedDigests: c.mergedDigests[assigned.ID()]}
+		}
+		s.LostSource, c.sources = assigned, append(c.sources, s)
+		// A stale source is finished only when it has been refilled.
+		if !s.BaseStale {
+			progress.Sources = append(progress.Sources, &wire.LostSource{Shard: s.Shard, Remote: s.Remote, BatchCount: s.mergedCount})
+		}
+	}
+	c.env.Send(c.self, progress)
+}
+
+func (c *Collector) advanceSources() {
+	now, activeCount := c.env.Now(), 0
+	for _, s := range c.sources {
+		if s.requestID != 0 && now >= s.nextStep {
+			// Continue with the other sources.
+			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, retryDelay), maxFetchBackoff)
+			s.requestID, s.nextStep = 0, now+s.backoff
+		}
+		if s.requestID != 0 || s.sequence != 0 {
+			activeCount++
+		}
+	}
+	for _, s := range c.sources {
+		switch {
+		case s.isBusy || now < s.nextStep:
+		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
+			c.commitRows(s)
+		case s.sequence == 0 && activeCount < maxActiveSources:
+			activeCount++
+			c.fetchBatch(s)
+		}
+	}
+}
+
+func (c *Collector) fetchBatch(s *source) {
+	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
+	request := &wire.FetchLost{
+		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
+		MergedDigests: s.skippedDigests, Timeline: c.state.Mode.Timeline,
+	}
+	if s.barrierSequence == s.mergedSequence {
+		request.Barrier = uint64(s.barrier)
+	}
+	if c.visibleCut >= s.barrier {
+		request.DiscardUpTo = s.barrierSequence
+	}
+	c.env.Send(kv.NodeID(s.Leader), request)
+}
+
+func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
+	for _, s := range c.sources {
+		isLate := result.RequestId == s.lateRequestID && len(result.Lost) > 0
+		if result.RequestId == 0 || result.RequestId != s.requestID && !isLate {
+			continue
+		}
+		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
+		if len(result.Lost) > 0 {
+			c.decodeBatches(s, result.Lost)
+			return
+		}
+		s.mergedCount, s.nextStep, s.skippedDigests = s.requestedCount, c.env.Now()+pollInterval, nil
+		if s.barrierSequence != s.mergedSequence {
+			c.placeBarrier(s)
+		}
+	}
+}
+
+func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
+	var rows []*pb.Mutation
+	var digests []uint64
+	var err error
+	shard, timelines := s.Shard, c.state.Timelines
+	s.sequence, s.batchCount, s.isBusy = batches[len(batches)-1].Sequence, uint32(len(batches)), true
+	c.env.Go(func() {
+		rows, err = convertBatches(shard, batches, timelines)
+		digests = listDigests(batches)
+	}, func() {
+		if err != nil {
+			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
+			s.sequence, s.nextStep = 0, c.env.Now()+fetchTimeout
+		}
+		s.rows, s.digests, s.isBusy = rows, digests, false
+		c.advanceSources()
+	})
+}
+
+func listDigests(batches []*wire.LostBatch) (digests []uint64) {
+	for _, lost := range batches {
+		if len(lost.Batch.GetCommits()) > 0 {
+			digests = append(digests, lost.ComputeDigest())
+		}
+	}
+	return digests
+}
+
+// convertBatches returns the rows for the commits in batches that timelines does not contain.
+func convertBatches(shard uint32, batches []*wire.LostBatch, timelines []*wire.Timeline) ([]*pb.Mutation, error) {
+	var rows []*pb.Mutation
+	for _, lost := range batches {
+		if lost.Batch == nil {
+			return nil, fmt.Errorf("lost batch %d has no change batch", lost.Sequence)
+		}
+		commits, err := lost.Batch.DecodeCommits()
+		if err != nil {
+			return nil, fmt.Errorf("lost batch %d: %w", lost.Sequence, err)
+		}
+		for _, commit := range commits {
+			isLive := commit.Timestamp <= kv.Timestamp(lost.ForkTimestamp) || !lost.Diverged && failover.IsInHistory(timelines, lost.Batch.Timeline, commit.Timestamp)
+			switch isOwn := IsOwnTransaction(commit.ID) || writesLog(commit); {
+			case isOwn && lost.Diverged:
+				rows = appendMergedRows(rows, commit)
+			case !isOwn && !isLive:
+				rows = appendRows(rows, shard, lost, commit)
+			}
+		}
+	}
+	return rows, nil
+}
+
+// commitRows writes the next rows of s. It repeats them after any error, even an unknown outcome.
+func (c *Collector) commitRows(s *source) {
+	if len(s.rows) == 0 {
+		s.mergedSequence, s.sequence, s.rows = s.sequence, 0, nil
+		s.mergedCount += s.batchCount
+		merged := append(c.mergedDigests[s.ID()], s.digests...)
+		c.mergedDigests[s.ID()] = merged[:min(len(merged), maxMergedDigestCount)]
+		c.fetchBatch(s)
+		return
+	}
+	rowCount := 0
+	for byteCount := 0; rowCount < min(len(s.rows), maxCommitRows) && byteCount < maxCommitBytes; rowCount++ {
+		byteCount += len(s.rows[rowCount].Value)
+	}
+	c.commitCount++
+	c.callGateway(&s.task, c.newCommitRequest(s.rows[:rowCount]), func(response *pb.Response) {
+		if c.commitCount--; response.Error == nil {
+			s.rows = s.rows[rowCount:]
+		}
+	})
+}
+
+func (c *Collector) newCommitRequest(mutations []*pb.Mutation) *pb.Request {
+	return &pb.Request{Commit: &pb.CommitRequest{
+		TransactionId: newTransactionID(c.gateway.GetEpoch(), c.env.Random()),
+		ReadPoint:     &pb.ReadPoint{Timeline: c.state.Mode.Timeline}, Mutations: mutations,
+	}}
+}
+
+// placeBarrier takes a fresh timestamp. It does so even if nothing was written,
+// so that a primary that has been replaced unawares never discards anything.
+func (c *Collector) placeBarrier(s *source) {
+	sequence := s.mergedSequence
+	request := &pb.BeginRequest{ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline}}
+	c.callGateway(&s.task, &pb.Request{Begin: request}, func(response *pb.Response) {
+		if response.Error == nil {
+			s.barrier, s.barrierSequence = kv.Timestamp(response.Begin.ReadPoint.Timestamp), sequence
+		}
+	})
+}
+
+func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Response)) {
+	s.isBusy = true
+	sink := gateway.SinkFunc(func(response *pb.Response) {
+		// The gateway may not be called from within Reply.
+		c.env.Post(func() {
+			if s.isBusy = false; response.Error != nil {
+				s.nextStep = c.env.Now() + retryDelay
+			}
+			done(response)
+			c.advanceSources()
+		})
+	})
+	// Planning thousands of rows would delay the clients' requests on this loop.
+	var call *gateway.Call
+	options := gateway.CallOptions{Internal: true, IgnoresLag: true}
+	c.env.Go(func() { call = c.gateway.NewCall(request, sink, options) }, func() { c.gateway.Submit(call) })
+}

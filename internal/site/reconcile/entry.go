@@ -1,0 +1,146 @@
+package reconcile
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// DecodeEntries assembles the rows of KeyRange, in key order, into transactions.
+// The rows must not end within an entry. ChangedKeys is left empty.
+func DecodeEntries(rows []*pb.Row) ([]*pb.LostTransaction, error) {
+	var entries []*pb.LostTransaction
+	for len(rows) > 0 {
+		count := 1
+		for count < len(rows) && isSameEntry(rows[0].Key, rows[count].Key) {
+			count++
+		}
+		entry, err := decodeEntry(rows[:count])
+		if err != nil {
+			return nil, err
+		}
+		entries, rows = append(entries, entry), rows[count:]
+	}
+	return entries, nil
+}
+
+func isSameEntry(left, right []byte) bool {
+	return len(left) >= entryPrefixBytes && bytes.HasPrefix(right, left[:entryPrefixBytes])
+}
+
+// part is one shard's share of an entry, while its chunks are being read.
+type part struct {
+	shard      kv.ShardID
+	mutations  kv.Mutations
+	chunkCount uint32
+}
+
+func decodeEntry(rows []*pb.Row) (*pb.LostTransaction, error) {
+	id, err := decodeKey(rows[0].Key)
+	if err != nil {
+		return nil, err
+	}
+	entry := &pb.LostTransaction{
+		Id: id.String(), TransactionId: id.transaction.Append(nil), CommitTimestamp: uint64(id.timestamp), State: pb.LostTransaction_PENDING,
+	}
+	var current part
+	var participants kv.ShardList
+	var completeShards []kv.ShardID
+	var dependencies []kv.Dependency
+	for _, row := range rows {
+		if isMark(row) {
+			entry.State = pb.LostTransaction_State(row.Value[0])
+			continue
+		}
+		chunk, err := decodeChunk(row)
+		if err != nil {
+			return nil, err
+		}
+		entry.Timeline, entry.ForkTimestamp, participants = chunk.Timeline, chunk.ForkTimestamp, chunk.Participants
+		entry.CommitUnixMs, entry.OutcomeUnknown = time.Unix(0, chunk.WallTime).UnixMilli(), entry.OutcomeUnknown || chunk.OutcomeUnknown
+		if shard := kv.ShardID(binary.BigEndian.Uint16(row.Key[entryPrefixBytes:])); shard != current.shard {
+			current = part{shard: shard}
+		}
+		current.mutations = append(current.mutations, chunk.Data...)
+		if current.chunkCount++; current.chunkCount == chunk.ChunkCount {
+			if err := current.mutations.Validate(); err != nil {
+				return nil, fmt.Errorf("entry %v, shard %d: %w", id, current.shard, err)
+			}
+			entry.Mutations, completeShards = appendMutations(entry.Mutations, current.mutations), append(completeShards, current.shard)
+			dependencies = append(dependencies, participants.Dependency())
+		}
+	}
+	entry.Complete = len(completeShards) > 0
+	for shard := range participants.All() {
+		if !slices.Contains(completeShards, shard) {
+			entry.Complete = false
+			// A row that was exported from a base names the control group, which has no part.
+			if shard != kv.ControlGroup {
+				entry.MissingShards = append(entry.MissingShards, uint32(shard))
+			}
+		}
+	}
+	// A yes vote on every shard is a commit.
+	entry.OutcomeUnknown = entry.OutcomeUnknown && !entry.Complete
+	entry.Conditional = combineDependencies(dependencies, entry.Complete)
+	return entry, nil
+}
+
+// combineDependencies returns LostTransaction.Conditional for the dependencies of an entry's parts.
+func combineDependencies(dependencies []kv.Dependency, isComplete bool) *bool {
+	if slices.Contains(dependencies, kv.Conditional) {
+		return new(true)
+	}
+	if !isComplete || slices.ContainsFunc(dependencies, func(dependency kv.Dependency) bool { return dependency != kv.Unconditional }) {
+		return nil
+	}
+	return new(false)
+}
+
+func isMark(row *pb.Row) bool {
+	return bytes.HasSuffix(row.Key, []byte(markSuffix)) && len(row.Value) == 1
+}
+
+func decodeChunk(row *pb.Row) (*wire.LostChunk, error) {
+	chunk := &wire.LostChunk{}
+	if len(row.Key) != keyBytes || chunk.UnmarshalVTUnsafe(row.Value) != nil {
+		return nil, fmt.Errorf("row %q of the reconciliation log is malformed", row.Key)
+	}
+	if chunk.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("row %q of the reconciliation log has format version %d, and this binary reads up to %d",
+			row.Key, chunk.FormatVersion, formatVersion)
+	}
+	return chunk, nil
+}
+
+// appendMutations appends the public form of packed to mutations, without the tombstones that the shard added.
+func appendMutations(mutations []*pb.Mutation, packed kv.Mutations) []*pb.Mutation {
+	for source := range packed.All() {
+		if kv.IsSystemKey(source.Key) {
+			continue
+		}
+		mutation := &pb.Mutation{Kind: pb.Mutation_DELETE, Key: source.Key}
+		switch source.Kind {
+		case kv.Put:
+			mutation.Kind, mutation.Value = pb.Mutation_PUT, source.Payload
+		case kv.Add:
+			operand := source.Operand()
+			mutation.Kind, mutation.Amount = pb.Mutation_ADD, operand.Amount
+			if operand.Minimum != math.MinInt64 {
+				mutation.Minimum = &operand.Minimum
+			}
+			if operand.Maximum != math.MaxInt64 {
+				mutation.Maximum = &operand.Maximum
+			}
+		}
+		mutations = append(mutations, mutation)
+	}
+	return mutations
+}

@@ -1,0 +1,170 @@
+// Package reconcile keeps the reconciliation log: the transactions that a forced
+// failover has removed from the database.
+//
+// A fork leaves lost batches in the shards of both sites. The Collector merges
+// them into a system key range on the primary, and Log reads and settles the
+// entries there.
+//
+// Invariants:
+//   - A row's key depends only on the commit timestamp, the transaction's ID and fingerprint,
+//     and the shard, so merging a commit again, or the other site's copy of it, changes nothing.
+//   - A commit that the current timeline contains is never merged.
+//   - A shard discards a lost batch only after both sites hold its rows. It replaces
+//     a base with lost rows only by one that makes its site's next cut include them.
+//   - An entry's mutations and its mark are written in one transaction, on the
+//     condition that there is no mark.
+//   - The entries that write one key are applied in commit order, unless the writes are Adds.
+//   - From a fork until none of its entries can be pending, deletions leave tombstones.
+//     Without them, an absent key counts as deleted since the fork.
+//   - This package's own transactions never become entries. If a failover loses
+//     an apply, it loses the mark with it, and the original entry is pending again.
+package reconcile
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A row's key is keyPrefix, the entry's hash tag in hexadecimal, a closing brace,
+// a shard and a chunk index. So entries are in commit order, and each is on one shard.
+const (
+	keyPrefix = kv.ReconciliationKeyPrefix + "{"
+	tagBytes  = 8 + kv.TxnIDBytes + 8
+	// entryPrefixBytes is the length of the part of a key that an entry's rows share.
+	entryPrefixBytes = len(keyPrefix) + 2*tagBytes + 1
+	keyBytes         = entryPrefixBytes + 4
+	// markSuffix takes the place of the shard and the chunk index in the row that
+	// holds the state of a settled entry, as one byte.
+	markSuffix = "\xff\xff\xff\xff"
+
+	formatVersion = 1
+	// maxChunkBytes keeps a row below kv.MaxValueBytes.
+	maxChunkBytes = 1 << 20
+)
+
+// The IDs of this package's transactions have these 48 bits set, which a random ID has with negligible probability.
+const (
+	ownIDHigh uint16 = 0x7265
+	ownIDLow  uint32 = 0x636f6e63
+)
+
+// KeyRange returns the system keys that hold the reconciliation log.
+func KeyRange() kv.Range { return kv.PrefixRange([]byte(keyPrefix)) }
+
+func newTransactionID(epoch kv.Epoch, random uint64) []byte {
+	return kv.NewTxnID(epoch, ownIDHigh, uint64(ownIDLow)<<32|random>>32).Append(nil)
+}
+
+// IsOwnTransaction reports whether id belongs to a transaction that merges or settles entries.
+func IsOwnTransaction(id kv.TxnID) bool {
+	return uint16(id.High) == ownIDHigh && uint32(id.Low>>32) == ownIDLow
+}
+
+// entryID identifies a lost transaction. It leaves out the timeline, because the
+// two sites can hold the same commit under different timelines.
+type entryID struct {
+	timestamp   kv.Timestamp
+	transaction kv.TxnID
+	// fingerprint separates the requests that have used one transaction ID (C7).
+	fingerprint kv.Fingerprint
+}
+
+func (id entryID) String() string {
+	return fmt.Sprintf("%d-%v-%016x", uint64(id.timestamp), id.transaction, uint64(id.fingerprint))
+}
+
+func parseEntryID(text string) (entryID, error) {
+	timestampText, rest, _ := strings.Cut(text, "-")
+	transactionText, fingerprintText, _ := strings.Cut(rest, "-")
+	fingerprint, fingerprintErr := strconv.ParseUint(fingerprintText, 16, 64)
+	timestamp, timestampErr := strconv.ParseUint(timestampText, 10, 64)
+	encoded, encodingErr := hex.DecodeString(transactionText)
+	transaction, isValid := kv.DecodeTxnID(encoded)
+	if timestampErr != nil || encodingErr != nil || fingerprintErr != nil || !isValid {
+		return entryID{}, fmt.Errorf("entry ID %q is not a commit timestamp, 32 hexadecimal digits and 16 more, separated by hyphens", text)
+	}
+	return entryID{kv.Timestamp(timestamp), transaction, kv.Fingerprint(fingerprint)}, nil
+}
+
+// CompareIDs orders entry IDs by the commit order, and malformed ones first.
+func CompareIDs(left, right string) int {
+	leftID, _ := parseEntryID(left)
+	rightID, _ := parseEntryID(right)
+	return cmp.Or(cmp.Compare(leftID.timestamp, rightID.timestamp), leftID.transaction.Compare(rightID.transaction))
+}
+
+// getPrefix returns the prefix of the entry's keys.
+func (id entryID) getPrefix() []byte {
+	tag := binary.BigEndian.AppendUint64(make([]byte, 0, tagBytes), uint64(id.timestamp))
+	tag = binary.BigEndian.AppendUint64(id.transaction.Append(tag), uint64(id.fingerprint))
+	key := append(make([]byte, 0, keyBytes), keyPrefix...)
+	return append(hex.AppendEncode(key, tag), '}')
+}
+
+func (id entryID) getMarkKey() []byte { return append(id.getPrefix(), markSuffix...) }
+
+func decodeKey(key []byte) (entryID, error) {
+	if len(key) == keyBytes {
+		if tag, err := hex.AppendDecode(nil, key[len(keyPrefix):entryPrefixBytes-1]); err == nil {
+			const fingerprintOffset = 8 + kv.TxnIDBytes
+			transaction, _ := kv.DecodeTxnID(tag[8:fingerprintOffset])
+			return entryID{kv.Timestamp(binary.BigEndian.Uint64(tag)), transaction, kv.Fingerprint(binary.BigEndian.Uint64(tag[fingerprintOffset:]))}, nil
+		}
+	}
+	return entryID{}, fmt.Errorf("key %q of the reconciliation log is malformed", key)
+}
+
+// writesLog reports whether commit starts with a key of the log, as the export of such a row does.
+func writesLog(commit kv.Commit) bool {
+	for mutation := range commit.Mutations.All() {
+		return bytes.HasPrefix(mutation.Key, []byte(keyPrefix))
+	}
+	return false
+}
+
+// appendMergedRows appends the writes by which commit has added entries to the log of another history.
+// It leaves out the marks, because that history's applies are lost too.
+func appendMergedRows(rows []*pb.Mutation, commit kv.Commit) []*pb.Mutation {
+	for mutation := range commit.Mutations.All() {
+		if mutation.Kind == kv.Put && KeyRange().Contains(mutation.Key) && !bytes.HasSuffix(mutation.Key, []byte(markSuffix)) {
+			rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: mutation.Key, Value: mutation.Payload})
+		}
+	}
+	return rows
+}
+
+// appendRows appends the writes that store shard's part of a commit of lost.
+func appendRows(rows []*pb.Mutation, shard uint32, lost *wire.LostBatch, commit kv.Commit) []*pb.Mutation {
+	chunks := slices.Collect(slices.Chunk([]byte(commit.Mutations), maxChunkBytes))
+	if len(chunks) == 0 {
+		// The transaction only read from this shard, but the row shows that nothing is missing.
+		chunks = [][]byte{nil}
+	}
+	id := entryID{commit.Timestamp, commit.ID, commit.Fingerprint}
+	if lost.OutcomeUnknown && lost.Diverged {
+		// The primary may have the commit too. No shard reports for this participant, so the entry cannot be applied.
+		commit.Participants = append(kv.ShardList(nil).Append(kv.ControlGroup), commit.Participants...)
+	} else if lost.OutcomeUnknown {
+		// Each shard has its own vote, and the parts must share one entry.
+		id.timestamp = kv.Timestamp(lost.ForkTimestamp) + 1
+	}
+	for index, data := range chunks {
+		key := id.getPrefix()
+		key = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(key, uint16(shard)), uint16(index))
+		rows = append(rows, &pb.Mutation{Kind: pb.Mutation_PUT, Key: key, Value: wire.Marshal(&wire.LostChunk{
+			FormatVersion: formatVersion, Timeline: lost.Batch.Timeline, ForkTimestamp: lost.ForkTimestamp, WallTime: lost.Batch.WallTime,
+			Participants: commit.Participants, ChunkCount: uint32(len(chunks)), Data: data, OutcomeUnknown: lost.OutcomeUnknown,
+		})})
+	}
+	return rows
+}

@@ -1,0 +1,136 @@
+package reconcile
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	defaultPageSize = 1000
+	// MaxPageSize bounds the entries of one list or settle request.
+	MaxPageSize = 10_000
+)
+
+// Log reads and settles the reconciliation log. It is safe for concurrent use.
+type Log struct {
+	// Call serves one request on the primary, with access to system keys. A
+	// response with an error comes back as a gRPC status error.
+	Call func(context.Context, *pb.Request) (*pb.Response, error)
+	// GetTimelines returns the site's history.
+	GetTimelines func(context.Context) ([]*wire.Timeline, error)
+	// Scheduler, unless it is nil, replaces goroutines and the real clock.
+	Scheduler Scheduler
+}
+
+// InvalidRequestError reports a request that is malformed or too large.
+type InvalidRequestError struct{ error }
+
+// List returns one page of entries.
+func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest) (*pb.ListLostTransactionsResponse, error) {
+	if request.Limit > MaxPageSize {
+		return nil, InvalidRequestError{fmt.Errorf("limit is %d, and must be at most %d", request.Limit, MaxPageSize)}
+	}
+	keys, err := getRangeAfter(request.After)
+	if err != nil {
+		return nil, err
+	}
+	entries, hasMore, err := log.readEntries(ctx, keys, int(cmp.Or(request.Limit, defaultPageSize)))
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ListLostTransactionsResponse{}
+	if hasMore {
+		response.Next = entries[len(entries)-1].Id
+	}
+	response.Transactions = slices.DeleteFunc(entries, func(entry *pb.LostTransaction) bool {
+		return request.PendingOnly && entry.State != pb.LostTransaction_PENDING
+	})
+	if request.OmitValues {
+		for _, entry := range response.Transactions {
+			for _, mutation := range entry.Mutations {
+				mutation.Value = nil
+			}
+		}
+	}
+	if !request.OmitChangedKeys {
+		err = log.findChangedKeys(ctx, response.Transactions)
+	}
+	return response, err
+}
+
+// getRangeAfter returns the keys of the entries after the one with the given ID, or of all if id is empty.
+func getRangeAfter(id string) (kv.Range, error) {
+	keys := KeyRange()
+	if id != "" {
+		after, err := parseEntryID(id)
+		if err != nil {
+			return keys, InvalidRequestError{err}
+		}
+		keys.Start = kv.PrefixRange(after.getPrefix()).End
+	}
+	return keys, nil
+}
+
+// Summarize counts all entries.
+func (log Log) Summarize(ctx context.Context) (*pb.LostTransactionSummary, error) {
+	summary := &pb.LostTransactionSummary{}
+	for request := (&pb.ListLostTransactionsRequest{Limit: MaxPageSize, OmitChangedKeys: true}); ; {
+		page, err := log.List(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range page.Transactions {
+			addToSummary(summary, entry)
+		}
+		if request.After = page.Next; page.Next == "" {
+			return summary, nil
+		}
+	}
+}
+
+func addToSummary(summary *pb.LostTransactionSummary, entry *pb.LostTransaction) {
+	switch entry.State {
+	case pb.LostTransaction_APPLIED:
+		summary.AppliedCount++
+	case pb.LostTransaction_DISMISSED:
+		summary.DismissedCount++
+	default:
+		if summary.PendingCount++; !entry.Complete {
+			summary.IncompleteCount++
+		}
+		summary.FirstCommitUnixMs = min(cmp.Or(summary.FirstCommitUnixMs, entry.CommitUnixMs), entry.CommitUnixMs)
+		summary.LastCommitUnixMs = max(summary.LastCommitUnixMs, entry.CommitUnixMs)
+	}
+}
+
+// readEntries returns up to limit whole entries from the start of keys, and at
+// least one if there is any. Their size is about that of one scan page.
+func (log Log) readEntries(ctx context.Context, keys kv.Range, limit int) (entries []*pb.LostTransaction, hasMore bool, err error) {
+	const typicalRowsPerEntry = 2
+	request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: uint32(min(limit*typicalRowsPerEntry+1, MaxPageSize))}
+	var rows []*pb.Row
+	for {
+		response, err := log.Call(ctx, &pb.Request{Scan: request})
+		if err != nil {
+			return nil, false, err
+		}
+		rows, hasMore = append(rows, response.Scan.Rows...), len(response.Scan.NextKey) > 0
+		if !hasMore {
+			break
+		}
+		// The last entry may continue on the next page.
+		if end := slices.IndexFunc(rows, func(row *pb.Row) bool { return isSameEntry(rows[len(rows)-1].Key, row.Key) }); end > 0 {
+			rows = rows[:end]
+			break
+		}
+		request = &pb.ScanRequest{Range: &pb.KeyRange{Start: response.Scan.NextKey, End: keys.End}, ReadPoint: response.Scan.ReadPoint}
+	}
+	entries, err = DecodeEntries(rows)
+	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, err
+}

@@ -1,0 +1,107 @@
+package reconcile
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	// sweepInterval paces the search for a pending entry. It also precedes each task,
+	// so that both sites have reported their lost batches and the last tombstone is written.
+	sweepInterval = 2 * time.Second
+	sweepPageRows = 1000
+)
+
+// sweeper is the collector's position in the task that ends a tombstone state.
+// While deletions are recorded, that is to find that no entry is pending. Once
+// the tombstones are obsolete, it is to delete them.
+type sweeper struct {
+	task
+	state wire.Timeline_TombstoneState
+	// remaining has the keys that the task has not finished.
+	remaining kv.Range
+	// lastRow is the row of the log before remaining, or nil.
+	lastRow *pb.Row
+	// finishedAt is the timestamp at which remaining became empty, or zero.
+	finishedAt kv.Timestamp
+}
+
+// assignSweep returns state if its task has finished in both sites, so that no failover can undo it.
+func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timeline_TombstoneState {
+	switch s := c.sweeper; {
+	case state == wire.Timeline_NONE:
+		c.sweeper = nil
+	case s == nil || s.state != state:
+		c.sweeper = &sweeper{task: task{nextStep: c.env.Now() + sweepInterval}, state: state, remaining: KeyRange()}
+		if state == wire.Timeline_OBSOLETE {
+			c.sweeper.remaining = kv.TombstoneRange()
+		}
+	case s.finishedAt != 0 && s.finishedAt <= c.visibleCut:
+		return state
+	}
+	return wire.Timeline_NONE
+}
+
+func (c *Collector) advanceSweep() {
+	s := c.sweeper
+	if s == nil || s.isBusy || s.finishedAt != 0 || c.env.Now() < s.nextStep {
+		return
+	}
+	c.callGateway(&s.task, &pb.Request{Scan: &pb.ScanRequest{
+		Range: &pb.KeyRange{Start: s.remaining.Start, End: s.remaining.End}, Limit: sweepPageRows,
+		ReadPoint: &pb.ReadPoint{Timeline: c.state.Mode.Timeline},
+	}}, func(response *pb.Response) {
+		switch {
+		case response.Error != nil || c.sweeper != s:
+		case s.state == wire.Timeline_OBSOLETE:
+			c.deleteTombstones(s, response.Scan)
+		case s.skipSettledEntries(response.Scan):
+			s.finishPage(response.Scan)
+		default:
+			s.nextStep = c.env.Now() + sweepInterval
+		}
+	})
+}
+
+// skipSettledEntries returns false, and rewinds to the entry, if page shows a pending one.
+func (s *sweeper) skipSettledEntries(page *pb.ScanResponse) bool {
+	// The mark is the last row of a settled entry.
+	isOpen := func() bool { return s.lastRow != nil && !isMark(s.lastRow) }
+	hasPending := false
+	for _, row := range page.Rows {
+		if hasPending = isOpen() && !isSameEntry(s.lastRow.Key, row.Key); hasPending {
+			break
+		}
+		s.lastRow = row
+	}
+	if hasPending || isOpen() && len(page.NextKey) == 0 {
+		s.remaining.Start, s.lastRow = s.lastRow.Key, nil
+		return false
+	}
+	return true
+}
+
+func (s *sweeper) finishPage(page *pb.ScanResponse) {
+	if s.remaining.Start = page.NextKey; len(page.NextKey) == 0 {
+		s.finishedAt = kv.Timestamp(page.ReadPoint.Timestamp)
+	}
+}
+
+func (c *Collector) deleteTombstones(s *sweeper, page *pb.ScanResponse) {
+	if len(page.Rows) == 0 {
+		s.finishPage(page)
+		return
+	}
+	deletions := make([]*pb.Mutation, len(page.Rows))
+	for index, row := range page.Rows {
+		deletions[index] = &pb.Mutation{Kind: pb.Mutation_DELETE, Key: row.Key}
+	}
+	c.callGateway(&s.task, c.newCommitRequest(deletions), func(response *pb.Response) {
+		if response.Error == nil {
+			s.finishPage(page)
+		}
+	})
+}

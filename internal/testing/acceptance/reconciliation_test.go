@@ -1,0 +1,86 @@
+package acceptance
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jinhai-freight/plimsoll/internal/testing/acceptance/history"
+)
+
+// settleEntries runs `reconcile` with arguments and the IDs of the pending entries that match, and returns their count.
+func (r *run) settleEntries(matches func(exportedEntry) bool, arguments ...string) (count int, err error) {
+	const idsPerCommand = 5000
+	var ids []string
+	for _, entry := range r.exportEntries() {
+		if entry.State == "pending" && matches(entry) {
+			ids = append(ids, entry.ID)
+		}
+	}
+	for chunk := range slices.Chunk(ids, idsPerCommand) {
+		err = r.runCommand(nil, slices.Concat([]string{"reconcile"}, arguments, chunk)...)
+	}
+	return len(ids), err
+}
+
+// applyRemainingEntries applies every entry by its ID, except those that are incomplete or whose Add may be
+// out of bounds. If the first round leaves any of those, it dismisses them, because they block their keys.
+func (r *run) applyRemainingEntries() {
+	mayBeRefused := func(entry exportedEntry) bool {
+		return !entry.Complete || slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" })
+	}
+	r.waitUntil("the remaining entries are applied", func() error {
+		count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
+		if count == 0 {
+			return nil
+		}
+		_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
+		return fmt.Errorf("%d entries were pending: %w", count, err)
+	})
+}
+
+// checkGuardedEntriesWereSkipped takes the entries from before `apply --all --overwrite`.
+func (r *run) checkGuardedEntriesWereSkipped(before []exportedEntry) {
+	isGuarded := map[string]bool{}
+	for _, entry := range before {
+		isGuarded[entry.ID] = (entry.Conditional == nil || *entry.Conditional) &&
+			slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool {
+				return mutation.ChangedSinceFork && mutation.Operation == history.Put
+			})
+	}
+	guardedCount := 0
+	for _, entry := range r.exportEntries() {
+		if !isGuarded[entry.ID] {
+			continue
+		}
+		if guardedCount++; entry.State != "pending" {
+			r.t.Errorf("apply --all --overwrite has applied the conflicting entry %s, which had conditions or reads", entry.ID)
+		}
+	}
+	r.logStep("%d conflicting entries had conditions or reads", guardedCount)
+}
+
+// checkApplyOrder requires that the entries of each key were applied in commit order, unless both writes are Adds.
+func (r *run) checkApplyOrder(entries []exportedEntry) {
+	finalVersions := map[string]history.Timestamp{}
+	for _, row := range r.history.FinalRows {
+		finalVersions[row.Key] = row.Version
+	}
+	lastWrites, lastReplacements := map[string]history.Timestamp{}, map[string]history.Timestamp{}
+	for _, entry := range entries {
+		markerIndex := slices.IndexFunc(entry.Mutations, func(mutation exportedMutation) bool { return strings.HasPrefix(mutation.Key, history.MarkerPrefix) })
+		if entry.State != "applied" || markerIndex < 0 {
+			continue
+		}
+		appliedAt := finalVersions[entry.Mutations[markerIndex].Key]
+		for _, mutation := range entry.Mutations {
+			predecessor := lastReplacements[mutation.Key]
+			if mutation.Operation != history.Add {
+				predecessor, lastReplacements[mutation.Key] = lastWrites[mutation.Key], appliedAt
+			}
+			if lastWrites[mutation.Key] = max(lastWrites[mutation.Key], appliedAt); appliedAt <= predecessor {
+				r.t.Errorf("entry %s was applied at %d, and an earlier entry on its key %q at %d", entry.ID, appliedAt, mutation.Key, predecessor)
+			}
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package e2e
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
+)
+
+var (
+	releaseBinary = flag.String("release-binary", "", "absolute `path` of the previous release, from scripts/build-previous-release.sh")
+	upgradeRate   = flag.Int("upgrade-rate", 500, "commits per second that each of the two clients of TestReleaseUpgradesUnderLoad offers")
+)
+
+// startRelease starts a local cluster with the previous release. It returns that binary's command line and this one's.
+func startRelease(t *testing.T, flags ...string) (previous, current commandLine) {
+	if *releaseBinary == "" {
+		t.Skip("needs -release-binary")
+	}
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "cluster")
+	previous, current = commandLine{t: t, directory: directory, binary: *releaseBinary}, commandLine{t: t, directory: directory}
+	closeAtCleanup(t, directory)
+	// A node repairs what it takes for damage from its peers, which would hide a misread format.
+	t.Cleanup(func() {
+		paths, _ := filepath.Glob(filepath.Join(directory, "logs", "*")) // The pattern is valid.
+		for _, path := range paths {
+			log, err := os.ReadFile(path)
+			requireNoError(t, err)
+			for line := range strings.Lines(string(log)) {
+				if strings.Contains(line, "level=ERROR") || strings.Contains(line, "panic") || strings.Contains(line, "not part of the peer protocol") {
+					t.Errorf("%s has: %s", filepath.Base(path), line)
+				}
+			}
+		}
+	})
+	previous.run(append([]string{"local", "up", "--shards", "4", "--memory", "256MiB"}, flags...)...)
+	return previous, current
+}
+
+// runFreight repeats short benchmarks until isDone is set. No transaction may fail.
+func (c commandLine) runFreight(name string, completedCount *atomic.Int64, isDone *atomic.Bool) error {
+	for index := 0; !isDone.Load(); index++ {
+		output, err := c.tryRun(listBenchArguments("--rate", fmt.Sprint(*upgradeRate), "--duration", "10s", "--namespace", fmt.Sprint(name, index))...)
+		var report bench.Report
+		if err == nil {
+			err = json.Unmarshal([]byte(output), &report)
+		}
+		if completedCount.Add(1); err != nil || !report.Verified || report.MissCount > 0 {
+			isDone.Store(true)
+			return fmt.Errorf("the %s client: expected a verified run without misses (error %w):\n%s", name, err, output)
+		}
+	}
+	return nil
+}
+
+func TestReleaseUpgradesUnderLoad(t *testing.T) {
+	previous, current := startRelease(t, "--standby-nodes", "2", "--tls")
+	var completedCount atomic.Int64
+	var isDone atomic.Bool
+	var clients errgroup.Group
+	clients.Go(func() error { return previous.runFreight("previous", &completedCount, &isDone) })
+	clients.Go(func() error { return current.runFreight("current", &completedCount, &isDone) })
+	stopClients := func() {
+		isDone.Store(true)
+		requireNoError(t, clients.Wait())
+	}
+	defer stopClients()
+	// That is long enough for every replica to write a checkpoint.
+	waitForBenchmarks := func() {
+		expected := completedCount.Load() + 3
+		waitUntil(t, func() (bool, string) {
+			return completedCount.Load() >= expected || isDone.Load(), "the benchmarks do not finish"
+		})
+	}
+	restartSequentially := func(c commandLine, nodes ...string) {
+		for _, node := range nodes {
+			c.run("local", "restart", node)
+			current.waitForOutput("", "status", "--check")
+		}
+	}
+
+	waitForBenchmarks()
+	restartSequentially(current, "4", "1")
+	current.waitForOutput("mixed versions", "status", "--check")
+	current.expectFailure("mixed versions", "status", "--check", "--strict")
+	current.expectFailure("supports only deployment version 1", "upgrade", "finalize")
+	restartSequentially(current, "2", "3", "5")
+	waitForBenchmarks()
+	restartSequentially(previous, "1", "2", "3", "4", "5")
+	restartSequentially(current, "5", "4", "3", "2", "1")
+	current.expectOutput("rises to 2", "upgrade", "finalize")
+	current.waitForOutput("No problems", "status", "--check", "--strict")
+	waitForBenchmarks()
+	restartSequentially(current, "1", "4")
+	stopClients()
+	current.run("verify")
+
+	current.run("local", "kill", "1")
+	previous.expectFailure("format version is 2", "start", "--node", "1")
+}
+
+func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
+	previous, current := startRelease(t, "--standby-replicas", "3")
+	expectVerifiedReport(t, previous.run(listBenchArguments()...))
+	previous.run("put", "account", "100")
+	previous.run("verify")
+	previous.run("local", "link", "--cut")
+	previous.run("txn", "put invoice/1 due", "add account 1")
+	previous.run("txn", "put invoice/2 due", "add account 10")
+	previous.run("promote", "--force", "--site", "west")
+	previous.run("local", "link", "--reset")
+	previous.waitForOutput("Done", "rejoin", "--site", "east")
+	previous.waitForOutput("No problems", "status", "--check")
+	backups := []string{filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")}
+	previous.run("backup", backups[0])
+	// A backup has no versions, on which these fields depend.
+	versionFields := regexp.MustCompile(`"changed_(key_count|since_fork)":\w+`)
+	exportEntries := func(c commandLine) string { return versionFields.ReplaceAllString(c.run("reconcile", "export"), "") }
+	rows, entries := previous.run("export"), exportEntries(previous)
+	if count := strings.Count(entries, "\n"); count != 2 {
+		t.Fatalf("the reconciliation log has %d entries, expected 2", count)
+	}
+	// The previous release prints both, so that an added field is no difference.
+	expectContents := func(c commandLine) {
+		t.Helper()
+		c.binary = previous.binary
+		if c.run("export") != rows {
+			t.Fatal("the rows differ from those of the previous release")
+		}
+		if actual := exportEntries(c); actual != entries {
+			t.Fatalf("the reconciliation entries are:\n%sexpected:\n%s", actual, entries)
+		}
+	}
+
+	previous.run("local", "kill", "east", "west")
+	current.run("local", "up")
+	expectContents(current)
+	current.run("upgrade", "finalize")
+	current.waitForOutput("", "status", "--check")
+	expectContents(current)
+	previous.run("backup", backups[1])
+	for _, backup := range backups {
+		for _, binary := range []string{previous.binary, current.binary} {
+			restored := commandLine{t: t, directory: filepath.Join(t.TempDir(), "restored")}
+			closeAtCleanup(t, restored.directory)
+			restored.run("local", "up", "--shards", "3", "--primary-nodes", "1", "--no-standby", "--memory", "256MiB")
+			commandLine{t, restored.directory, binary}.run("restore", backup)
+			expectContents(restored)
+		}
+	}
+
+	previous.run("reconcile", "apply", "--all")
+	previous.expectOutput("111", "get", "account")
+	previous.run("delete", "invoice/1")
+	previous.expectOutput("invoice/2", "scan", "invoice/")
+	previous.run("switchover")
+	previous.waitForOutput("No problems", "status", "--check")
+	previous.run("verify")
+}

@@ -1,0 +1,181 @@
+package sim
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
+)
+
+// applyFaultKinds interrupt the commits of `reconcile apply`.
+var applyFaultKinds = []faultKind{
+	{"crash", (*simulation).crashNode},
+	{"site crash", (*simulation).crashSite},
+	{"pause", (*simulation).pauseNode},
+	{"partition", (*simulation).partitionNodes},
+	{"unreliable network", (*simulation).degradeNetwork},
+}
+
+// processKey is the context key of the process that runs a reconcile.Log method.
+type processKey struct{}
+
+func getProcess(ctx context.Context) *process { return ctx.Value(processKey{}).(*process) }
+
+func newProcessContext(parent context.Context, p *process) context.Context {
+	return context.WithValue(parent, processKey{}, p)
+}
+
+// processScheduler is a reconcile.Scheduler in virtual time.
+type processScheduler struct{ sim *simulation }
+
+func (scheduler processScheduler) RunAll(ctx context.Context, tasks []func(context.Context)) {
+	runningCount := len(tasks)
+	for _, task := range tasks {
+		scheduler.sim.startProcess(func(p *process) {
+			task(newProcessContext(ctx, p))
+			runningCount--
+		})
+	}
+	for runningCount > 0 {
+		scheduler.Sleep(ctx, time.Millisecond)
+	}
+}
+
+func (processScheduler) Sleep(ctx context.Context, duration time.Duration) {
+	getProcess(ctx).sleep(duration)
+}
+
+func (scheduler processScheduler) Random() uint64 { return scheduler.sim.random.Uint64() }
+
+// openReconciliationLog returns the log as the Admin service of i uses it.
+func (i *instance) openReconciliationLog() reconcile.Log {
+	call := func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+		if !i.isRunning() {
+			return nil, errors.New("the node has crashed")
+		}
+		response := awaitResult(getProcess(ctx), clientTimeout, func(complete func(*pb.Response)) {
+			i.loops[actor.Gateway].Post(func() {
+				i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(complete), gateway.CallOptions{Internal: true}))
+			})
+		})
+		if response == nil {
+			return nil, context.DeadlineExceeded
+		}
+		if response.Error == nil {
+			return response, nil
+		}
+		failure, err := status.New(codes.Unknown, response.Error.Message).WithDetails(response.Error)
+		if err != nil {
+			return nil, err
+		}
+		return nil, failure.Err()
+	}
+	getTimelines := func(context.Context) ([]*wire.Timeline, error) { return i.node.Agent.GetState().Timelines, nil }
+	return reconcile.Log{Call: call, GetTimelines: getTimelines, Scheduler: processScheduler{i.machine.sim}}
+}
+
+// applyEntries is a last phase in which two operators run `reconcile apply --all` at once amid faults, and one repeats it afterwards.
+func (s *simulation) applyEntries(p *process, before finalState) {
+	c := &client{sim: s, process: p, knowsMembers: true, primarySite: s.waitForRoles(p)}
+	request := &pb.SettleLostTransactionsRequest{State: pb.LostTransaction_APPLIED, OverwriteUnconditional: s.drawChance(0.5)}
+	for _, entry := range s.decodeEntries(before) {
+		request.Ids = append(request.Ids, entry.Id)
+	}
+	applyAll := func(ctx context.Context) {
+		if i := s.drawMachine(c.primarySite).instance; i != nil {
+			response, err := i.openReconciliationLog().Settle(ctx, request)
+			i.machine.logger.Info("applied the entries", "response", response, "error", err)
+		}
+	}
+	injectFaults := func(ctx context.Context) {
+		for range 3 {
+			getProcess(ctx).sleep(s.drawDuration(0, 100*time.Millisecond))
+			s.injectFault(drawElement(s, applyFaultKinds...))
+		}
+	}
+	ctx := newProcessContext(context.Background(), p)
+	s.faults.healTime = 0
+	processScheduler{s}.RunAll(ctx, []func(context.Context){applyAll, applyAll, injectFaults})
+	s.healFaults()
+	s.waitUntil(p, "progress of apply", func() error {
+		applyAll(ctx)
+		after, err := s.compareReplicas(c)
+		if err != nil {
+			s.releaseSnapshots(c.primarySite)
+			return err
+		}
+		s.checkAppliedRows(before, after)
+		return s.checkEntryStates(after, request)
+	})
+}
+
+// checkAppliedRows requires that each applied entry has taken effect whole, once and in commit order, and no other entry at all.
+func (s *simulation) checkAppliedRows(before, after finalState) {
+	expected := model{versions: map[string][]rowVersion{}}
+	for _, row := range before.rows {
+		expected.versions[string(row.Key)] = []rowVersion{{exists: true, value: row.Value}}
+	}
+	for _, entry := range s.decodeEntries(after) {
+		if entry.State == pb.LostTransaction_APPLIED {
+			expected.applyMutations(&pb.CommitRequest{Mutations: entry.Mutations}, 0)
+		}
+	}
+	isEqual := func(a, b *pb.Row) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }
+	if rows := expected.scanRows(kv.Range{}, kv.MaxTimestamp); !slices.EqualFunc(after.rows, rows, isEqual) {
+		s.fail("P8 apply", "the rows are %v, expected %v", after.rows, rows)
+	}
+}
+
+// checkEntryStates fails if an entry was applied that had to be skipped. It returns an error if one is pending without a reason.
+func (s *simulation) checkEntryStates(after finalState, request *pb.SettleLostTransactionsRequest) (err error) {
+	isChanged := map[string]bool{}
+	for _, t := range s.history.transactionOrder {
+		for _, mutation := range t.request.Mutations {
+			if t.timeline == after.timeline && t.commitTimestamp != 0 {
+				isChanged[string(mutation.Key)] = true
+			}
+		}
+	}
+	var skipped []*pb.Mutation
+	isBlocked := func(mutation *pb.Mutation) bool {
+		return slices.ContainsFunc(skipped, func(earlier *pb.Mutation) bool {
+			return bytes.Equal(earlier.Key, mutation.Key) && (earlier.Kind != pb.Mutation_ADD || mutation.Kind != pb.Mutation_ADD)
+		})
+	}
+	overwritesChange := func(mutation *pb.Mutation) bool {
+		return mutation.Kind == pb.Mutation_PUT && isChanged[string(mutation.Key)]
+	}
+	mayBeRefused := func(mutation *pb.Mutation) bool {
+		return isBlocked(mutation) || isChanged[string(mutation.Key)] || mutation.Minimum != nil
+	}
+	for _, entry := range s.decodeEntries(after) {
+		mayOverwrite := request.OverwriteUnconditional && !entry.GetConditional()
+		switch {
+		case entry.State == pb.LostTransaction_PENDING:
+			if entry.Complete && !slices.ContainsFunc(entry.Mutations, mayBeRefused) {
+				err = fmt.Errorf("the entry {%v} is pending, although no client has changed its keys", entry)
+			}
+			skipped = append(skipped, entry.Mutations...)
+			s.counts["skipped entry"]++
+		case !entry.Complete || slices.ContainsFunc(entry.Mutations, isBlocked):
+			s.fail("P8 apply", "the applied entry {%v} is incomplete, or follows a pending entry on one of its keys", entry)
+		case !mayOverwrite && slices.ContainsFunc(entry.Mutations, overwritesChange):
+			s.fail("P8 apply", "the entry {%v} has overwritten a client's write", entry)
+		default:
+			s.counts["applied entry"]++
+		}
+	}
+	return err
+}

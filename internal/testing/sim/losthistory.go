@@ -1,0 +1,304 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/server/node"
+)
+
+// maxDetectionTime bounds the time from a working link to the fence of a primary that has lost history.
+const maxDetectionTime = 5 * time.Second
+
+// historyLoss is a fault after which the primary lacks commits that its standby has. The primary then issues
+// timestamps again, so the replay of the history does not apply, and checkHistoryLoss takes its place.
+type historyLoss struct {
+	// earlier has the transactions that were submitted before the loss.
+	earlier map[*transaction]bool
+	// cut is the standby's at the loss.
+	cut kv.Timestamp
+	// sequencerTerm is the last that issued epochs before the loss.
+	sequencerTerm uint64
+	// survivor is the site whose history the operator keeps.
+	survivor string
+	isFenced bool
+	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
+	thirdNode  *machine
+	endAbsence func()
+}
+
+// historyLossKind replaces the disks of the primary, whose nodes are down, and starts enough of them.
+// backups is parallel to machines.
+type historyLossKind struct {
+	name   string
+	inject func(s *simulation, p *process, machines []*machine, backups []*disk)
+}
+
+const (
+	recoveryKindName = "recovery from a minority"
+	majorityKindName = "rolled-back majority"
+	// stoppedCopySuffix marks the kinds in which both histories have an election right after the copy.
+	stoppedCopySuffix = " from a stopped copy"
+)
+
+var historyLossKinds = []historyLossKind{
+	{"restored site", (*simulation).restoreSite},
+	{"restored site" + stoppedCopySuffix, (*simulation).restoreSite},
+	{"rolled-back site", func(_ *simulation, _ *process, machines []*machine, backups []*disk) {
+		startFromBackups(machines, diskRolledBack, backups)
+	}},
+	{majorityKindName, (*simulation).rollBackMajority},
+	{majorityKindName + stoppedCopySuffix, (*simulation).rollBackMajority},
+	{"reinitialized site", (*simulation).reinitializeSite},
+	{recoveryKindName, (*simulation).recoverFromMinority},
+}
+
+func startFromBackups(machines []*machine, kind string, backups []*disk) {
+	for index, m := range machines {
+		diskLoss{m, kind, backups[index]}.replaceDisk()
+		m.start()
+	}
+}
+
+func (*simulation) restoreSite(_ *process, machines []*machine, backups []*disk) {
+	startFromBackups(machines, diskRestored, backups)
+}
+
+// copyDisks returns one backup per machine. With stopsMachines, they crash before the copy and start after it.
+func (s *simulation) copyDisks(p *process, machines []*machine, stopsMachines bool) (backups []*disk) {
+	for _, m := range machines {
+		if stopsMachines {
+			m.crash(true)
+		}
+		backups = append(backups, m.disk.clone())
+	}
+	if !stopsMachines {
+		return backups
+	}
+	// The last entries of the node that starts late then survive only in the copy.
+	late := drawElement(s, machines...)
+	for _, m := range machines {
+		if m != late {
+			m.start()
+		}
+	}
+	p.sleep(drawElement(s, 0, 2*time.Second))
+	late.start()
+	p.sleep(3 * time.Second)
+	return backups
+}
+
+// rollBackMajority is the rollback that P10 cannot detect: two replicas of shard 0, while the third is absent.
+func (s *simulation) rollBackMajority(_ *process, machines []*machine, backups []*disk) {
+	replicas := s.monitor.siteStates[east].Shards[0].Nodes
+	for index, m := range machines {
+		switch slices.Index(replicas, uint32(m.settings.ID)) {
+		case -1:
+			m.start()
+		case 1, 2:
+			startFromBackups(machines[index:index+1], diskRolledBack, backups[index:])
+		}
+	}
+}
+
+func (s *simulation) reinitializeSite(_ *process, machines []*machine, _ []*disk) {
+	for _, m := range machines {
+		m.disk = newDisk(m)
+		m.disk.appendDurably(node.Bootstrap(m.settings.ID, m.initialState))
+		m.start()
+	}
+}
+
+// recoverFromMinority runs `node recover` for one node that has been down since its backup.
+func (s *simulation) recoverFromMinority(p *process, machines []*machine, backups []*disk) {
+	lost, survivors := machines[:2], machines[2:]
+	startFromBackups(lost, diskWiped, backups)
+	startFromBackups(survivors, diskRolledBack, backups[len(lost):])
+	request := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost[0].settings.ID), uint32(lost[1].settings.ID)}}
+	for range 4 {
+		p.sleep(time.Second)
+		for _, m := range survivors {
+			i := m.instance
+			i.loops[actor.Agent].Post(func() {
+				if _, err := i.node.Agent.ReformGroups(request); err != nil {
+					s.fail("procedure", "node %d refuses to recover: %v", m.settings.ID, err)
+				}
+			})
+		}
+	}
+}
+
+// loseHistory is a first phase in which the primary loses commits that the standby has. An operator
+// then keeps the history of either site, amid other faults, and possibly before the sites have met.
+func (s *simulation) loseHistory(p *process, kind historyLossKind) {
+	p.sleep(2 * time.Second)
+	resumeStream := s.maybeStopLastStream(p)
+	machines := s.listMachines(east)
+	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
+	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
+	if hasThirdNode && s.drawChance(0.3) {
+		s.replaceReplicaIDs(p)
+	}
+	s.runWithCheckpoints(p)
+	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
+	loss := s.stopPrimary(p, hasThirdNode)
+	resumeStream()
+	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
+	kind.inject(s, p, machines, backups)
+	if s.drawChance(0.6) {
+		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
+		s.runWithCheckpoints(p)
+		if s.drawChance(0.4) {
+			s.returnThirdNode(p)
+		}
+	}
+	if loss.survivor == west && s.drawChance(0.4) {
+		s.promoteSurvivor(p)
+		healLink()
+	} else {
+		healLink()
+		s.requireFence(p)
+	}
+	s.returnThirdNode(p)
+	s.repairHistory(p)
+}
+
+// maybeStopLastStream may leave one standby shard with a prefix of both histories.
+func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
+	isStopped := s.drawChance(0.4)
+	defer p.sleep(pollInterval)
+	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
+		batch, isBatch := message.(*wire.ChangeBatch)
+		return isStopped && isBatch && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+	}})
+}
+
+// repairHistory makes the other site the survivor's standby. One of its nodes may miss that, and then needs row diffs.
+func (s *simulation) repairHistory(p *process) {
+	loss := s.faults.historyLoss
+	if site := getOtherSite(loss.survivor); s.drawChance(0.4) && s.checkReplicas(site) == nil && len(s.listMachines(site)) >= safeReplicaCount {
+		reconnect := s.isolateMachine(s.drawMachine(site))
+		defer reconnect()
+	}
+	s.scenario.faultTime += s.now
+	faults := s.startProcess(func(p *process) { s.injectFaultsOf(p, s.drawFaultKinds(transientFaultKinds)) })
+	defer faults.stop()
+	s.promoteSurvivor(p)
+	s.repeatProcedure(p, getOtherSite(loss.survivor), &pb.ProcedureRequest{Kind: pb.ProcedureKind_REJOIN}, func(state *wire.SiteState) bool {
+		return state.Mode.Role.IsStandby() && len(state.Timelines) > 1
+	})
+	s.runWithCheckpoints(p)
+	s.runWithCheckpoints(p)
+}
+
+// runWithCheckpoints lets the clients commit, sometimes for long enough that only rows remain of their transactions.
+func (s *simulation) runWithCheckpoints(p *process) {
+	p.sleep(s.drawDuration(500*time.Millisecond, 2*time.Second))
+	for range drawElement(s, 0, 3) {
+		s.skipped += 6 * time.Minute
+		p.sleep(time.Second)
+	}
+}
+
+// stopPrimary crashes the primary, and records what the standby has then. With sparesThirdNode, one node may keep its process.
+func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss {
+	loss := &historyLoss{earlier: map[*transaction]bool{}, survivor: drawElement(s, east, west)}
+	for _, m := range s.listMachines(east) {
+		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
+			loss.thirdNode, loss.endAbsence = m, s.startAbsence(m)
+		} else {
+			m.crash(true)
+		}
+	}
+	p.sleep(4 * clientTimeout)
+	loss.cut, loss.sequencerTerm = s.monitor.timelineOrder[0].cut, s.monitor.timelineOrder[0].sequencerTerm
+	for _, t := range s.history.transactionOrder {
+		loss.earlier[t], t.isFinal = true, true
+	}
+	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
+	s.monitor.timelineOrder[0].epochs = nil
+	maps.DeleteFunc(s.monitor.seenVersions, func(seen siteVersion, _ bool) bool { return seen.site == east })
+	return loss
+}
+
+// precedesHistoryLoss reports whether request could commit a second time, because the primary has lost its outcome.
+func (s *simulation) precedesHistoryLoss(request *pb.CommitRequest) bool {
+	return s.faults.historyLoss != nil && s.faults.historyLoss.earlier[s.history.transactions[request]]
+}
+
+func (s *simulation) requireFence(p *process) {
+	loss := s.faults.historyLoss
+	for deadline := s.now + maxDetectionTime; !loss.isFenced; p.sleep(pollInterval) {
+		if s.now > deadline {
+			s.fail("lost history", "the primary is not fenced %v after the link has returned: {%v}", maxDetectionTime, s.monitor.siteStates[east])
+		}
+	}
+	if s.monitor.siteStates[east].SiteProcedure.GetKind() == pb.ProcedureKind_PROMOTE {
+		s.counts["timeline by recovery"]++
+		loss.survivor = east
+	}
+}
+
+func (s *simulation) promoteSurvivor(p *process) {
+	request := &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}
+	s.repeatProcedure(p, s.faults.historyLoss.survivor, request, func(state *wire.SiteState) bool { return len(state.Timelines) > 1 })
+}
+
+// observeDivergence is called for a fence or a rollback because of different histories.
+func (s *simulation) observeDivergence(m *machine, evidence wire.Message) {
+	if s.faults.historyLoss == nil {
+		s.fail("false divergence", "no history has been lost, but node %d has sent {%v}", m.settings.ID, evidence)
+	}
+	s.faults.historyLoss.isFenced = true
+}
+
+// checkHistoryLoss requires that each commit that either site had after the loss is live or exported, and never both.
+func (s *simulation) checkHistoryLoss(final finalState) {
+	loss, isLive := s.faults.historyLoss, map[string]bool{}
+	for _, row := range final.rows {
+		isLive[string(row.Key)] = true
+	}
+	isExported := s.indexExportedKeys(final, isLive)
+	for _, t := range s.history.transactionOrder {
+		markerCount, liveCount := 0, 0
+		for _, mutation := range t.request.Mutations {
+			if !isMarker(mutation.Key) {
+				continue
+			}
+			markerCount++
+			if isLive[string(mutation.Key)] {
+				liveCount++
+			} else if t.commitTimestamp != 0 && (!loss.earlier[t] || t.commitTimestamp <= loss.cut) && !isExported[string(mutation.Key)] {
+				s.fail("P8 export", "transaction %v committed at %v, and its marker %q is neither live nor exported", t.id, t.commitTimestamp, mutation.Key)
+			}
+		}
+		// The primary's shards may have lost different amounts. The standby's history is whole.
+		if liveCount != 0 && liveCount != markerCount && (loss.survivor == west || !loss.earlier[t]) {
+			s.fail("P2 atomicity", "%d of the %d markers of transaction %v are live", liveCount, markerCount, t.id)
+		}
+	}
+}
+
+// indexExportedKeys returns the keys in the reconciliation log. No exported transaction may have a live marker.
+func (s *simulation) indexExportedKeys(final finalState, isLive map[string]bool) map[string]bool {
+	isExported := map[string]bool{}
+	for _, entry := range s.decodeEntries(final) {
+		id, _ := kv.DecodeTxnID(entry.TransactionId)
+		isRow := s.history.requestCounts[id] == 0
+		if s.counts["exported entry"]++; isRow {
+			s.counts["exported row"]++
+		}
+		for _, mutation := range entry.Mutations {
+			if isExported[string(mutation.Key)] = true; isMarker(mutation.Key) && isLive[string(mutation.Key)] && !isRow {
+				s.fail("P8 export", "the marker %q is live, and in the entry {%v}", mutation.Key, entry)
+			}
+		}
+	}
+	return isExported
+}

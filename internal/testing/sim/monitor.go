@@ -1,0 +1,207 @@
+package sim
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxInDoubtTime is the bound of P3.
+const maxInDoubtTime = 5 * time.Second
+
+// monitor derives from the messages between actors what clients cannot see.
+type monitor struct {
+	// siteStates has each site's newest replicated state, and nodeStates each node's.
+	siteStates   map[string]*wire.SiteState
+	nodeStates   map[kv.NodeID]*wire.SiteState
+	seenVersions map[siteVersion]bool
+	timelines    map[uint64]*timeline
+	// timelineOrder lists the timelines in the order of their creation.
+	timelineOrder []*timeline
+	// inDoubtSince has the time of each transaction's first wire.InDoubt.
+	inDoubtSince map[requestKey]time.Duration
+	// sheddingOffers has the latest offer of each shard whose leadership has not returned.
+	sheddingOffers map[siteShard]*sheddingOffer
+}
+
+// timeline is what the monitor and the history know about one timeline.
+type timeline struct {
+	// lineage lists the timeline's ancestors and itself, oldest first.
+	lineage []*wire.Timeline
+	// lossWindow is what the promotion that started the timeline reported.
+	lossWindow *pb.LossWindow
+	// epochs are the issued epochs in ascending order.
+	epochs []issuedEpoch
+	// sequencerTerm is the highest term that has issued one.
+	sequencerTerm uint64
+	// cut and visibleCut are the highest that a standby has published.
+	cut, visibleCut kv.Timestamp
+	// completed is the highest timestamp of a finished commit or fresh read.
+	completed kv.Timestamp
+	// isSuperseded is set once a call has finished on a timeline that a switchover started from this one.
+	isSuperseded bool
+	// wasUnprotected means that the lag limit was lifted, or that the standby lost confirmed data.
+	wasUnprotected bool
+}
+
+type requestKey struct {
+	id          kv.TxnID
+	fingerprint uint64
+}
+
+type siteVersion struct {
+	site    string
+	version uint64
+}
+
+type issuedEpoch struct {
+	epoch kv.Epoch
+	clock time.Duration
+}
+
+func newMonitor() monitor {
+	return monitor{
+		siteStates: map[string]*wire.SiteState{}, nodeStates: map[kv.NodeID]*wire.SiteState{},
+		seenVersions: map[siteVersion]bool{}, sheddingOffers: map[siteShard]*sheddingOffer{},
+		timelines: map[uint64]*timeline{}, inDoubtSince: map[requestKey]time.Duration{},
+	}
+}
+
+func (t *timeline) getID() uint64 { return t.lineage[len(t.lineage)-1].Id }
+
+// getSharedLimit returns the highest timestamp up to which t has the commits of
+// ancestor, and the descendant that forked there. It returns zero for any other timeline.
+func (t *timeline) getSharedLimit(ancestor *timeline) (limit kv.Timestamp, fork *wire.Timeline) {
+	depth := len(ancestor.lineage)
+	if depth > len(t.lineage) || t.lineage[depth-1].Id != ancestor.getID() {
+		return 0, nil
+	}
+	limit = kv.MaxTimestamp
+	for _, descendant := range t.lineage[depth:] {
+		if kv.Timestamp(descendant.ForkTimestamp) < limit {
+			limit, fork = kv.Timestamp(descendant.ForkTimestamp), descendant
+		}
+	}
+	return limit, fork
+}
+
+// countEpochsUpTo returns how many issued epochs are at or below epoch.
+func (t *timeline) countEpochsUpTo(epoch kv.Epoch) int {
+	return sort.Search(len(t.epochs), func(index int) bool { return t.epochs[index].epoch > epoch })
+}
+
+func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.SiteState:
+		s.observeSiteState(from, message)
+	case *wire.EpochResponse:
+		s.observeEpoch(message)
+	case *wire.SiteProgress:
+		state := s.monitor.nodeStates[from.settings.ID]
+		if t := s.monitor.timelines[message.Timeline]; t != nil && state.GetMode().GetRole().IsStandby() {
+			t.cut, t.visibleCut = max(t.cut, kv.Timestamp(message.Cut)), max(t.visibleCut, kv.Timestamp(message.VisibleCut))
+		}
+	case *wire.HistoryMismatch:
+		s.observeDivergence(from, message)
+	case *wire.Raft:
+		s.observeRaft(from, to, message)
+	case *wire.InDoubt:
+		s.observeInDoubt(requestKey{message.TxnID(), message.Fingerprint})
+	case *wire.DiffResponse:
+		if from.settings.Site == to.settings.Site {
+			s.counts["row diff response within a site"]++
+		} else {
+			s.counts["row diff response between sites"]++
+		}
+	}
+}
+
+func (s *simulation) observeSiteState(m *machine, state *wire.SiteState) {
+	monitor := &s.monitor
+	monitor.nodeStates[m.settings.ID] = state
+	// Versions do not order the states of a site that has lost all of its disks.
+	version := siteVersion{state.Site, state.Version}
+	if monitor.seenVersions[version] {
+		return
+	}
+	// A restored disk may publish an old state that no node has published before.
+	if !s.hasNodeWithNewerState(state) {
+		m.logger.Info("new site state", "state", state)
+		if procedure := state.MembershipProcedure; procedure.GetKind() == pb.ProcedureKind_REREPLICATE && procedure.Id == state.Version {
+			s.counts["re-replication"]++
+		}
+		monitor.seenVersions[version], monitor.siteStates[state.Site] = true, state
+	}
+	if monitor.timelines[state.Mode.Timeline] == nil {
+		s.addTimeline(state)
+	}
+	if state.Fence.GetCause() == wire.Fence_LOST_HISTORY {
+		s.observeDivergence(m, state)
+	}
+	if state.LimitLiftedReason != "" {
+		monitor.timelines[state.Mode.Timeline].wasUnprotected = true
+	}
+}
+
+func (s *simulation) hasNodeWithNewerState(state *wire.SiteState) bool {
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		return m.settings.Site == state.Site && m.instance != nil && m.instance.gatewayState.GetVersion() > state.Version
+	})
+}
+
+func (s *simulation) addTimeline(state *wire.SiteState) {
+	monitor := &s.monitor
+	t := &timeline{lineage: state.Timelines, lossWindow: state.SiteProcedure.GetLossWindow()}
+	monitor.timelines[t.getID()], monitor.timelineOrder = t, append(monitor.timelineOrder, t)
+	if t.lineage[len(t.lineage)-1].Lossless {
+		s.counts["timeline by switchover"]++
+	} else if len(t.lineage) > 1 {
+		s.counts["timeline by promotion"]++
+	}
+}
+
+// observeEpoch also sees the epochs of deposed leaders, which may be out of order but never repeat.
+func (s *simulation) observeEpoch(response *wire.EpochResponse) {
+	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
+	// A leader that was paused during the rollback of its majority continues the epochs of the lost history.
+	if loss := s.faults.historyLoss; epoch == 0 || loss != nil && loss.isThirdNodeTerm(response) {
+		return
+	}
+	t.sequencerTerm = max(t.sequencerTerm, response.Term)
+	count := t.countEpochsUpTo(epoch)
+	if count > 0 && t.epochs[count-1].epoch == epoch {
+		s.fail("repeated epoch", "epoch %d of timeline %x was issued twice", epoch, t.getID())
+	}
+	t.epochs = slices.Insert(t.epochs, count, issuedEpoch{epoch, s.getClock()})
+}
+
+func (s *simulation) observeInDoubt(key requestKey) {
+	since, isKnown := s.monitor.inDoubtSince[key]
+	if !isKnown {
+		s.monitor.inDoubtSince[key] = s.now
+		s.counts["transaction in doubt"]++
+	} else if healTime := s.faults.healTime; healTime != 0 && s.now-max(since, healTime) > maxInDoubtTime {
+		s.fail("P3 in doubt", "transaction %v has been in doubt since %v, and all faults were healed at %v", key.id, since, healTime)
+	}
+}
+
+// checkLag runs when m acknowledges a commit of t.
+func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timestamp) {
+	state := m.instance.gatewayState
+	if !s.hasStandby() || state.LimitLiftedReason != "" || state.Mode.Timeline != t.getID() || commitTimestamp <= t.cut {
+		return
+	}
+	oldest := s.getClock() - m.instance.settings.lagLimit
+	visible := t.epochs[:t.countEpochsUpTo(t.visibleCut.Epoch())]
+	for _, issued := range slices.Backward(visible) {
+		if issued.clock >= oldest {
+			return
+		}
+	}
+	s.fail("P6 lag", "node %d acknowledged a commit at %v while the visible cut %v was older than the lag limit",
+		m.settings.ID, commitTimestamp, t.visibleCut)
+}

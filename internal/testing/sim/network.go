@@ -1,0 +1,121 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// maxEventCount is far above the messages in flight during any fault.
+const maxEventCount = 50_000
+
+// network carries encoded messages between nodes. Without a rule, each lane of a
+// node pair delivers once and in order, as a TCP connection does.
+type network struct {
+	rules []*networkRule
+	// arrivalTimes has the time of the latest message, by sender, receiver and lane.
+	arrivalTimes [][][wire.BulkLane + 1]time.Duration
+	digest       uint64
+}
+
+// networkRule disturbs the messages that it matches.
+type networkRule struct {
+	matches                                  func(from, to *machine, message wire.Message) bool
+	lossChance, duplicateChance, delayChance float64
+	// A delayed or duplicated message arrives up to maxDelay late, and is overtaken.
+	maxDelay time.Duration
+}
+
+func newNetwork(nodeCount int) network {
+	n := network{arrivalTimes: make([][][wire.BulkLane + 1]time.Duration, nodeCount)}
+	for index := range n.arrivalTimes {
+		n.arrivalTimes[index] = make([][wire.BulkLane + 1]time.Duration, nodeCount)
+	}
+	return n
+}
+
+// addRule returns the function that removes rule.
+func (n *network) addRule(rule *networkRule) (remove func()) {
+	n.rules = append(n.rules, rule)
+	return func() { n.rules = slices.DeleteFunc(n.rules, func(other *networkRule) bool { return other == rule }) }
+}
+
+func (s *simulation) drawLatency(from, to *machine) time.Duration {
+	if from.settings.Site != to.settings.Site {
+		return s.drawDuration(s.scenario.linkLatency, s.scenario.linkLatency*5/4)
+	}
+	return s.drawDuration(s.scenario.siteLatency/4, s.scenario.siteLatency)
+}
+
+func (s *simulation) sendMessage(from *machine, toID kv.NodeID, message wire.Message) {
+	if s.options.LogsMessages {
+		from.logger.Debug("sending", "to", toID, "message", fmt.Sprintf("%T %v", message, message))
+	}
+	if toID == 0 || int(toID) > len(s.machines) {
+		s.fail("node failure", "node %d sent a %T to the unknown node %d", from.settings.ID, message, toID)
+	}
+	to := s.machines[toID-1]
+	s.observeMessage(from, to, message)
+	if to == from {
+		from.instance.deliver(toID, message)
+		return
+	}
+	if len(s.events) > maxEventCount {
+		s.fail("message amplification", "%d events are pending while node %d sends a %T", len(s.events), from.settings.ID, message)
+	}
+	frame := wire.AppendMessage(nil, message)
+	s.network.digest = (s.network.digest+uint64(s.now))*31 + xxhash.Sum64(frame)
+	deliver := func() { s.deliverFrame(from, to, frame) }
+	latency, isDelayed := s.drawLatency(from, to), false
+	for _, rule := range s.network.rules {
+		if !rule.matches(from, to, message) {
+			continue
+		}
+		if s.drawChance(rule.lossChance) {
+			return
+		}
+		if s.drawChance(rule.duplicateChance) {
+			s.schedule(latency+s.drawDuration(0, rule.maxDelay), deliver)
+		}
+		if s.drawChance(rule.delayChance) {
+			latency, isDelayed = latency+s.drawDuration(0, rule.maxDelay), true
+		}
+	}
+	if !isDelayed {
+		arrivalTime := &s.network.arrivalTimes[from.settings.ID-1][toID-1][wire.GetLane(message)]
+		*arrivalTime = max(*arrivalTime, s.now+latency)
+		latency = *arrivalTime - s.now
+	}
+	s.schedule(latency, deliver)
+}
+
+func (s *simulation) deliverFrame(from, to *machine, frame []byte) {
+	if to.instance == nil {
+		return
+	}
+	message, _, err := wire.CutMessage(frame)
+	if err != nil {
+		s.fail("node failure", "node %d cannot decode a message from node %d: %v", to.settings.ID, from.settings.ID, err)
+	}
+	to.instance.deliver(from.settings.ID, message)
+}
+
+// closeConnections tells the other nodes that their connections to m have closed.
+func (s *simulation) closeConnections(m *machine) {
+	for _, peer := range s.machines {
+		if instance := peer.instance; instance != nil && peer != m {
+			s.schedule(s.drawLatency(m, peer), func() {
+				instance.deliver(peer.settings.ID, &wire.ConnectionLost{Node: uint32(m.settings.ID)})
+			})
+		}
+	}
+}
+
+func isBetweenSites(from, to *machine, _ wire.Message) bool {
+	return from.settings.Site != to.settings.Site
+}

@@ -1,0 +1,31 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/flush"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+)
+
+func (*loop) RecordStage(stagetime.Stage, time.Duration) {}
+
+func (l *loop) RecordRoundTrip(duration time.Duration) {
+	l.instance.flushPolicy.RecordRoundTrip(duration)
+}
+
+// GetFlushIntervals counts no requests, because the simulated load is always light.
+func (l *loop) GetFlushIntervals() flush.Intervals {
+	return l.instance.flushPolicy.Update(0, 0, l.instance.siteNodeCount)
+}
+
+// FlushMessages has nothing to do, because Send does not collect messages.
+func (*loop) FlushMessages() {}
+
+func (l *loop) PostMessages(envelopes []actor.Envelope) {
+	for _, envelope := range envelopes {
+		if l.instance.isRunning() {
+			l.Send(envelope.To, envelope.Message)
+		}
+	}
+}

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"os"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// runScriptOnSeed runs script as the first phase of a deployment, which then gets all usual checks.
+func runScriptOnSeed(t *testing.T, seed uint64, script func(*simulation, *process)) {
+	t.Run(fmt.Sprint(seed), func(t *testing.T) {
+		t.Parallel()
+		options := Options{Seed: seed}
+		if *tracesScripts {
+			options.Log, options.LogsMessages = os.Stdout, *messages
+		}
+		if violation := runScript(options, script).Violation; violation != nil {
+			t.Fatal(violation)
+		}
+	})
+}
+
+func runScriptOnSeeds(t *testing.T, script func(*simulation, *process)) {
+	for seed := range uint64(6) {
+		runScriptOnSeed(t, seed, script)
+	}
+}
+
+// runTwoSiteScript runs script on the first deployments whose standby starts with shape.
+func runTwoSiteScript(t *testing.T, shape siteShape, script func(*simulation, *process)) {
+	runOnDeployments(t, 3, shape, script)
+}
+
+// runOnDeployments is runTwoSiteScript for a long script that needs fewer deployments.
+func runOnDeployments(t *testing.T, deploymentCount int, shape siteShape, script func(*simulation, *process)) {
+	for seed, count := uint64(0), 0; count < deploymentCount; seed++ {
+		s := newSimulation(Options{Seed: seed})
+		s.createDeployment()
+		if site, err := s.scenario.deployment.FindSite(west); err == nil && shape == (siteShape{len(s.listMachines(west)), site.ReplicaCount}) {
+			runScriptOnSeed(t, seed, func(s *simulation, p *process) {
+				p.sleep(2 * time.Second)
+				script(s, p)
+			})
+			count++
+		}
+	}
+}
+
+// runProcedure requests a procedure of kind from m, and returns it once it has finished.
+func (s *simulation) runProcedure(p *process, m *machine, kind pb.ProcedureKind) *pb.Procedure {
+	s.faults.hasChangedRoles = true
+	return s.runRequest(p, m, &pb.ProcedureRequest{Kind: kind, Force: true})
+}
+
+// runRequest sends request to m, and returns its procedure once that has finished, or nil after a refusal.
+func (s *simulation) runRequest(p *process, m *machine, request *pb.ProcedureRequest) *pb.Procedure {
+	i := m.instance
+	procedure := awaitResult(p, recoveryTimeout, func(complete func(*pb.Procedure)) {
+		i.loops[actor.Agent].Post(func() {
+			i.node.Agent.StartProcedure(request, func(procedure *pb.Procedure, _ error) { complete(procedure) })
+		})
+	})
+	for deadline := s.now + recoveryTimeout; procedure.GetState() == pb.Procedure_RUNNING && s.now < deadline; {
+		p.sleep(10 * time.Millisecond)
+		procedure, _ = i.node.Agent.GetProcedure(procedure)
+	}
+	return procedure
+}
+
+func (s *simulation) requireProcedure(p *process, m *machine, kind pb.ProcedureKind) {
+	if procedure := s.runProcedure(p, m, kind); procedure.GetState() != pb.Procedure_SUCCEEDED {
+		s.fail("procedure", "%v on node %d ended as {%v}", kind, m.settings.ID, procedure)
+	}
+}
+
+// dropMessages loses the messages that matches selects, until the returned function is called.
+func (s *simulation) dropMessages(matches func(from, to *machine, message wire.Message) bool) (heal func()) {
+	return s.network.addRule(&networkRule{lossChance: 1, matches: matches})
+}

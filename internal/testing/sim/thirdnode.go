@@ -1,0 +1,75 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// isThirdNodeTerm reports whether the third node has sent response in its term from before the loss.
+func (loss *historyLoss) isThirdNodeTerm(response *wire.EpochResponse) bool {
+	return loss.thirdNode != nil && kv.NodeOfReplica(response.ReplicaId) == loss.thirdNode.settings.ID && response.Term == loss.sequencerTerm
+}
+
+// isolateMachine drops all messages between m and other nodes.
+func (s *simulation) isolateMachine(m *machine) (reconnect func()) {
+	return s.network.addRule(&networkRule{lossChance: 1, matches: func(from, to *machine, _ wire.Message) bool {
+		return from != to && (from == m || to == m)
+	}})
+}
+
+// replaceReplicaIDs wipes a node of the primary, and waits until it has new replicas.
+func (s *simulation) replaceReplicaIDs(p *process) {
+	m := drawElement(s, s.listMembers(east)...)
+	m.crash(true)
+	startFromBackups([]*machine{m}, diskWiped, []*disk{nil})
+	p.sleep(time.Second)
+	s.waitUntil(p, "progress of replicas", func() error { return s.checkReplicas(east) })
+}
+
+// startAbsence crashes, pauses or isolates m.
+func (s *simulation) startAbsence(m *machine) (endAbsence func()) {
+	kind := drawElement(s, "crashed", "paused", "isolated")
+	m.logger.Info("starting an absence", "kind", kind)
+	s.counts[kind+" third node"]++
+	switch kind {
+	case "paused":
+		i := m.instance
+		i.pauseCount++
+		return func() { i.pauseCount-- }
+	case "isolated":
+		return s.isolateMachine(m)
+	default:
+		m.crash(true)
+		return m.start
+	}
+}
+
+// returnThirdNode lets the absent node, if any, meet the rolled-back majority, amid crashes and starts in any order.
+func (s *simulation) returnThirdNode(p *process) {
+	loss, machines := s.faults.historyLoss, s.listMachines(east)
+	if loss.endAbsence == nil {
+		return
+	}
+	toggleMachines := func(candidates []*machine) {
+		for range drawElement(s, 0, 1, 2, 4) {
+			if m := drawElement(s, candidates...); m.instance == nil {
+				m.start()
+			} else {
+				m.crash(s.drawChance(0.5))
+			}
+			p.sleep(s.drawDuration(0, drawElement(s, 10*time.Millisecond, 500*time.Millisecond, 3*time.Second)))
+		}
+	}
+	toggleMachines(slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return m == loss.thirdNode }))
+	loss.thirdNode.logger.Info("ending the absence")
+	loss.endAbsence()
+	loss.endAbsence = nil
+	p.sleep(drawElement(s, 0, 5*time.Millisecond, 500*time.Millisecond, 4*time.Second))
+	toggleMachines(machines)
+	for _, m := range machines {
+		m.start()
+	}
+}
