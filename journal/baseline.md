@@ -1,6 +1,6 @@
 # Baseline
 
-The tag `baseline` is commit `b3ff39269cf733d4b4f7ac7bc77d8b77a7681d84`, where the benchmark first ran at 10,000
+The baseline is commit `b3ff39269cf733d4b4f7ac7bc77d8b77a7681d84`, where the benchmark first ran at 10,000
 commits/s and verified. A run at 2,000 commits/s had verified a minute earlier on `b735827`; the commits between the two
 add tests and one verifier option. Nothing in it had been profiled.
 

@@ -35,7 +35,7 @@ After a kill, one generator fell to a fifth of its rate for good. That was a qua
 
 ## Third step: verified runs
 
-Commit 6acf045. The figures are in [the sizing guide](../docs/sizing.md#the-large-run): 150,007 a second without a miss at a p50 of 45 ms
+Commit 6acf045. The figures are in [the sizing guide](../docs/operate/sizing.md#the-large-run): 150,007 a second without a miss at a p50 of 45 ms
 and a p99 of 158 ms. That is 1.4 and 1.8 times scale 1, where the target is 1.3. Each configuration ran once, not three times, and neither
 4d6bfe6 nor b3ff392 ran on these machines.
 

@@ -50,7 +50,7 @@ The first version of the first test passed without the fix: its harness told the
 
 ## The script as a test
 
-That script was lost while it still failed about 1 run in 400. `TestStandbyDiskLosses` replaces it; `docs/testing.md` has its steps.
+That script was lost while it still failed about 1 run in 400. `TestStandbyDiskLosses` replaces it; `internal/testing/sim/README.md` has its steps.
 
 Its first version slept for random times between faults, and failed 1 of 600 seeds. A repair is a few steps of milliseconds within
 seconds of waiting, so it now waits for a random step instead, and saves disks in every round. With that, and one old disk

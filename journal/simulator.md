@@ -2,7 +2,7 @@
 
 The protocol had been reasoned through but never run, and the customer's hardest problem, a failure in
 the middle of a commit, is a matter of milliseconds that real processes hit rarely and never twice.
-`docs/testing.md` describes the result. This entry has the reasons and the findings.
+`internal/testing/sim/README.md` describes the result. This entry has the reasons and the findings.
 
 ## Design
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
-# Regenerates the Go code of every .proto file, with pinned generator versions, and docs/cli.md.
-# With --check, it changes nothing and fails if the Go code is not current. go test checks docs/cli.md.
+# Regenerates the Go code of every .proto file, with pinned generator versions, and docs/reference/cli.md.
+# With --check, it changes nothing and fails if the Go code is not current. go test checks docs/reference/cli.md.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 export GOBIN="${XDG_CACHE_HOME:-$HOME/.cache}/plimsoll-tools"

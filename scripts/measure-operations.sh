@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Prints the figures of docs/operation-costs.md. Each part starts its own local cluster
+# Prints the figures of journal/operation-costs.md. Each part starts its own local cluster
 # under $TMPDIR and takes one to three minutes.
 #
 #   scripts/measure-operations.sh client | grpc | http | cli | bulk | ycsb ROW_COUNT

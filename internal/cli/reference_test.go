@@ -12,12 +12,12 @@ import (
 )
 
 const (
-	referencePath = "../../docs/cli.md"
+	referencePath = "../../docs/reference/cli.md"
 	// generatedMarker separates the introduction from the generated part.
 	generatedMarker = "<!-- scripts/generate.sh writes the rest of this page from the commands' help. -->\n"
 )
 
-var updateReference = flag.Bool("update-reference", false, "rewrite docs/cli.md")
+var updateReference = flag.Bool("update-reference", false, "rewrite docs/reference/cli.md")
 
 func TestReferenceMatchesHelp(t *testing.T) {
 	current, err := os.ReadFile(referencePath)
@@ -34,7 +34,7 @@ func TestReferenceMatchesHelp(t *testing.T) {
 			t.Fatal(err)
 		}
 	} else if string(current) != expected.String() {
-		t.Error("docs/cli.md differs from the help; run: go test ./internal/cli -run TestReferenceMatchesHelp -update-reference")
+		t.Error("docs/reference/cli.md differs from the help; run: go test ./internal/cli -run TestReferenceMatchesHelp -update-reference")
 	}
 }
 

@@ -50,7 +50,7 @@ func TestMonitoring(t *testing.T) {
 		}
 	}
 	exported := listMetricNames(text)
-	documented := readMetricNames(t, "../../docs/monitoring.md")
+	documented := readMetricNames(t, "../../docs/reference/metrics.md")
 	if names := subtractNames(exported, documented); len(names) > 0 {
 		t.Errorf("metrics %v are exported but not documented", names)
 	}

@@ -5,7 +5,7 @@
 // holds what every member of a group has. A leader exists only while its replica
 // leads; dropping it cancels all waiting requests, which gateways repeat.
 //
-// Invariants, with the rule names of docs/architecture.md:
+// Invariants, with the rule names of docs/internals/architecture.md:
 //   - A leader votes above every timestamp that it has read at, voted or closed,
 //     and only after it has fetched a fresh epoch (T2, T3).
 //   - A vote or an abort is reported only once its record has been applied (C3).

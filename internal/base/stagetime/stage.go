@@ -1,5 +1,5 @@
 // Package stagetime counts the time that requests and their messages spend in each
-// stage of their way through a node. docs/monitoring.md lists the stages.
+// stage of their way through a node. docs/reference/performance.md lists the stages.
 package stagetime
 
 // Stage is one wait or piece of work. A request can pass it several times.

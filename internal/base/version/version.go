@@ -17,7 +17,7 @@ type Deployment uint32
 const (
 	// V1 has the formats of the first release.
 	V1 Deployment = 1
-	// V2 has the formats that docs/formats.md lists for it.
+	// V2 has the formats that docs/internals/formats.md lists for it.
 	V2 Deployment = 2
 	// Latest is the highest version that this binary supports.
 	Latest = V2

@@ -26,7 +26,7 @@ func summarizeKinds(latencies map[string]*Histogram) map[string]KindLatency {
 }
 
 // Report is the result of a benchmark. Scripts depend on its JSON field names;
-// docs/benchmarks.md defines them. A nil field was not measured.
+// README.md defines them. A nil field was not measured.
 type Report struct {
 	Workload        string  `json:"workload"`
 	Scale           float64 `json:"scale"`

@@ -1,5 +1,5 @@
 // Package checker decides whether a history of client operations keeps the
-// promises in docs/guarantees.md.
+// promises in docs/operate/guarantees.md.
 //
 // An object is a set to which every transaction adds its own ID, and a read
 // returns the whole set. So each pair of a read and a write of one object is

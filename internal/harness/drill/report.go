@@ -13,7 +13,7 @@ import (
 )
 
 // Report is the result of a drill. Scripts depend on its JSON field names;
-// docs/drills.md defines them. A nil field does not apply to the scenario.
+// docs/reference/benchmarks.md defines the main ones. A nil field does not apply to the scenario.
 type Report struct {
 	Scenario string `json:"scenario"`
 	// Report describes the freight load, except that Verified is the drill's verdict.

@@ -6,5 +6,5 @@
 // and shares no workload or checking code with the drills or the simulator.
 //
 // The Frozen tests open the data directories and backups in testdata, which
-// earlier commits wrote. See docs/formats.md.
+// earlier commits wrote. See docs/internals/formats.md.
 package acceptance

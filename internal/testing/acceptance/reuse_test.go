@@ -128,7 +128,7 @@ func (s *session) reuseTransactionID(ctx context.Context) {
 	calls.Wait()
 }
 
-// commitAndResolve follows docs/api.md. Every definite error has the kind client.ErrConflict.
+// commitAndResolve follows docs/develop/api.md. Every definite error has the kind client.ErrConflict.
 func (site apiSite) commitAndResolve(ctx context.Context, request *pb.CommitRequest, isDuplicated bool) (timestamp uint64, failure *client.Error) {
 	gateways := []apiSite{site}
 	if isDuplicated {

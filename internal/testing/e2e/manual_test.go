@@ -15,7 +15,7 @@ var shellBlockPattern = regexp.MustCompile("(?s)```sh\n(.*?)```")
 
 func TestGettingStartedCommandsRun(t *testing.T) {
 	var script strings.Builder
-	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, "../../../docs/getting-started.md"), -1) {
+	for _, block := range shellBlockPattern.FindAllStringSubmatch(readFile(t, "../../../docs/start/getting-started.md"), -1) {
 		script.WriteString(block[1])
 	}
 	directory := t.TempDir()

@@ -39,7 +39,7 @@ func parseRunbookSteps(section string) []runbookStep {
 
 // TestRunbooks runs each section of the runbooks on a cluster of its own.
 func TestRunbooks(t *testing.T) {
-	text, err := os.ReadFile("../../../docs/runbooks.md")
+	text, err := os.ReadFile("../../../docs/operate/runbooks.md")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,6 @@
 package mutation
 
-// mutant breaks one rule. The prefixes of the names refer to docs/architecture.md and docs/guarantees.md.
+// mutant breaks one rule. The prefixes of the names refer to docs/internals/architecture.md and docs/operate/guarantees.md.
 type mutant struct {
 	name string
 	// test is the test function that must fail. Any change of the code changes what a seed

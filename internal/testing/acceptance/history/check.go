@@ -9,7 +9,7 @@ import (
 // maxViolationsPerPromise bounds the report, because one lost commit makes many later reads wrong.
 const maxViolationsPerPromise = 5
 
-// Promise is the number of a promise in docs/guarantees.md.
+// Promise is the number of a promise in docs/operate/guarantees.md.
 type Promise int
 
 // The promises.

@@ -1,5 +1,5 @@
 // Package history describes what the clients and the operator of a deployment
-// observed, and checks it against the promises P1 to P10 of docs/guarantees.md.
+// observed, and checks it against the promises P1 to P10 of docs/operate/guarantees.md.
 //
 // The package imports nothing from the system that it checks. It uses reported
 // timestamps only as a proposed serial order: it replays that order in a model,

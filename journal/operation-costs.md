@@ -1,7 +1,9 @@
 # Costs of single operations
 
+These runs were made on the way to 4d6bfe6, before direct reads and the partitioned tiers, and have not been repeated.
+
 Unless a section says otherwise, figures are single runs with both sites (6 nodes, 64 shards, no TLS) and the client on
-one otherwise idle 32-core AMD EPYC virtual machine. [Sizing](sizing.md) has the costs that depend on the amount of data.
+one otherwise idle 32-core AMD EPYC virtual machine. [Sizing](../docs/operate/sizing.md) has the costs that depend on the amount of data.
 
 ## Calls
 
