@@ -8,10 +8,10 @@ and its [glossary](../docs/reference/glossary.md) has today's terms.
 |---|---|
 | Transactions | [Timestamps](timestamps.md), [commit protocol](commit-protocol.md), [reused IDs](reused-ids.md), [bound reads](bound-reads.md), [direct reads](direct-reads.md), [hot rows](hot-rows.md) |
 | Client | [Batching](client-batching.md), [prepares from the client](client-prepares.md), [detecting a silent node](client-failure-detection.md) |
-| Overload and limits | [Admission](admission.md), [a hot shard](hot-shard.md), [limits on requests](request-limits.md), [bounds on memory and disk](memory-and-disk-bounds.md), [the write path's memory](memory-reserve.md) |
+| Overload and limits | [Admission](admission.md), [the send window](send-window.md), [a hot shard](hot-shard.md), [hysteresis in shedding](shedding-hysteresis.md), [limits on requests](request-limits.md), [bounds on memory and disk](memory-and-disk-bounds.md), [the write path's memory](memory-reserve.md) |
 | Standby site | [The cut](cut.md), [refills](standby-refill.md), [refills on a limited link](refill-pacing.md), [standby machines](standby-machines.md), [failover and reconciliation](failover.md), [the order of reconciliation](reconciliation-order.md), [the bytes of a rejoin](rejoin-bytes.md), [common history](common-history.md) |
-| Node failures | [Failure detector](failure-detector.md), [old and damaged disks](old-disks.md), [quorum recovery](reforming.md), [what may delete a replica](false-evidence.md), [slow disks](slow-disk.md), [a returning node](returning-node.md), [re-replication](rereplication.md) |
-| Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [short scans](short-scans.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md) |
+| Node failures | [Failure detector](failure-detector.md), [old and damaged disks](old-disks.md), [quorum recovery](reforming.md), [what may delete a replica](false-evidence.md), [a rolled-back majority](rolled-back-majority.md), [slow disks](slow-disk.md), [slow networks](slow-network.md), [a returning node](returning-node.md), [re-replication](rereplication.md) |
+| Storage | [Layout](storage-layout.md), [partitioned tiers](partitioned-tiers.md), [write-ahead log](write-ahead-log.md), [disk priority](disk-priority.md), [the log as the value store](value-log.md), [row cache](row-cache.md), [cold lookups](cold-lookups.md), [short scans](short-scans.md), [pinned snapshots](pinned-snapshots.md), [codec faults](codec-faults.md) |
 | Throughput and latency | [One machine](performance.md), [round trips](latency.md), [event loops and transport](event-loop-and-transport.md), [flush policy](flush-policy.md), [background work](background-priority.md), [CPU per commit](cpu-per-commit.md), [idle sites](idle-sites.md) |
 | Scale | [Scale-out](scale-out.md), [separate machines](separate-machines.md), [data larger than memory](larger-than-memory.md), [the large run](large-run.md) |
 | Operations | [Versions and settings](versions-and-settings.md), [findings](findings.md), [backup](backup.md), [jobs](jobs.md), [credentials](credentials.md) |
