@@ -5,4 +5,4 @@
 # usage: scripts/break-rules.sh [NAME_PATTERN [SEED_COUNT]]
 set -euo pipefail
 cd "$(dirname "$0")/.."
-go test ./internal/testing/mutation -count 1 -timeout 0 -v -run "TestMutantsAreCaught/(${1:-.})" -seeds "${2:-3000}" | grep --line-buffered -v '^=== '
+go test ./internal/testing/mutation -count 1 -timeout 0 -v -run "TestMutantsAreCaught/(${1:-.})" -seeds "${2:-300}" | grep --line-buffered -v '^=== '

@@ -237,3 +237,19 @@ func TestAdmissionEndsBeforeAcknowledgmentsDo(t *testing.T) {
 		requireEqual(t, "acknowledged at the cut", a.mayAcknowledge(cut), true)
 	}
 }
+
+func TestLagLimitWithholdsVotesFromClient(t *testing.T) {
+	h := newHarness(t, withStandbySite)
+	h.confirmNewestEpoch()
+	h.advance(7500 * time.Millisecond)
+	key, request := h.newCommit(0, 1)
+	request.Commit.VoteShards = []uint32{0}
+	admitted := h.submit(request)
+	h.advance(2600 * time.Millisecond)
+	vote := uint64(h.epoch.Timestamp()) + 1
+	h.deliverVote(key, 0, prepared, vote)
+	h.requirePending(admitted)
+	h.deliverVote(key, 1, prepared, vote)
+	h.confirmNewestEpoch()
+	requireEqual(t, "CommitTimestamp", admitted.GetCommit().GetCommitTimestamp(), vote)
+}

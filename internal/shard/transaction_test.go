@@ -8,6 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -224,14 +225,7 @@ func TestOutcomesOutliveRestartUntilTheGCThreshold(t *testing.T) {
 	request := c.newPrepare(newAdd("counter", kv.UnboundedOperand(1)), newPut("padding", string(make([]byte, 100<<10))))
 	timestamp := c.requireVote(c.requestVote(request), committed, noFailure)
 	c.advance(20 * time.Second)
-	for _, n := range c.primary.nodes {
-		if n.stats.CheckpointCount.Load() == 0 {
-			t.Fatalf("node %d has not checkpointed", n.id)
-		}
-		c.crash(n)
-		n.log.Compact()
-		c.start(n)
-	}
+	c.restartPrimaryFromCheckpoints()
 	if repeated := c.requireVote(c.requestVote(request), committed, noFailure); repeated != timestamp {
 		t.Fatalf("the outcome is %v after the restart, was %v", repeated, timestamp)
 	}
@@ -288,4 +282,35 @@ func TestOutcomeIsKeptWhileAnotherShardHoldsBackTheWatermark(t *testing.T) {
 	c.isWatermarkFrozen = false
 	c.advance(70 * time.Second)
 	c.requireVote(c.requestVote(newQuery(request)), forgotten, noFailure)
+}
+
+// The log records of both transactions precede the checkpoint, so no replay restores them (S2).
+func TestCheckpointKeepsOutcomesAndUndecidedPrepares(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isCutFrozen = true
+	finished, undecided := c.newPrepare(newPut("padding", string(make([]byte, 100<<10)))), c.newCrossShardPrepare(newPut("key", "1"))
+	c.requireVote(c.requestVote(finished), committed, noFailure)
+	vote := c.requireVote(c.requestVote(undecided), prepared, noFailure)
+	c.advance(2 * timing.MarkInterval)
+	// Every mark after the decision is above checkpointLimit.
+	checkpointLimit := c.commit(newPut("other", "1")) - 1
+	c.decide(undecided, vote)
+	c.advance(time.Second)
+	c.standby.progress.Cut = uint64(checkpointLimit)
+	c.advance(20 * time.Second)
+	c.restartPrimaryFromCheckpoints()
+	c.requireVote(c.requestVote(newQuery(finished)), committed, noFailure)
+	c.requireValue("key", "1")
+}
+
+func (c *testCluster) restartPrimaryFromCheckpoints() {
+	c.t.Helper()
+	for _, n := range c.primary.nodes {
+		if n.stats.CheckpointCount.Load() == 0 {
+			c.t.Fatalf("node %d has not checkpointed", n.id)
+		}
+		c.crash(n)
+		n.log.Compact()
+		c.start(n)
+	}
 }

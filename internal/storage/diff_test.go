@@ -221,3 +221,20 @@ func TestExportRefusesNewerFormat(t *testing.T) {
 		t.Errorf("Serve returned %v, expected an error that names the format version", err)
 	}
 }
+
+func TestDiffReplacesRowsAboveLimitedCommonTimestamp(t *testing.T) {
+	runOnBothEngines(t, func(t *testing.T, newEngine engineFactory) {
+		source, _ := openStore(t, newEngine(t, false), 0)
+		target, _ := openStore(t, newEngine(t, false), 0)
+		fillReplicas(t, 10, source, target)
+		for key, store := range map[string]*storage.Store{"source": source, "target": target} {
+			store.Apply(newCommit(2, newPut(key, "diverged")))
+			runCheckpoint(t, store, 2)
+		}
+		importer := target.NewImport(2)
+		importer.LimitCommonTimestamp(1)
+		stageDiff(t, source.Freeze(), importer)
+		installDiff(t, target, importer)
+		requireEqual(t, "rows", scanAll(t, target, 2), scanAll(t, source, 2))
+	})
+}

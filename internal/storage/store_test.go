@@ -129,3 +129,12 @@ func TestLoadReadsAheadOnlyIntoSpareCache(t *testing.T) {
 		requireEqual(t, "result for a following row", result, expected)
 	}
 }
+
+func TestReplaySkipsCheckpointedCommit(t *testing.T) {
+	store, _ := openStore(t, membase.NewEngine(), 0)
+	commit := newCommit(1, newAdd("counter", 1))
+	store.Apply(commit)
+	runCheckpoint(t, store, 1)
+	store.Apply(commit)
+	requireEqual(t, "rows", scanAll(t, store, 2), history{commit}.scan(kv.Range{}, 2))
+}

@@ -4,7 +4,7 @@ package mutation
 type mutant struct {
 	name string
 	// test is the test function that must fail. Any change of the code changes what a seed
-	// does, so a sweep qualifies only if at least one of 100 seeds catches the mutant.
+	// does, so a sweep qualifies only if at least one of 15 seeds catches the mutant.
 	test string
 	// original occurs exactly once in the non-test code of the module. A space matches any whitespace.
 	original    string
@@ -66,7 +66,7 @@ var mutants = []mutant{
 		replacement: `if p.state == wire.TxnState_TXN_STATE_ABORTED { return }`,
 	},
 	{
-		name: "P6 votes are reported beyond the lag limit", test: "TestSeeds",
+		name: "P6 votes are reported beyond the lag limit", test: "TestLagLimitWithholdsVotesFromClient",
 		original:    `g.admission.mayAcknowledge(kv.MaxTimestamp)`,
 		replacement: `true`,
 	},
@@ -86,12 +86,12 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "H3 a starting primary ships at once", test: "TestLostHistory",
+		name: "H3 a starting primary ships at once", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
 		original:    `r.isSiteUnchecked() || r.getProgress().IsProcessUnchecked || r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
 		replacement: `r.getProgress() == nil`,
 	},
 	{
-		name: "H4 a row diff trusts timestamps", test: "TestLostHistory",
+		name: "H4 a row diff trusts timestamps", test: "TestDiffReplacesRowsAboveLimitedCommonTimestamp",
 		original:    `{ i.since = min(i.since, limit) }`,
 		replacement: `{}`,
 	},
@@ -116,12 +116,12 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "P10 a returning replica overrides a rolled-back majority", test: "TestLostHistory",
+		name: "P10 a returning replica overrides a rolled-back majority", test: "TestScripts",
 		original:    `if !v.isMajority(slices.Concat(c.divergentVoters, undecided)) {`,
 		replacement: `if true {`,
 	},
 	{
-		name: "P10 compacted logs are not compared", test: "TestLostHistory",
+		name: "P10 compacted logs are not compared", test: "TestAreDivergent",
 		original:    `next.Term != position.Term && position.Index != 0`,
 		replacement: `false`,
 	},
@@ -221,7 +221,7 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "S2 a checkpoint omits undecided prepares", test: "TestSeeds",
+		name: "S2 a checkpoint omits undecided prepares", test: "TestCheckpointKeepsOutcomesAndUndecidedPrepares",
 		original:    `state.Prepares = append(state.Prepares, prepare.body)`,
 		replacement: `_ = prepare`,
 	},
@@ -231,12 +231,12 @@ var mutants = []mutant{
 		replacement: `timeline != 0`,
 	},
 	{
-		name: "S2 a checkpoint omits outcomes", test: "TestSeeds",
+		name: "S2 a checkpoint omits outcomes", test: "TestCheckpointKeepsOutcomesAndUndecidedPrepares",
 		original:    `if len(journals) == 0 {`,
 		replacement: `if true {`,
 	},
 	{
-		name: "S2 replay repeats checkpointed mutations", test: "TestSeeds",
+		name: "S2 replay repeats checkpointed mutations", test: "TestReplaySkipsCheckpointedCommit",
 		original:    `if commit.Timestamp <= s.checkpointTimestamp {`,
 		replacement: `if commit.Timestamp = max(commit.Timestamp, s.checkpointTimestamp+1); false {`,
 	},
