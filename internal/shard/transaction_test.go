@@ -290,11 +290,11 @@ func TestCheckpointKeepsOutcomesAndUndecidedPrepares(t *testing.T) {
 	c.isCutFrozen = true
 	finished, undecided := c.newPrepare(newPut("padding", string(make([]byte, 100<<10)))), c.newCrossShardPrepare(newPut("key", "1"))
 	c.requireVote(c.requestVote(finished), committed, noFailure)
-	vote := c.requireVote(c.requestVote(undecided), prepared, noFailure)
+	c.requireVote(c.requestVote(undecided), prepared, noFailure)
 	c.advance(2 * timing.MarkInterval)
 	// Every mark after the decision is above checkpointLimit.
 	checkpointLimit := c.commit(newPut("other", "1")) - 1
-	c.decide(undecided, vote)
+	c.decide(undecided, c.issueTimestamp())
 	c.advance(time.Second)
 	c.standby.progress.Cut = uint64(checkpointLimit)
 	c.advance(20 * time.Second)
