@@ -215,6 +215,9 @@ func (l *leader) findShardPin() *wire.CutPin {
 		return newPin(l.shards.SlowestShard, "has lost its data and is being refilled")
 	case len(l.backlogs) == 0:
 		return nil
+	case !isStandby && l.link.details.GetPin() != nil && l.progress.Cut < l.backlogs[0].Timestamp:
+		// The standby lacks even what the slowest shard has resolved, so that shard does not limit the cut.
+		return nil
 	}
 	slowest := l.backlogs[0]
 	shard, entry := kv.ShardID(slowest.Shard), &l.table[slowest.Shard]
