@@ -19,8 +19,6 @@ const (
 	// RoleChangeTimeout bounds the wait for a standby shard that may have lost its majority.
 	// Without the primary it cannot recover its quorum, and the fenced standby serves nothing.
 	RoleChangeTimeout = 30 * time.Second
-	// RejoinResolutionTimeout ends the wait for a shard whose base is stale, and which therefore resolves nothing.
-	RejoinResolutionTimeout = 10 * time.Second
 	// MinCaughtUpLag is above the steady lag of a distant standby, and below half of the lowest lag limit.
 	MinCaughtUpLag = 450 * time.Millisecond
 	// MaxSwitchoverLag is the lag above which a switchover would pause writes for too long.

@@ -102,6 +102,10 @@ func (l *leader) tick() {
 func (l *leader) flush() {
 	if l.state.Mode.Role.IsPrimary() {
 		l.grantTerms()
+		if l.state.Fence != nil {
+			// A shard can have kept commits of epochs that the control group has lost. They must become resolved.
+			l.sequencer.raiseFloor(l.shards.LastCommit.Epoch())
+		}
 		l.sequencer.maybeReserve(l.group)
 	}
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {

@@ -76,6 +76,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			continue
 		}
 		shards.Histories.AddVerdict(entry.Shard, entry.HistoryCheck)
+		shards.HasStaleBase = shards.HasStaleBase || entry.BaseStale
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))
 		shards.HasData = shards.HasData || entry.ResolvedTimestamp != 0 || entry.LastCommitTimestamp != 0

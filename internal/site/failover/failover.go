@@ -48,6 +48,8 @@ type Shards struct {
 	Leaderless     []kv.ShardID
 	InDoubtCount   int
 	LostBatchCount int
+	// HasStaleBase means that some shard resolves nothing until it is refilled.
+	HasStaleBase bool
 	// Histories is set on a primary.
 	Histories HistoryChecks
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
@@ -102,8 +101,8 @@ func (t *transition) maySiblingRejoin() bool {
 // Those would count as part of the other site's timeline, which only the shards' histories can tell.
 func (t *transition) awaitsResolvedTimestamp() bool {
 	_, divergence := t.compareWithRemote()
-	return t.getRole().IsPrimary() && len(t.state.DestroyedShards) == 0 &&
-		t.Shards.ResolvedTimestamp < min(t.Shards.LastCommit, divergence) && t.ProcedureTime < timing.RejoinResolutionTimeout
+	canResolve := len(t.state.DestroyedShards) == 0 && !t.Shards.HasStaleBase
+	return t.getRole().IsPrimary() && canResolve && t.Shards.ResolvedTimestamp < min(t.Shards.LastCommit, divergence)
 }
 
 func (t *transition) advanceRejoin() {

@@ -142,7 +142,8 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	machines := s.listMachines(east)
 	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
-	if hasThirdNode && s.drawChance(0.3) {
+	wipesNode := hasThirdNode && len(s.listMembers(east)) == safeReplicaCount && s.drawChance(0.4)
+	if wipesNode {
 		s.replaceReplicaIDs(p)
 	}
 	s.runWithCheckpoints(p)
@@ -151,6 +152,10 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
+	if wipesNode {
+		// Until it has committed, a group has one destroyed and one rolled-back replica, and needs `node recover` if that is noticed.
+		p.sleep(2 * time.Second)
+	}
 	if s.drawChance(0.6) {
 		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
 		s.runWithCheckpoints(p)
