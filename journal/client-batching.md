@@ -48,3 +48,13 @@ The two had separate code, and only `Submit` reused memory. Both now run the sam
 The largest remaining cost was not the goroutine but its stack, which grew twice, deep inside the encoder: over half of the difference.
 Growing it once at the entry halved that. Keeping that frame on the stack while waiting removed most of the rest, because the runtime
 starts goroutines with the average stack use.
+
+Cores of two generators at 75,000 commits/s each, in two alternating, unverified runs. The later build has the day's other changes too.
+
+| | `Submit` | `Update` and `Commit` | Ratio of the means |
+|---|---|---|---|
+| Before | 2.05, 1.81, 1.86, 1.83 | 4.02, 3.70, 3.75, 3.15 | 1.94 |
+| After | 2.52, 2.17, 2.41, 1.86 | 3.38, 2.80, 3.04, 2.27 | 1.28 |
+
+That misses the goal of 1.2, and `Submit` became 19% dearer. Term probes and prepares from the client explain about 7%. A profile points to
+cache misses for much of the rest: the recycled state is cold by the time of each response, where the old code built its requests in shared memory.

@@ -36,9 +36,16 @@ From the same runs as [direct reads](direct-reads.md#result), which every row in
 | 30,000 | One coordinator | 25.0 | 20.4 | 19.2 | 17.4 | 2.46 |
 | | **From the client, after a read** | 23.6 | 21.4 | 20.1 | 18.1 | 2.46 |
 | | For `book` too, and acknowledgments to the client | 21.9 | 17.8 | 17.9 | 15.6 | 2.53 |
+| 150,000, an hour later | One coordinator | 54.0 | 44.8 | 35.1 | 32.8 | 3.78 |
+| | **From the client, after a read** | 51.7 | 45.6 | 36.4 | 33.8 | 3.81 |
+| | For `book` too, and acknowledgments to the client | 62.2 | 49.9 | 37.6 | 33.3 | 3.92 |
+| The same, one primary down | One coordinator | 59.1 | 47.6 | 43.0 | 37.6 | |
+| | **From the client, after a read** | 56.8 | 49.2 | 44.5 | 38.9 | |
 
 The guess was a whole round trip, or 5 to 7 ms. The gain is 2 to 3 ms against the unaffected kinds, because the client now waits for the
-slowest of three of its own connections, which vary more than those between nodes.
+slowest of three of its own connections, which vary more than those between nodes. The other kinds were about 1 ms slower in every run, and
+so was the overall median. The trade is close. It was kept for the slowest kind, which decides the tail, and for hot rows; the p99 was lower
+in two of five runs and higher in three, so a gain there is not shown.
 
-Acknowledgments to the client gained another 12%. They were not kept: the client library would decide what is durable, from a
+Acknowledgments to the client gained another 11 to 12% at 30,000 commits/s. At the peak they lost, at least with this prototype. They were not kept: the client library would decide what is durable, from a
 vote that is predicted and not yet applied, and every node would push its log positions to every client.

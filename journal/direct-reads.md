@@ -51,8 +51,8 @@ of 150 ms made it worse by repeating the reads, and now applies only if the foll
 
 ## Result
 
-A temporary build switched every client between the designs by the wall clock, about once a second, so that all shared the same
-machines and noise. The runs had 6 + 2 machines with TLS, and were verified. Figures are medians in ms. A design had only 7 s of
+A temporary build switched every client between the designs by the wall clock, once or twice a second, so that all shared the same
+machines and noise. The runs had 6 + 2 machines with TLS, and were verified. Figures are medians in ms. A design had only 6 to 14 s of
 each run, so its p99 shows which stalls it met, and is left out.
 
 | Commits/s | Design | All | Read | `update_status` | `settle` | `file_customs`, unaffected | Cores per primary |
@@ -61,9 +61,18 @@ each run, so its p99 shows which stalls it met, and is left out.
 | | **Direct** | 31.4 | 10.4 | 30.1 | 40.5 | 26.6 | 3.60 |
 | 30,000 | Bound | 22.5 | 11.2 | 23.3 | 29.4 | 17.5 | 2.43 |
 | | **Direct** | 19.8 | 6.3 | 19.2 | 25.0 | 17.4 | 2.46 |
+| 150,000, an hour later | Bound | 45.1 | 23.0 | 44.8 | 65.5 | 32.8 | 3.74 |
+| | **Direct** | 38.4 | 12.2 | 35.1 | 54.0 | 32.8 | 3.78 |
+| The same, one primary down | Bound | 54.0 | 28.9 | 57.1 | 74.2 | 38.4 | |
+| | **Direct** | 45.1 | 15.4 | 43.0 | 59.1 | 37.6 | |
+| 30,000, an hour later | Bound | 25.0 | 13.3 | 26.2 | 33.8 | 19.5 | |
+| | **Direct** | 21.0 | 6.9 | 20.1 | 27.0 | 18.8 | |
 
-**Leases** (`078b501`) replace the probes by a lease of 200 ms, and keep the barrier. Reads took 10.3 and 6.2 ms in the same runs,
-which is no gain. A lease trusts the clocks and delays every new leader by its length, so it is not even an option.
+The two later runs at the peak had 4,185 and 7,819 misses. They included the prototype of [acknowledgments to the client](client-prepares.md),
+and lacked the second fix above.
+
+**Leases** (`078b501`) replace the probes by a lease of 200 ms, and keep the barrier. Reads took 10.3, 6.2, 11.8, 14.8 and 6.9 ms in the same runs,
+which is at most 0.6 ms less. A lease trusts the clocks and delays every new leader by its length, so it is not even an option.
 
 **One-shot commits** still wait for their epoch. Guessing it and checking afterwards would need the sequencer's verdict to be
 durable, which costs the same round trip.

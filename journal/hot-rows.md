@@ -242,10 +242,32 @@ A scan with a limit first locks only what it covered, because the requested rang
 200 transactions that scan one prefix and insert at once took 594 attempts on one shard and 601 on all 64, against 4,641.
 
 **The lock table** walked all holders for every scan, and all range holders for every write. Two interval trees replace that. Written
-keys enter theirs only when a scan arrives. A transaction with a range now takes 1 µs beside 100 holders and 2 µs beside 10,000.
+keys enter theirs only when a scan arrives.
 Validating a range still walks the commits since its snapshot.
 
 **A hot row with a second shard** paid for two log syncs in each turn, because the next owner waited until the decision was replicated.
 But the transaction has committed once its votes are, so a read now takes a decided write at once. The epoch fetch also runs beside the
 lock requests, and a read at or below a shard's last commit needs no confirmation. Reading with the lock request would save one more
 of the five round trips, and was not built.
+
+`go test ./client -run '^$' -bench 'HotRow|HotRange'` and `BenchmarkScanningTransaction`, alternating on an idle 32-core machine.
+The later build also has the other changes of its day.
+
+| | Before | After |
+|---|---|---|
+| One row, updates/s | 805, 919, 861 | 837, 710, 861 |
+| With a second shard, hot row first | 229, 235, 256 | 319, 290, 334 |
+| Hot row last | 324, 334, 334 | 392, 393, 413 |
+| Both in one call | 379, 368, 359 | 411, 389, 405 |
+| Attempts of 200 writers of a range | 3,652, 3,572, 3,549 | 596, 594, 594 |
+| Locks of a range beside 10,000 holders, µs | 726, 667, 652 | 2.1, 2.0, 1.8 |
+
+A second shard still halves the rate. The guess that the second sync was most of the difference was wrong: the round trips are.
+
+No workload lost commits, but each took 3 to 10% more CPU. These are single verified runs of 5 s on four cores of a busy machine, with 8 shards at scale 0.01.
+
+| Workload and offered rate | Commits/s | p50, ms | CPU per commit, µs |
+|---|---|---|---|
+| `freight-hot`, 1,000 | 913, then 922 | 9.1, then 8.0 | 3,101, then 3,265 |
+| `freight-heavy`, 1,000 | 999, then 1,000 | 5.1, then 5.6 | 2,904, then 3,205 |
+| `freight-scan`, 4,000 | 3,995, then 4,006 | 10.8, then 9.9 | 799, then 825 |
