@@ -127,6 +127,15 @@ func (t *trial) startNodes(nodes ...kv.NodeID) {
 	}
 }
 
+// restartNodes stops and starts nodes one at a time, and waits after each until all replicas are current.
+func (t *trial) restartNodes(nodes ...kv.NodeID) {
+	for _, node := range nodes {
+		t.require(t.cluster.Stop(t.ctx, node))
+		t.startNodes(node)
+		t.waitUntilSynchronized()
+	}
+}
+
 func (t *trial) setFaults(set faults.Set, nodes ...kv.NodeID) {
 	t.logf("setting the faults of nodes %v to %v", nodes, set)
 	t.require(t.cluster.SetFaults(t.ctx, set, nodes...))

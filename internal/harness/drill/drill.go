@@ -63,7 +63,8 @@ type Scenario struct {
 
 // ListScenarios returns all scenarios.
 func ListScenarios() []Scenario {
-	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, snapshotScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios, standbyMachineScenarios)
+	return slices.Concat(nodeScenarios, diskScenarios, loadScenarios, snapshotScenarios, standbyScenarios, failoverScenarios, randomScenarios, limitScenarios, standbyMachineScenarios,
+		maintenanceScenarios)
 }
 
 // FindScenario returns the scenario called name.

@@ -20,7 +20,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/sys/machine"
 )
 
@@ -29,10 +28,7 @@ var limitScenarios = []Scenario{
 	{Name: "large-writes", Description: "commit transactions of 16 MiB, and then values of 1 MiB, faster than the nodes can store them", script: runLargeWrites, configure: configureMemoryBudget},
 	{
 		Name: "invalid-requests", Description: "send oversized requests with and without credentials, and open idle connections", script: runInvalidRequests,
-		configure: func(options *localcluster.Options) {
-			configureMemoryBudget(options)
-			options.UseTLS = true
-		},
+		configure: configureMemoryBudgetAndTLS,
 	},
 	rereplicationScenario,
 }

@@ -29,6 +29,11 @@ func configureMemoryBudget(options *localcluster.Options) {
 	options.Budgets.Memory = max(options.Budgets.Memory, config.GiB)
 }
 
+func configureMemoryBudgetAndTLS(options *localcluster.Options) {
+	configureMemoryBudget(options)
+	options.UseTLS = true
+}
+
 // runProbed runs stress beside a light client with its own connections. The trial fails if 1% of that
 // client's requests fail, or if a node that has a memory budget exceeds 110% of it.
 func (t *trial) runProbed(stress func()) {

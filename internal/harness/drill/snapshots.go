@@ -53,11 +53,7 @@ func runPinnedSnapshots(t *trial) {
 		t.releaseReaderSnapshots(readerSnapshots)
 	})
 
-	for _, node := range t.cluster.NodeIDs() {
-		t.require(t.cluster.Stop(t.ctx, node))
-		t.startNodes(node)
-		t.waitUntilSynchronized()
-	}
+	t.restartNodes(t.cluster.NodeIDs()...)
 	t.checkSnapshots(snapshots, "a restart of each node")
 	t.addNode(t.primarySite)
 	t.addNode(t.standbySite)
