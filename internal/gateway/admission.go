@@ -86,7 +86,11 @@ func (a *admissionControl) admitCommit(prepares []wire.Prepare, routes []route) 
 	transactionBytes := measureMutations(prepares)
 	for index := range prepares {
 		if failure := routes[prepares[index].Shard].predictRefusal(&prepares[index], transactionBytes); failure != wire.Failure_FAILURE_NONE {
-			a.stats.OverloadRefusalCount.Add(1)
+			if failure == wire.Failure_FAILURE_LOW_DISK_SPACE {
+				a.stats.DiskRefusalCount.Add(1)
+			} else {
+				a.stats.OverloadRefusalCount.Add(1)
+			}
 			return convertFailure(failure, nil)
 		}
 		if shard := prepares[index].Shard; !a.backlog.hasCapacity(kv.ShardID(shard)) {

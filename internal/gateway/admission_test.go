@@ -215,6 +215,8 @@ func TestCommitForFullShardIsRefusedWithoutPrepare(t *testing.T) {
 	announce(wire.Failure_FAILURE_LOW_DISK_SPACE, wire.Failure_FAILURE_NONE)
 	_, request := h.newCommit(0, 1)
 	h.requireError(h.submit(request), pb.Error_THROTTLED, "disk space")
+	requireEqual(t, "refusals for overload", h.gateway.stats.OverloadRefusalCount.Load(), 1)
+	requireEqual(t, "refusals for disk space", h.gateway.stats.DiskRefusalCount.Load(), 1)
 	takeMessages[*wire.Prepare](h, 0)
 	h.requirePending(submitWithConditionOnShard1())
 	takeMessages[*wire.Prepare](h, 2)

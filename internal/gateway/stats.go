@@ -17,7 +17,7 @@ type Stats struct {
 	// ErrorCounts is indexed by pb.Error_Code.
 	ErrorCounts [pb.Error_PERMISSION_DENIED + 1]atomic.Uint64
 	// THROTTLED replies, by cause.
-	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount, ShardRefusalCount atomic.Uint64
+	LagRefusalCount, BacklogRefusalCount, OverloadRefusalCount, ShardRefusalCount, DiskRefusalCount atomic.Uint64
 	// WindowWaitCount counts the times that a commit waited for a full prepare window.
 	WindowWaitCount atomic.Uint64
 	// ResolutionCount counts transactions that were decided for a wire.InDoubt or a Resolve call.

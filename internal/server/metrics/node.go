@@ -25,7 +25,7 @@ func (s scrape) collectGateway(stats *gateway.Stats) {
 	}
 	for cause, count := range map[string]uint64{
 		"lag": stats.LagRefusalCount.Load(), "backlog": stats.BacklogRefusalCount.Load(), "overload": stats.OverloadRefusalCount.Load(),
-		"shard": stats.ShardRefusalCount.Load(),
+		"shard": stats.ShardRefusalCount.Load(), "disk": stats.DiskRefusalCount.Load(),
 	} {
 		s.addCounter("throttled_requests_total", "Requests that admission control refused.", float64(count), "cause", cause)
 	}
