@@ -21,7 +21,9 @@ On processes, the test with a paused node and a stopped one had not finished aft
 | Term ends; no snapshot of another history; a silent voter counts against the leader; a leader's claim of forgotten entries waits for its report | 4 of 160 | Two: a starting replica compared its *applied* entry, which was still common, so it marked its disk as suspect and waited for a replica that then yielded. Two: a torn transaction, below. |
 | Queries name the committed entry; a started node ships only after a new check of all shards, and no node under a `LOST_HISTORY` fence | 0 of 400 | |
 | The simulator also wipes a node within the lost history | 12 of 500 | Eight: that node's old disk has another replica ID, and a join request had it rebuilt unasked. Four: the monitor saw the paused sequencer repeat an epoch, as the lost history does anyway. It now ignores that one term. |
-| Every rebuild on a voter's node waits for the other voters | 0 of 500 | |
+| Every rebuild on a voter's node waits for the other voters | 0 of 500, then 11 of 1,400 | Two: a rejoin waited only 10 s for its commits to be resolved, forked below them, and the collector took them for live. Two: a shard kept commits above the control group's epochs, so a promotion waited for good. Six: with the wiped node, a group had lost its majority, which needs `node recover`. One is the last item below. |
+| That wait ends only for a stale base; a fenced sequencer skips past the last commit; the wipe is drawn only for three nodes, which then get 2 s to commit | 4 of 700 | Two: a replica that replayed an incarnation omitted the inherited commits below its checkpoint, so they were live and exported. One: the lost history ended with two voters and a learner. One is the last item below. |
+| Those commits come from the outcomes; that learner counts as the third voter | 0 of 400 | |
 
 The torn transaction was older than this work. "The primary has just started" was inferred from a cut of zero, so any node that kept running
 passed on its cut and released all streams. A standby shard with a prefix of both histories then followed the new one.
@@ -35,6 +37,8 @@ I first meant to mark the disk at once and withdraw the mark later. A crash in b
 - If the lost history has moved the shard to other nodes, there are two disjoint majorities, and no voter has evidence against either.
 - Both histories can draw the same term, with a chance of 1 in 16,384 per pair of elections.
 - A paused leader that resumes within the round trip between a healed link and the fence can report an outdated check. No seed has shown it.
+- A checkpoint has commits that are logged after its position. If both rolled-back replicas install one, and its source fails before it sends the log, those commits
+  are live but not inherited, and are exported too. The incarnation would have to start at the leader's checkpoint, but a checkpoint can also pass the fork of a promotion.
 
 ## Jobs and `reconcile apply` in the simulator
 

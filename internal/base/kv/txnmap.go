@@ -75,6 +75,18 @@ func (m *TxnMap[Value]) Get(id TxnID) (value Value, found bool) {
 	return slot.value, slot.id == id
 }
 
+// All iterates over the entries in a random order.
+func (m *TxnMap[Value]) All(yield func(TxnID, Value) bool) {
+	for _, slot := range m.slots {
+		if slot.id != (TxnID{}) && !yield(slot.id, slot.value) {
+			return
+		}
+	}
+	if m.zeroValue != nil {
+		yield(TxnID{}, *m.zeroValue)
+	}
+}
+
 // Put sets the value of id.
 func (m *TxnMap[Value]) Put(id TxnID, value Value) {
 	if id == (TxnID{}) {

@@ -29,8 +29,13 @@ func (m *Machine) resolveConflict(v *View, replicaID uint64, effects *Effects) b
 		return true
 	}
 	c := &m.conflict
-	if c.term != v.Term || !slices.Equal(c.voters, v.Applied.Voters) {
-		*c = logConflict{term: v.Term, nonce: m.random(), voters: v.Applied.Voters}
+	voters := v.Applied.Voters
+	if len(voters) == 2 {
+		// The third voter is being replaced.
+		voters = slices.Concat(voters, v.Applied.Learners)
+	}
+	if c.term != v.Term || !slices.Equal(c.voters, voters) {
+		*c = logConflict{term: v.Term, nonce: m.random(), voters: voters}
 	}
 	if v.isVoter(replicaID) {
 		m.addDivergentVoter(v, replicaID, effects)
@@ -39,7 +44,7 @@ func (m *Machine) resolveConflict(v *View, replicaID uint64, effects *Effects) b
 		return false
 	}
 	undecided := c.listUndecidedVoters(v)
-	if !v.isMajority(slices.Concat(c.divergentVoters, undecided)) {
+	if !c.isMajority(len(c.divergentVoters) + len(undecided)) {
 		return true
 	}
 	for _, other := range undecided {
@@ -53,7 +58,7 @@ func (m *Machine) addDivergentVoter(v *View, voter uint64, effects *Effects) {
 	if !slices.Contains(c.divergentVoters, voter) {
 		c.divergentVoters = append(c.divergentVoters, voter)
 	}
-	if v.isMajority(c.divergentVoters) {
+	if c.isMajority(len(c.divergentVoters)) {
 		m.yieldToMajority(effects)
 	}
 }
@@ -67,7 +72,7 @@ func (m *Machine) recordConflictReport(v *View, from kv.NodeID, report *wire.Log
 	for _, voter := range c.listUndecidedVoters(v) {
 		switch {
 		case kv.NodeOfReplica(voter) != from:
-		case v.isDivergentFrom(report) && (report.From == voter || !report.IsSuspect && !precedesRecovery):
+		case v.isDivergentFrom(report) && (v.isVoter(report.From) || !report.IsSuspect && !precedesRecovery):
 			m.addDivergentVoter(v, voter, effects)
 		case report.From != voter || report.LastTerm == v.Term:
 			c.clearedVoters = append(c.clearedVoters, voter)
@@ -75,9 +80,11 @@ func (m *Machine) recordConflictReport(v *View, from kv.NodeID, report *wire.Log
 	}
 }
 
+func (c *logConflict) isMajority(voterCount int) bool { return voterCount > len(c.voters)/2 }
+
 // listUndecidedVoters omits the dead voters that an operator has given up.
 func (c *logConflict) listUndecidedVoters(v *View) []uint64 {
-	return slices.DeleteFunc(slices.Clone(v.Applied.Voters), func(voter uint64) bool {
+	return slices.DeleteFunc(slices.Clone(c.voters), func(voter uint64) bool {
 		node := uint32(kv.NodeOfReplica(voter))
 		isLost := v.IsOnDeadNode(voter) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
 		return voter == v.ID || isLost || slices.Contains(c.divergentVoters, voter) || slices.Contains(c.clearedVoters, voter)

@@ -39,6 +39,10 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 	for commit := range s.ListCommits(max(s.resolved, s.CheckpointTimestamp()), kv.MaxTimestamp) {
 		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(commit))
 	}
+	// A replay can begin below the checkpoint, whose commits have left the store.
+	s.outcomes.visitCommits(s.resolved, s.CheckpointTimestamp(), func(commit kv.Commit) {
+		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(commit))
+	})
 	for prepare := range s.ListPrepares() {
 		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(prepare.Commit))
 	}

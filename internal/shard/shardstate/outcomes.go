@@ -103,6 +103,20 @@ func (t *outcomeTable) insert(id kv.TxnID, result outcome) {
 	t.highestExpiry = max(t.highestExpiry, bucket.highest)
 }
 
+// visitCommits calls visit for the commits in (after, upTo], in no order and without their mutations.
+func (t *outcomeTable) visitCommits(after, upTo kv.Timestamp, visit func(kv.Commit)) {
+	for _, bucket := range t.buckets {
+		if min(bucket.highest, upTo) <= after {
+			continue
+		}
+		for id, result := range bucket.outcomes.All {
+			if result.commitTimestamp > after && result.commitTimestamp <= upTo {
+				visit(kv.Commit{ID: id, Timestamp: result.commitTimestamp, Fingerprint: result.fingerprint})
+			}
+		}
+	}
+}
+
 // forget drops the buckets that lie wholly below gcThreshold.
 func (t *outcomeTable) forget(gcThreshold kv.Timestamp) {
 	for len(t.buckets) > 0 && t.buckets[0].highest < gcThreshold {

@@ -117,7 +117,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a returning replica overrides a rolled-back majority", test: "TestScripts",
-		original:    `if !v.isMajority(slices.Concat(c.divergentVoters, undecided)) {`,
+		original:    `if !c.isMajority(len(c.divergentVoters) + len(undecided)) {`,
 		replacement: `if true {`,
 	},
 	{
