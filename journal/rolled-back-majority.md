@@ -23,7 +23,7 @@ On processes, the test with a paused node and a stopped one had not finished aft
 | The simulator also wipes a node within the lost history | 12 of 500 | Eight: that node's old disk has another replica ID, and a join request had it rebuilt unasked. Four: the monitor saw the paused sequencer repeat an epoch, as the lost history does anyway. It now ignores that one term. |
 | Every rebuild on a voter's node waits for the other voters | 0 of 500, then 11 of 1,400 | Two: a rejoin waited only 10 s for its commits to be resolved, forked below them, and the collector took them for live. Two: a shard kept commits above the control group's epochs, so a promotion waited for good. Six: with the wiped node, a group had lost its majority, which needs `node recover`. One is the last item below. |
 | That wait ends only for a stale base; a fenced sequencer skips past the last commit; the wipe is drawn only for three nodes, which then get 2 s to commit | 4 of 700 | Two: a replica that replayed an incarnation omitted the inherited commits below its checkpoint, so they were live and exported. One: the lost history ended with two voters and a learner. One is the last item below. |
-| Those commits come from the outcomes; that learner counts as the third voter | 0 of 400 | |
+| Those commits come from the outcomes; that learner counts as the third voter | 0 of 1,400 | |
 
 The torn transaction was older than this work. "The primary has just started" was inferred from a cut of zero, so any node that kept running
 passed on its cut and released all streams. A standby shard with a prefix of both histories then followed the new one.
