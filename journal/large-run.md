@@ -87,3 +87,16 @@ One copy of a commit's records has 697 B, of which about 210 B are random bytes 
 
 I had expected a dictionary to save a quarter. Compressed frames would save at most 150 B in all, and a catch-up would decompress every shard's entries to
 read one shard's, so neither was built. The logs and checkpoints alone are 3,000 B. Only [writing each value once](value-log.md) gets well below that.
+
+## Latency during operations, by generator
+
+Operations in turn on machines C, at `--scale 11` with `cache = "110MB"`, not verified. Latencies are those of the median second, for each
+generator. All misses were in the lock queue of the hottest row.
+
+| During | p50 | p99 | Misses |
+|---|---|---|---|
+| Nothing | 32, 35 ms | 104, 104 ms | 0 |
+| `verify` | 43, 48 ms | 121, 127 ms | 0 |
+| 38 s of a `backup` on the second generator's machine | 43, 59 ms | 138, 252 ms | 38 |
+| 20 s with a primary killed | 52, 57 ms | 141, 145 ms | 0 |
+| 70 s of its replacement | 47, 52 ms | 130, 136 ms | 66 |

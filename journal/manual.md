@@ -8,7 +8,7 @@ watermarks without defining them. Figures of several builds stood side by side, 
 
 ## Choice
 
-The pages are in five directories by reader. Shorter sentences could not halve them, because they were already terse. The words went in four ways:
+The pages are in five directories by reader. Shorter sentences could not halve them, because they were already terse. Without the performance page, they went from 37,900 words to 18,300 in four ways:
 
 | Text | Where it is now |
 |---|---|
