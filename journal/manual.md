@@ -2,13 +2,13 @@
 
 ## Problem
 
-`docs/` was 23 pages in one directory. Without the command reference they had 33,000 words at 4d6bfe6, and 40,600 once the work on upgrades, limits and
+`docs/` was 23 pages in one directory. Without the command reference they had 33,000 words at 4d6bfe6, and 36,600 once the work on upgrades, limits and
 storage had added to them (`wc -w`, which also counts table bars). An operator had to read the architecture page to understand the guarantees, which spoke of cuts, bases and
 watermarks without defining them. Figures of several builds stood side by side, some of them twice. Nothing checked links, and two comments cited a journal entry that did not exist.
 
 ## Choice
 
-The pages are in five directories by reader. Shorter sentences could not halve them, because they were already terse. Without the performance page, they went from 37,900 words to 18,300 in four ways:
+The pages are in five directories by reader. Shorter sentences could not halve them, because they were already terse. Without the performance page, they went from 33,900 words to 18,300 in four ways:
 
 | Text | Where it is now |
 |---|---|
