@@ -26,3 +26,15 @@ a commit cost in all. This is an estimate, not a measurement under load.
 the source of v1.0.0, which includes its arm64 fixes; `go.mod` now names the tag. Searches of the issue trackers for Snappy, DEFLATE
 dictionaries, Pebble, Raft and vtprotobuf found no data fault that applies. klauspost/compress pull request 1201 concerns levels 7 to 9, and the
 transport uses the stateless encoder. The same search did not find the minlz fault either, so this is weak evidence.
+
+## Cost at the peak, with the proof of a common history
+
+These are shares of the CPU profiles of all six primaries, over 10 s of one run at 150,000 commits/s and scale 1 (6acf045, 146 µs
+per commit, `go tool pprof -peek`). No build without the checks was timed: runs on these machines differ by more than the total.
+
+| Check | Share of samples |
+|---|---|
+| Decoding each compressed block again, in log entries, change batches and tables | 0.69% |
+| Checksums of the uncompressed bytes | 0.40% |
+| Incarnation chains, and the flag for conditions and reads | about 0.15% |
+| Total | 1.2%, or 1.8 µs per commit |
