@@ -39,3 +39,6 @@ A shard still has one part in flight, so it moves at most 4 MiB per round trip. 
   One halving per round trip and parts of 8 KiB in place of 16, changed together, gave 96%.
 - Recovery first took four messages in a row, and never ended when every third message was lost. A probe now carries a small request again.
 - `drill slow-refill` left 18% of the link idle in a 14 s refill. With slow start whenever the queue is empty it was 7%, though in a longer run at another rate.
+- Rows were assumed to be small. A row of 1 MB takes 500 ms at 2 MB/s, above the target delay, so the window fell to its minimum and the pacer paused
+  for 1 s after each row. It now pauses after such a row only while it yields. With `local up --shards 8 --standby-nodes 2` and `--bandwidth 2MB`, 31 of these rows
+  took 41 and 40 s before, and 24 and 21 s after, with 32 to 34 MB sent. The link model at 3 MB/s went from 58% to 97%.

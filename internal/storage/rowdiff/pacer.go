@@ -117,12 +117,14 @@ func (p *Pacer) sendWaiting(now time.Duration) {
 
 // completeExchange records a response of compressedBytes that has spent latency in the network.
 func (p *Pacer) completeExchange(f *flow, compressedBytes int, latency, now time.Duration) {
+	// A row is never split, so a large one exceeds the target delay even on an empty path.
+	hasLargeRow := compressedBytes > 2*f.byteCount
 	f.byteCount = 0
 	if p.bytesPerSecond > 0 {
 		p.nextRequest = max(p.nextRequest, now-rateBurstTime) + time.Duration(compressedBytes)*time.Second/time.Duration(p.bytesPerSecond)
 	}
 	// A window below the smallest part allows one part in several round trips.
-	if idleShare := float64(p.profile.minPartBytes)/p.windowBytes - 1; idleShare > 0 {
+	if idleShare := float64(p.profile.minPartBytes)/p.windowBytes - 1; idleShare > 0 && (p.isYielding || !hasLargeRow) {
 		p.nextRequest = max(p.nextRequest, now+min(time.Duration(idleShare*float64(latency)), timing.DiffStallTimeout/10))
 	}
 	p.sendWaiting(now)

@@ -151,3 +151,15 @@ func TestYieldingTransfersLeaveLinkAndStillFinish(t *testing.T) {
 		t.Errorf("the rate is %.0f, expected at most 10%% of %d", rate, l.bytesPerSecond)
 	}
 }
+
+func TestRowsThatExceedTargetDelayFillLinkUnlessYielding(t *testing.T) {
+	for _, isYielding := range []bool{false, true} {
+		l := startLink(t, 3_000_000, 8, 1_000_000)
+		for index := range l.pacers {
+			l.pacers[index].GetCrossSite().SetLimits(0, isYielding)
+		}
+		if share := l.finish(t) / float64(l.bytesPerSecond); isYielding && share > 0.6 || !isYielding && share < 0.9 {
+			t.Errorf("with isYielding %t, the transfers used %.0f%% of the link", isYielding, 100*share)
+		}
+	}
+}
