@@ -106,19 +106,23 @@ func runLowDiskRestart(t *trial) {
 	lowSpace.Budgets.MinFreeDisk = config.GiB << 20
 	t.putRows(t.database, "deleted", 1, probeKey)
 
+	t.saveConfig(&lowSpace)
 	t.runProbed(func() {
-		t.restartWithConfig(&lowSpace, nodes[0])
+		t.restartNodes(nodes[0])
 		t.waitForMetric(1, nodes[:1], "disk_space_low")
 		t.sleep(t.options.FaultDuration)
 	})
 
 	// The probe has ended, because its writes must now be refused.
-	t.restartWithConfig(&lowSpace, nodes...)
+	t.killNodes(nodes...)
+	t.startNodes(nodes...)
 	t.waitForMetric(float64(len(nodes)), nodes, "disk_space_low")
 	t.waitForRefusal("disk")
 	t.waitUntil("a delete", func(ctx context.Context) error { return t.database.Delete(ctx, formatKey("deleted", 0)) })
 
-	t.restartWithConfig(original, nodes...)
+	t.killNodes(nodes...)
+	t.saveConfig(original)
+	t.startNodes(nodes...)
 	t.waitUntil("a read of the deleted row", func(ctx context.Context) error {
 		value, err := t.database.Get(ctx, formatKey("deleted", 0))
 		if len(value.Data) > 0 {
@@ -128,9 +132,8 @@ func runLowDiskRestart(t *trial) {
 	})
 }
 
-// restartWithConfig replaces the configuration file with cfg, and restarts nodes one at a time.
-func (t *trial) restartWithConfig(cfg *config.Config, nodes ...kv.NodeID) {
+// saveConfig replaces the file that nodes read when they start.
+func (t *trial) saveConfig(cfg *config.Config) {
 	_, err := cfg.Save(t.cluster.ConfigPath())
 	t.require(err)
-	t.restartNodes(nodes...)
 }
