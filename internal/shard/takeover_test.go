@@ -67,3 +67,23 @@ func TestSuccessorKeepsIndexAndCountersOfLeader(t *testing.T) {
 	c.requireValue("counter/7", "30")
 	c.requireEqualReplicas(counterCount+1, 2, 3, 4)
 }
+
+func TestFollowerThatIsNotSuccessorIndexesBeforeHandover(t *testing.T) {
+	c := newCluster(t, 1)
+	c.isCutFrozen = true
+	c.writeRows(0, 1000)
+	target := c.getNode(3).stats
+	if count := target.IndexedCount.Load(); count != 0 {
+		t.Fatalf("node 3 has %d indexes before the offer, expected none", count)
+	}
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		if raft, isRaft := message.(*wire.Raft); isRaft && raftpb.MessageType(raft.Type) == raftpb.MsgTimeoutNow && target.IndexedCount.Load() == 0 {
+			t.Error("the shard was handed over before node 3 had an index")
+		}
+		return false
+	}
+	// The leader learns the followers' loads before it sheds.
+	c.reportLoads(time.Second, 94, 50, 30)
+	c.reportLoads(2*time.Second, 95, 50, 30)
+	c.requireLeaderCounts([3]int64{0, 0, 1})
+}
