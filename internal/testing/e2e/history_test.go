@@ -29,6 +29,7 @@ func startHistoryScenario(t *testing.T) historyScenario {
 	return s
 }
 
+// putInBothSites needs a new key, or an earlier commit would end the wait.
 func (s historyScenario) putInBothSites(key string) {
 	s.run("put", key, "1")
 	s.waitForOutput("1", "get", "--standby", key)
@@ -149,7 +150,7 @@ func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
 func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s := startHistoryScenario(t)
 	s.waitForOutput("no commit was lost", "switchover", "--site", "east")
-	s.putInBothSites("common")
+	s.putInBothSites("shipped")
 	s.run("local", "link", "--cut")
 	s.run("put", "unshipped", "1")
 	s.run("promote", "--force", "--site", "east")
@@ -167,7 +168,7 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s.restoreDisks(s.east...)
 	s.expectDivergence()
 	s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
-	s.expectRepair([]string{"common"}, []string{"unshipped"})
+	s.expectRepair([]string{"common", "shipped"}, []string{"unshipped"})
 }
 
 // The previous release records no incarnations, so nothing proves which rows the sites have in common.

@@ -44,8 +44,8 @@ func closeAtCleanup(t *testing.T, directory string) {
 	})
 }
 
+// This test is not parallel: another `local up` would take the default ports while its cluster is down.
 func TestLocalClusterLifecycle(t *testing.T) {
-	t.Parallel()
 	c := commandLine{t: t, directory: filepath.Join(t.TempDir(), "a cluster")}
 	closeAtCleanup(t, c.directory)
 	c.expectFailure("no local cluster", "local", "down")

@@ -22,10 +22,10 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 			requireNoError(t, s.cluster.Kill(s.east...))
 			s.saveDisks(1, 2)
 			// Each start skips terms, so the lost history is likely to have the higher ones.
-			for range 2 {
+			for _, key := range []string{"later1", "later2"} {
 				s.run("local", "restart", "east")
 				requireNoError(t, s.cluster.WaitUntilWritable(t.Context()))
-				s.putInBothSites("later")
+				s.putInBothSites(key)
 				requireNoError(t, s.cluster.Kill(1, 2))
 			}
 			s.run("local", test.leaveCommand, "3")
@@ -47,7 +47,7 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 			s.expectDivergence()
 			s.waitForOutput("is the primary", "promote", "--force")
 			s.waitForOutput("has caught up", "rejoin")
-			s.expectRepair([]string{"common", "later"}, []string{"new"})
+			s.expectRepair([]string{"common", "later1", "later2"}, []string{"new"})
 		})
 	}
 }

@@ -58,7 +58,8 @@ func TestNodeInitializedWithOtherSettingsIsRefusedByName(t *testing.T) {
 			restartWithConfig(t, cluster, test.change, test.node)
 			requireNoError(t, cluster.StartNodes(t.Context(), cluster.NodeIDs()...))
 			c.waitForOutput(test.expected, "status")
-			c.expectFailure(test.expected, "status", "--check")
+			// Until the first election, each call may show the view of another node.
+			c.waitForFailure(test.expected, "status", "--check")
 			if test.expected == "shard_count cannot change" {
 				c.expectFailure("no complete cut", "promote", "--force", "--site", localcluster.West)
 			}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -60,6 +61,15 @@ func (c commandLine) waitForOutput(expected string, arguments ...string) {
 	waitUntil(c.t, func() (bool, string) {
 		output, err := c.tryRun(arguments...)
 		return err == nil && strings.Contains(output, expected), "expected " + expected + " in:\n" + output
+	})
+}
+
+// waitForFailure repeats a command until it fails with expected on stderr.
+func (c commandLine) waitForFailure(expected string, arguments ...string) {
+	c.t.Helper()
+	waitUntil(c.t, func() (bool, string) {
+		_, err := c.tryRun(arguments...)
+		return err != nil && strings.Contains(err.Error(), expected), fmt.Sprintf("%q returned %v, expected an error with %q", arguments, err, expected)
 	})
 }
 
