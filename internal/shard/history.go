@@ -16,8 +16,12 @@ func (w *Worker) requiresHistoryProof() bool {
 	return w.site.Allows(version.V2) || slices.ContainsFunc(w.site.Timelines, (*wire.Timeline).GetFollowsLostHistory)
 }
 
-func (w *Worker) newIncarnation() *wire.Incarnation {
-	return &wire.Incarnation{Id: w.env.Random() | 1, Site: w.site.Site, IsAlwaysRecorded: w.site.Allows(version.V2)}
+func (r *replica) newIncarnation() *wire.Incarnation {
+	w, checkpoint := r.worker, uint64(r.state.CheckpointTimestamp())
+	if r.state.IsStale() {
+		checkpoint = 0
+	}
+	return &wire.Incarnation{Id: w.env.Random() | 1, Site: w.site.Site, IsAlwaysRecorded: w.site.Allows(version.V2), CheckpointTimestamp: checkpoint}
 }
 
 // isCommonHistory reports whether target may continue from source without a comparison of rows.
@@ -30,7 +34,7 @@ func (w *Worker) isCommonHistory(target, source *wire.History) bool {
 func (l *primaryLeader) maybeBeginIncarnation() {
 	w := l.replica.worker
 	if !l.isForking() && (l.incarnation == nil || w.site.Allows(version.V2) && !l.incarnation.IsAlwaysRecorded) {
-		l.incarnation = w.newIncarnation()
+		l.incarnation = l.replica.newIncarnation()
 		l.appendRecords().AddIncarnation(l.incarnation, l.replica.state.DescribeHistory(0, kv.MaxTimestamp).Incarnations)
 	}
 }

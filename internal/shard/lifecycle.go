@@ -198,7 +198,7 @@ func (w *Worker) recoverLostQuorums() {
 			entry.AddRefill(0)
 			entry.AddMode(w.site.Mode)
 		} else {
-			recovered := w.newIncarnation()
+			recovered := r.newIncarnation()
 			recovered.FollowsRecovery = true
 			entry.AddIncarnation(recovered, nil)
 		}

@@ -103,8 +103,11 @@ type Incarnation struct {
 	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	// Every commit from start up to this timestamp is an inherited one.
 	InheritedUpTo uint64 `protobuf:"varint,7,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The leader's checkpoint, or zero if its base is stale. It can be above start after a row diff,
+	// and the commits up to it are then live even if their records never arrive.
+	CheckpointTimestamp uint64 `protobuf:"varint,8,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Incarnation) Reset() {
@@ -182,6 +185,13 @@ func (x *Incarnation) GetSite() string {
 func (x *Incarnation) GetInheritedUpTo() uint64 {
 	if x != nil {
 		return x.InheritedUpTo
+	}
+	return 0
+}
+
+func (x *Incarnation) GetCheckpointTimestamp() uint64 {
+	if x != nil {
+		return x.CheckpointTimestamp
 	}
 	return 0
 }
@@ -388,7 +398,7 @@ var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xf5\x01\n" +
+	" internal/base/wire/history.proto\x12\rplimsoll.wire\"\xa8\x02\n" +
 	"\vIncarnation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12,\n" +
@@ -396,7 +406,8 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x10follows_recovery\x18\x04 \x01(\bR\x0ffollowsRecovery\x12+\n" +
 	"\x11inherited_commits\x18\x05 \x03(\x06R\x10inheritedCommits\x12\x12\n" +
 	"\x04site\x18\x06 \x01(\tR\x04site\x12&\n" +
-	"\x0finherited_up_to\x18\a \x01(\x04R\rinheritedUpTo\"[\n" +
+	"\x0finherited_up_to\x18\a \x01(\x04R\rinheritedUpTo\x121\n" +
+	"\x14checkpoint_timestamp\x18\b \x01(\x04R\x13checkpointTimestamp\"[\n" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +

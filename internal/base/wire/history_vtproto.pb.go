@@ -32,6 +32,7 @@ func (m *Incarnation) CloneVT() *Incarnation {
 	r.FollowsRecovery = m.FollowsRecovery
 	r.Site = m.Site
 	r.InheritedUpTo = m.InheritedUpTo
+	r.CheckpointTimestamp = m.CheckpointTimestamp
 	if rhs := m.InheritedCommits; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -145,6 +146,11 @@ func (m *Incarnation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckpointTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckpointTimestamp))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.InheritedUpTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedUpTo))
@@ -395,6 +401,9 @@ func (m *Incarnation) SizeVT() (n int) {
 	}
 	if m.InheritedUpTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedUpTo))
+	}
+	if m.CheckpointTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckpointTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -661,6 +670,25 @@ func (m *Incarnation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTimestamp", wireType)
+			}
+			m.CheckpointTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1278,6 +1306,25 @@ func (m *Incarnation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.InheritedUpTo |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckpointTimestamp", wireType)
+			}
+			m.CheckpointTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckpointTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -111,7 +111,7 @@ func replaceInherited(element *wire.Incarnation, subset []uint64) *wire.Incarnat
 		return element
 	}
 	return &wire.Incarnation{
-		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo,
+		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
 		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
 	}
 }

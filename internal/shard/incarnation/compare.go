@@ -75,7 +75,7 @@ func FindCommonTimestamp(target, source *wire.History) kv.Timestamp {
 // PlanRollback returns the record that makes the standby's history a prefix of the primary's, without its timeline.
 //
 // A transaction can be in both branches only if it was on the restored disks. The restored
-// branch has then inherited it, or the common incarnation has resolved it there.
+// branch has then inherited it, in its log or its checkpoint, or the common incarnation has resolved it there.
 func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Rollback {
 	standbyBranch, primaryBranch := findBranches(standby, primary)
 	restored, original := chooseRestoredBranch(standbySite, standbyBranch, primaryBranch)
@@ -84,6 +84,9 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	if restored.start > common {
 		// The disks had log entries that the other branch has dropped. Only what it has inherited is certainly in both.
 		rollback.SharedUpTo, rollback.UnknownUpTo = min(original.first.GetInheritedUpTo(), uint64(restored.start)), uint64(restored.start)
+	} else if checkpoint := restored.first.GetCheckpointTimestamp(); checkpoint > uint64(common) {
+		// A row diff has copied these commits from the other branch, without the log that follows it.
+		rollback.SharedUpTo = checkpoint
 	}
 	if rollback.CommonTimestamp == 0 {
 		rollback.UnknownUpTo = findUnknownEnd(standby, primary)

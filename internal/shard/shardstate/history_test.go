@@ -10,6 +10,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 )
 
 func newCommitAt(timestamp kv.Timestamp) kv.Commit {
@@ -70,5 +71,54 @@ func TestRollbackExportsOnlyCommitsThatThePrimaryMayLack(t *testing.T) {
 		if actual != expected || incarnation.Compare(state.GetHistory(), primaryHistory) != incarnation.Prefix {
 			t.Errorf("the lost commits and whether they are unknown are %q, expected %q; the history is {%v}", actual, expected, state.GetHistory())
 		}
+	}
+}
+
+func TestRollbackOmitsCommitsOfACheckpointWithoutItsLog(t *testing.T) {
+	engine := membase.NewEngine()
+	source, standby := openState(t, engine), openState(t, membase.NewEngine())
+	for _, state := range []*shardstate.State{source, standby} {
+		apply(t, state, func(b *shardstate.EntryBuilder) {
+			addPrimaryMode(b)
+			b.AddIncarnation(&wire.Incarnation{Id: 1}, nil)
+			b.AddClose(10, 0, 0)
+			b.AddPrepare(newCommitAt(11), &locks.Claim{})
+		})
+		state.AddMark(&wire.LogPosition{Index: 1})
+		apply(t, state, func(b *shardstate.EntryBuilder) {
+			b.AddDecision(newCommitAt(11).ID, 11)
+			b.AddCommit(newCommitAt(12))
+			b.AddCommit(newCommitAt(13))
+			b.AddClose(20, 0, 0)
+		})
+	}
+	checkpoint, _ := source.BeginCheckpoint(12)
+	if err := checkpoint.Run(); err != nil {
+		t.Fatal(err)
+	}
+
+	// The base has the commits 11 and 12. The second history lacks their records, and aborts 11.
+	restored := openState(t, engine)
+	apply(t, restored, func(b *shardstate.EntryBuilder) {
+		b.AddIncarnation(&wire.Incarnation{Id: 2, Site: "east", CheckpointTimestamp: uint64(restored.CheckpointTimestamp())}, nil)
+		b.AddDecision(newCommitAt(11).ID, 0)
+		b.AddClose(30, 0, 0)
+	})
+	apply(t, standby, func(b *shardstate.EntryBuilder) {
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 20})
+		b.AddRollback(incarnation.PlanRollback("west", standby.GetHistory(), restored.GetHistory()))
+	})
+	var exported []kv.Timestamp
+	for _, lost := range standby.LostBatches() {
+		commits, err := lost.Batch.DecodeCommits()
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, commit := range commits {
+			exported = append(exported, commit.Timestamp)
+		}
+	}
+	if expected := []kv.Timestamp{13}; !slices.Equal(exported, expected) {
+		t.Errorf("the exported commits are %d, expected %d", exported, expected)
 	}
 }

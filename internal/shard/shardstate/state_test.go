@@ -19,9 +19,9 @@ func buildEntry(build func(*shardstate.EntryBuilder)) []byte {
 	return builder.Finish(&wire.Scratch{})
 }
 
-func openPrimary(t *testing.T) *shardstate.State {
+func openState(t *testing.T, engine *membase.Engine) *shardstate.State {
 	t.Helper()
-	base, err := membase.NewEngine().OpenBase(0)
+	base, err := engine.OpenBase(0)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -33,9 +33,17 @@ func openPrimary(t *testing.T) *shardstate.State {
 	if err != nil {
 		t.Fatal(err)
 	}
-	apply(t, state, func(b *shardstate.EntryBuilder) {
-		b.AddMode(&wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1})
-	})
+	return state
+}
+
+func addPrimaryMode(b *shardstate.EntryBuilder) {
+	b.AddMode(&wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 1})
+}
+
+func openPrimary(t *testing.T) *shardstate.State {
+	t.Helper()
+	state := openState(t, membase.NewEngine())
+	apply(t, state, addPrimaryMode)
 	return state
 }
 
