@@ -30,6 +30,15 @@ passed on its cut and released all streams. A standby shard with a prefix of bot
 
 I first meant to mark the disk at once and withdraw the mark later. A crash in between would have blocked the group for good.
 
+## A row diff without its log
+
+A checkpoint has commits that are logged after its position. If both rolled-back replicas installed one, and its source failed before it sent the log, those commits
+were live but not inherited, and were exported too. Starting the incarnation at the checkpoint was rejected, because a checkpoint can pass the fork of a promotion.
+Instead the leader logs its checkpoint's timestamp in the incarnation, and a rollback counts the commits up to it as shared. Past such a fork there are none.
+
+`TestRollbackOmitsCommitsOfACheckpointWithoutItsLog` exported the commits 11, 12 and 13 before, and only 13 now. That test is the only evidence: of 2,600 simulated
+runs, two reached the new branch, and both also pass without it.
+
 ## What remains
 
 - A copy that is more than 1,024 leader changes old cannot be compared. Refusing its snapshot would block every replica that was merely away for that long while another is down.
@@ -37,8 +46,11 @@ I first meant to mark the disk at once and withdraw the mark later. A crash in b
 - If the lost history has moved the shard to other nodes, there are two disjoint majorities, and no voter has evidence against either.
 - Both histories can draw the same term, with a chance of 1 in 16,384 per pair of elections.
 - A paused leader that resumes within the round trip between a healed link and the fence can report an outdated check. No seed has shown it.
-- A checkpoint has commits that are logged after its position. If both rolled-back replicas install one, and its source fails before it sends the log, those commits
-  are live but not inherited, and are exported too. The incarnation would have to start at the leader's checkpoint, but a checkpoint can also pass the fork of a promotion.
+- `TestLostHistory/majority_from`, seed 485: the histories disagree on where the common incarnation ends, and a live commit in between is exported with an
+  unknown outcome. `apply` refuses that incomplete entry, but the monitor accepts no live commit in one.
+- The same test, seed 849: the promotion of the fenced site makes no progress. Both seeds also fail without the checkpoint in the incarnation.
+- From reading the code, and not reproduced: only the leader's checkpoint is named, and a follower's can be higher. Also, a checkpoint for a pinned snapshot can be
+  above the closed timestamp of its position, so a leader without the later log could vote below it.
 
 ## Jobs and `reconcile apply` in the simulator
 
