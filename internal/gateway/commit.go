@@ -135,7 +135,10 @@ func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
 		g.stats.CrossShardCommitCount.Add(1)
 	}
 	g.recordLatency(call, &g.stats.CommitLatency, true)
-	call.response.Commit = &commit.result
+	// A response with votes belongs to the sink, which may be encoding it.
+	if !call.isAnswered {
+		call.response.Commit = &commit.result
+	}
 	g.finishCall(call, nil)
 }
 

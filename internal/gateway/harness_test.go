@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -95,6 +97,13 @@ func (h *harness) submitWithoutEpoch(request *pb.Request) *reply {
 			h.Fatalf("second response %v after %v", response, result.Response)
 		}
 		result.Response = response
+		// Another goroutine encodes a response, at any time after the reply.
+		replied := proto.Clone(response)
+		h.Cleanup(func() {
+			if !proto.Equal(response, replied) {
+				h.Errorf("the response {%v} became {%v} after the reply", replied, response)
+			}
+		})
 	}), CallOptions{}))
 	h.env.Flush(h.gateway)
 	return result
