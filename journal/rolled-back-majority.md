@@ -45,7 +45,9 @@ runs, two reached the new branch, and both also pass without it.
   The earlier guess from terms still covers the plain case.
 - If the lost history has moved the shard to other nodes, there are two disjoint majorities, and no voter has evidence against either.
 - Both histories can draw the same term, with a chance of 1 in 16,384 per pair of elections.
-- A paused leader that resumes within the round trip between a healed link and the fence can report an outdated check. No seed has shown it.
+- A paused leader that resumes within the round trip between a healed link and the fence can report an outdated check. Seed 91002039 showed it at 5e34d3e: the
+  standby's cut mixed both histories and split a transaction. A check now counts only from a leader whose resolved timestamp rises. A leader that was paused
+  while it had stopped closing timestamps is still believed.
 - `TestLostHistory/majority_from`, seed 485: the histories disagree on where the common incarnation ends, and a live commit in between is exported with an
   unknown outcome. `apply` refuses that incomplete entry, but the monitor accepts no live commit in one.
 - The same test, seed 849: the promotion of the fenced site makes no progress. Both seeds also fail without the checkpoint in the incarnation.

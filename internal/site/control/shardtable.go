@@ -37,8 +37,10 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
+		// A deposed leader may repeat its verdict on a lost history, but cannot raise its resolved timestamp.
+		isLeading := report.ClosingPaused || report.Term == entry.GetTerm() && report.ResolvedTimestamp > entry.GetResolvedTimestamp()
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
-		if check := report.HistoryCheck; check == wire.HistoryCheck_HISTORY_PROVEN || check == wire.HistoryCheck_HISTORY_ASSUMED {
+		if check := report.HistoryCheck; check == wire.HistoryCheck_HISTORY_PROVEN && isLeading || check == wire.HistoryCheck_HISTORY_ASSUMED {
 			entry.acceptedAt = now
 		}
 	}
