@@ -125,3 +125,41 @@ jobs, timers and Raft host all belong to one loop, and the hottest shard would s
 | A kernel time slice of 0.1 ms | 59.9, 779 | 49.1, 512 |
 
 A locked goroutine needs two thread switches for each wake-up, which costs more than any placement gains.
+
+## Result
+
+Everything of this round together, against 4d6bfe6: 150,000 commits/s for 5 minutes with one primary down, verified, with checked
+histories. Each set of machines ran 435268f and then 4d6bfe6.
+
+| | Set 1 | Set 2 | Set 3 |
+|---|---|---|---|
+| p50, before and after | 51, 34 | 46, 35 | 50, 43 |
+| p99 | 187, 114 | 184, 141 | 226, 205 |
+| p99.9 | 774, 212 | 623, 483 | 1,630, 494 |
+| Floor's p99 | 31, 31 | 29, 39 | 34, 52 |
+| Lag p99 | 618, 274 | 440, 307 | 565, 416 |
+| Misses | 4,789, 2,438 | 3,335, 3,672 | 5,042, 7,566 |
+| The primary's µs per commit | 128, 137 | 120, 127 | 129, 135 |
+
+**The target of 50 ms is missed, and a commit costs 5 to 7% more CPU at this rate.** Pipelined entries, more workers and the term probes of direct reads
+all buy latency with CPU. At 100,000 commits/s, one run of 30 s with four generators had a p99 of 49 ms, so what remains at the peak is queueing. The next steps
+would be less CPU per commit, and a hottest shard that does not share its worker.
+
+At 10,000 commits/s, a primary sent 12,900 segments a second against 17,800. Those runs also explained stalls of 100 to 600 ms that I had
+feared were the new policy's: they hit the floor and either version alike, for about half a minute after a run with a large heap had exited.
+
+On 36 + 12 machines at 1,000,000 commits/s, the verified run collapsed for several seconds and averaged 877,000. Four unverified runs of 45 s followed, alternately:
+
+| Version | Commits/s | Median second's p50, p99 | Lag in the median second, and at most |
+|---|---|---|---|
+| 4d6bfe6 | 990,000; 998,000 | 128, 2,130; 92, 307 | 1.1, 5.4 s; 0.5, 0.9 s |
+| 435268f | 1,002,000; 1,000,000 | 73, 346; 70, 208 | 1.6, 4.1 s; 0.5, 2.9 s |
+
+The standbys were nearly idle during the collapse, and three primaries lost a core each to their hosts. I did not find what held the cut back.
+
+## A panic that only the peak showed
+
+The first kill of the control leader took the site down, because a second node panicked while encoding a response. A gateway that had
+answered a commit with its votes wrote the outcome into the same response later. If that fell between the encoder's two passes, the message
+outgrew its buffer. The simulator has no second goroutine, so it could not see this. The gateway's tests now fail if any response changes
+after its reply, and three repeats of the kill verified.
