@@ -49,7 +49,8 @@ const (
 // and that site grants a term.
 func (m *Machine) PollQuorum(v *View, hasRemoteCopy bool) (shouldRecover bool, effects Effects) {
 	isOrdered := v.Now < v.OrderExpiry && !v.RecoveredGroups[v.Group]
-	if !hasRemoteCopy && !isOrdered {
+	// The surveys of the site's nodes omit a node that has been removed.
+	if !hasRemoteCopy && !isOrdered || !slices.Contains(v.Nodes, v.Self) {
 		m.ResetSurvey()
 		return false, effects
 	}
