@@ -157,6 +157,22 @@ On 36 + 12 machines at 1,000,000 commits/s, the verified run collapsed for sever
 
 The standbys were nearly idle during the collapse, and three primaries lost a core each to their hosts. I did not find what held the cut back.
 
+## One machine
+
+`plimsoll bench --rate 150000 --duration 60s --timeout 5s` on 32 otherwise idle cores, alternately, all verified. There was time for only two pairs.
+
+| Version | Commits/s | p50, p99 | µs per commit (client, primary) | Lag p50 | CPUs waiting for the host |
+|---|---|---|---|---|---|
+| 4d6bfe6 | 149,711 | 29 ms, 2.5 s | 149 (19, 106) | 144 ms | 170 s |
+| bc1401b | 114,787 | 2.4 s, over 5 s | 192 (32, 131) | 4 ms | 157 s |
+| 4d6bfe6 | 150,002 | 18, 99 ms | 128 (15, 92) | 127 ms | 64 s |
+| bc1401b | 150,016 | 17, 86 ms | 143 (18, 103) | 126 ms | 49 s |
+| bc1401b for 5 minutes | 123,353 | 2.5 s, over 5 s | 180 (30, 121) | 4 ms | 343 s |
+
+**This is a regression.** On loopback, pipelined entries and saved round trips gain little, and a commit costs 12% more. The two bad runs also show a lag of 4 ms
+across a link of 60 ms, so their commits were already on the standby when the generator saw the acknowledgments. The backlog therefore lies in the responses,
+probably at the client's three receiving goroutines, which also run the transactions' functions. That was not confirmed; `--clients 3` would test it.
+
 ## A panic that only the peak showed
 
 The first kill of the control leader took the site down, because a second node panicked while encoding a response. A gateway that had
