@@ -59,7 +59,12 @@ func TestNodeInitializedWithOtherSettingsIsRefusedByName(t *testing.T) {
 			requireNoError(t, cluster.StartNodes(t.Context(), cluster.NodeIDs()...))
 			c.waitForOutput(test.expected, "status")
 			// Until the first election, each call may show the view of another node.
+			c.expectFailure("not healthy", "status", "--check")
 			c.waitForFailure(test.expected, "status", "--check")
+			for end := time.Now().Add(2 * time.Second); time.Now().Before(end); {
+				c.expectFailure("not healthy", "status", "--check")
+			}
+			c.expectFailure(test.expected, "status", "--check")
 			if test.expected == "shard_count cannot change" {
 				c.expectFailure("no complete cut", "promote", "--force", "--site", localcluster.West)
 			}
