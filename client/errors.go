@@ -34,6 +34,10 @@ var (
 	ErrUnavailable = errors.New("unavailable")
 	// ErrPermissionDenied reports missing or insufficient credentials.
 	ErrPermissionDenied = errors.New("permission denied")
+	// ErrHistoryExpired reports that the position of a Watch is older than the change history.
+	ErrHistoryExpired = errors.New("change history expired")
+	// ErrHistoryDiverged reports that the position of a Watch is above a fork or in another history.
+	ErrHistoryDiverged = errors.New("change history diverged")
 	// ErrClosed reports use of a Client, Snapshot or Txn after its end.
 	ErrClosed = errors.New("closed")
 )
@@ -129,6 +133,8 @@ var kindOfCode = map[pb.Error_Code]error{
 	pb.Error_WRONG_SITE:        ErrUnavailable,
 	pb.Error_PERMISSION_DENIED: ErrPermissionDenied,
 	pb.Error_UNAUTHENTICATED:   ErrPermissionDenied,
+	pb.Error_HISTORY_EXPIRED:   ErrHistoryExpired,
+	pb.Error_HISTORY_DIVERGED:  ErrHistoryDiverged,
 }
 
 func convertServerError(failure *pb.Error) *Error {

@@ -210,23 +210,29 @@ const (
 	Error_PERMISSION_DENIED Error_Code = 10
 	// The caller has no client certificate and no valid token.
 	Error_UNAUTHENTICATED Error_Code = 11
+	// For Watch: the position is older than the change history of both sites.
+	Error_HISTORY_EXPIRED Error_Code = 120
+	// For Watch: the position is above a fork or in another history, so transactions before it were lost.
+	Error_HISTORY_DIVERGED Error_Code = 121
 )
 
 // Enum value maps for Error_Code.
 var (
 	Error_Code_name = map[int32]string{
-		0:  "CODE_UNSPECIFIED",
-		1:  "CONFLICT",
-		2:  "CONDITION_FAILED",
-		3:  "THROTTLED",
-		4:  "SNAPSHOT_EXPIRED",
-		5:  "LIMIT_EXCEEDED",
-		6:  "OUTCOME_UNKNOWN",
-		7:  "INVALID_ARGUMENT",
-		8:  "UNAVAILABLE",
-		9:  "WRONG_SITE",
-		10: "PERMISSION_DENIED",
-		11: "UNAUTHENTICATED",
+		0:   "CODE_UNSPECIFIED",
+		1:   "CONFLICT",
+		2:   "CONDITION_FAILED",
+		3:   "THROTTLED",
+		4:   "SNAPSHOT_EXPIRED",
+		5:   "LIMIT_EXCEEDED",
+		6:   "OUTCOME_UNKNOWN",
+		7:   "INVALID_ARGUMENT",
+		8:   "UNAVAILABLE",
+		9:   "WRONG_SITE",
+		10:  "PERMISSION_DENIED",
+		11:  "UNAUTHENTICATED",
+		120: "HISTORY_EXPIRED",
+		121: "HISTORY_DIVERGED",
 	}
 	Error_Code_value = map[string]int32{
 		"CODE_UNSPECIFIED":  0,
@@ -241,6 +247,8 @@ var (
 		"WRONG_SITE":        9,
 		"PERMISSION_DENIED": 10,
 		"UNAUTHENTICATED":   11,
+		"HISTORY_EXPIRED":   120,
+		"HISTORY_DIVERGED":  121,
 	}
 )
 
@@ -2527,7 +2535,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05nodes\x18\x06 \x03(\v2\x18.plimsoll.v1.NodeAddressR\x05nodes\x12#\n" +
 	"\rshard_leaders\x18\a \x03(\rR\fshardLeaders\x12\x14\n" +
 	"\x05epoch\x18\b \x01(\x04R\x05epoch\x12%\n" +
-	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\xda\x03\n" +
+	"\x0ereplica_shards\x18\x1e \x03(\rR\rreplicaShards\"\x85\x04\n" +
 	"\x05Error\x12+\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x17.plimsoll.v1.Error.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x10\n" +
@@ -2535,7 +2543,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\tpermanent\x18\x04 \x01(\bR\tpermanent\x12#\n" +
 	"\rlock_priority\x18\x05 \x01(\x04R\flockPriority\x12\x18\n" +
 	"\aaborted\x18\x1e \x01(\bR\aaborted\x12'\n" +
-	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\"\xf1\x01\n" +
+	"\x0fnode_overloaded\x182 \x01(\bR\x0enodeOverloaded\"\x9c\x02\n" +
 	"\x04Code\x12\x14\n" +
 	"\x10CODE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCONFLICT\x10\x01\x12\x14\n" +
@@ -2550,7 +2558,9 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"WRONG_SITE\x10\t\x12\x15\n" +
 	"\x11PERMISSION_DENIED\x10\n" +
 	"\x12\x13\n" +
-	"\x0fUNAUTHENTICATED\x10\v\"\x96\x03\n" +
+	"\x0fUNAUTHENTICATED\x10\v\x12\x13\n" +
+	"\x0fHISTORY_EXPIRED\x10x\x12\x14\n" +
+	"\x10HISTORY_DIVERGED\x10y\"\x96\x03\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x05begin\x18\x02 \x01(\v2\x19.plimsoll.v1.BeginRequestR\x05begin\x12)\n" +
