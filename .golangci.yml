@@ -147,7 +147,7 @@ linters:
             - { pkg: github.com/jinhai-freight/plimsoll/client, desc: the client is above the actors }
             - { pkg: github.com/jinhai-freight/plimsoll/internal/server/eventloop, desc: the simulator replaces it }
             - { pkg: github.com/jinhai-freight/plimsoll/internal/server/transport, desc: the simulator replaces it }
-            - { pkg: github.com/jinhai-freight/plimsoll/internal/storage/pebblebase, desc: the simulator replaces it }
+            - { pkg: github.com/jinhai-freight/plimsoll/internal/storage/diskbase, desc: the simulator replaces it }
         client:
           list-mode: lax
           files: ["**/client/*.go", "!$test"]

@@ -38,8 +38,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskpacer"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
@@ -70,7 +70,7 @@ type server struct {
 
 	directory    *dataDirectory
 	log          *faults.Log
-	engine       *pebblebase.Engine
+	engine       *diskbase.Engine
 	runtime      *eventloop.Runtime
 	transport    *transport.Transport
 	node         *node.Node
@@ -244,7 +244,7 @@ func (s *server) openStorage(options Options) error {
 		}
 	}
 
-	s.engine, err = pebblebase.Open(s.directory.joinPath(baseDirectoryName), pebblebase.Options{
+	s.engine, err = diskbase.Open(s.directory.joinPath(baseDirectoryName), diskbase.Options{
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
 		FS:          fsutil.WithSpaceWaits(s.runtime.Context(), vfs.Default, tiers.CompactionWrites, s.logger),
 		WaitToWrite: pacer.WaitToWrite, Gate: s.directory.gate,

@@ -12,7 +12,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 )
 
 var (
@@ -191,7 +191,7 @@ func getCPUTime(b *testing.B) time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func waitForCompactions(engine *pebblebase.Engine) {
+func waitForCompactions(engine *diskbase.Engine) {
 	for engine.GetStats().PendingCompactionCount > 0 {
 		time.Sleep(20 * time.Millisecond)
 	}
@@ -201,7 +201,7 @@ func waitForCompactions(engine *pebblebase.Engine) {
 // over a leader and three followers. It runs simulated time as fast as it can, and
 // includes the load generator, garbage collection and compactions. Use -benchtime 1x.
 func BenchmarkFreight(b *testing.B) {
-	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
+	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
 	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), shipmentCount: *freightScale * freightShipmentCount}
@@ -244,7 +244,7 @@ func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration
 // BenchmarkFreightReads measures reads other than point reads on a replica with the
 // most sorted runs that it has between compactions, and 15 s of commits in its delta.
 func BenchmarkFreightReads(b *testing.B) {
-	engine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{})
+	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
 	store, _ := openStore(b, engine, *freightRowCache<<20)
@@ -276,7 +276,7 @@ func BenchmarkFreightReads(b *testing.B) {
 		}
 	})
 	b.Run("RowDiff", func(b *testing.B) {
-		targetEngine, err := pebblebase.Open(b.TempDir(), pebblebase.Options{})
+		targetEngine, err := diskbase.Open(b.TempDir(), diskbase.Options{})
 		requireNoError(b, err)
 		defer func() { requireNoError(b, targetEngine.Close()) }()
 		target, _ := openStore(b, targetEngine, 0)

@@ -14,13 +14,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diffpb"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
 // openPartitionedStore opens a Store whose partitions have about 16 KiB.
 func openPartitionedStore(t *testing.T, fs vfs.FS, deployment version.Deployment) *storage.Store {
-	engine, err := pebblebase.Open("/data", pebblebase.Options{
+	engine, err := diskbase.Open("/data", diskbase.Options{
 		FS: fs, SizeDivisor: 1 << 12, Gate: version.NewGate(deployment), OnFailure: func(err error) { t.Errorf("engine failure: %v", err) },
 	})
 	requireNoError(t, err)

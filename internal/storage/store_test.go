@@ -12,8 +12,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 )
 
 // The keys are prefixes of each other, and end in zero bytes, at every sort digit.
@@ -91,7 +91,7 @@ func TestLargestKeyAndValue(t *testing.T) {
 
 func TestFiltersAnswerAbsentKeysWithoutLoads(t *testing.T) {
 	const roundCount, insertCount = 30, 500
-	engine, err := pebblebase.Open("/data", pebblebase.Options{FS: vfs.NewMem()})
+	engine, err := diskbase.Open("/data", diskbase.Options{FS: vfs.NewMem()})
 	requireNoError(t, err)
 	defer func() { requireNoError(t, engine.Close()) }()
 	store, _ := openStore(t, engine, 1<<20)

@@ -12,8 +12,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
 )
 
 // testContext is the part of testing.TB that rapid.T has too.
@@ -39,15 +39,15 @@ func runOnBothEngines(t *testing.T, test func(t *testing.T, newEngine engineFact
 			return engine
 		})
 	})
-	t.Run("pebblebase", func(t *testing.T) {
+	t.Run("diskbase", func(t *testing.T) {
 		t.Parallel()
 		test(t, func(t testContext, smallKeyHistory bool) storage.Engine {
-			options := pebblebase.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
+			options := diskbase.Options{FS: vfs.NewMem(), CacheBytes: 1 << 20, Logger: slog.New(slog.DiscardHandler)}
 			options.OnFailure = func(err error) { t.Errorf("engine failure: %v", err) }
 			if smallKeyHistory {
 				options.DiffBudgetBytes = 100
 			}
-			engine, err := pebblebase.Open("/data", options)
+			engine, err := diskbase.Open("/data", options)
 			requireNoError(t, err)
 			t.Cleanup(func() { requireNoError(t, engine.Close()) })
 			return engine

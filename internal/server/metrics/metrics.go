@@ -20,7 +20,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
@@ -35,7 +35,7 @@ type Sources struct {
 	Gateway   *gateway.Stats
 	Shards    *shard.Stats
 	Log       wal.Log
-	Engine    *pebblebase.Engine
+	Engine    *diskbase.Engine
 	Transport *transport.Transport
 	Runtime   *eventloop.Runtime
 	GetStatus func(context.Context) (*pb.SiteStatus, error)

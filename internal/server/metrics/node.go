@@ -11,7 +11,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -65,7 +65,7 @@ func (s scrape) collectLog(stats wal.Stats) {
 	s.addFlag("disk_space_low", "1 while writes are refused for lack of disk space.", stats.LowSpace)
 }
 
-func (s scrape) collectEngine(stats pebblebase.Stats) {
+func (s scrape) collectEngine(stats diskbase.Stats) {
 	s.addGauge("base_disk_bytes", "Size of the tables and changed-key lists.", float64(stats.TableBytes+stats.KeyListBytes))
 	s.addCounter("base_written_bytes_total", "Bytes written by checkpoints and compactions.", float64(stats.WrittenBytes))
 	s.addGauge("base_compaction_debt_bytes", "Estimated compaction work that is due.", float64(stats.CompactionDebtBytes))

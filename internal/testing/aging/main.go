@@ -22,7 +22,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/pebblebase"
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 )
 
 var (
@@ -48,7 +48,7 @@ const checkpointsPerWait = 8
 // replica is the base under test and its workload.
 type replica struct {
 	directory string
-	engine    *pebblebase.Engine
+	engine    *diskbase.Engine
 	base      storage.Base
 	workload  *workload
 	// rowFileBytes counts the bytes written to tables and key lists.
@@ -57,7 +57,7 @@ type replica struct {
 
 func (r *replica) open() (err error) {
 	limiter := rate.NewLimiter(rate.Limit(*writeRate*1e6), 8<<20)
-	r.engine, err = pebblebase.Open(r.directory, pebblebase.Options{
+	r.engine, err = diskbase.Open(r.directory, diskbase.Options{
 		Gate: version.NewGate(version.Deployment(*formatVersion)), SizeDivisor: *sizeDivisor, PageCacheBytes: 1, MinCompactionRate: math.MaxFloat32,
 		CacheBytes: int64(*endGigabytes*1e9 / *cacheDivisor) / *sizeDivisor, DiffBudgetBytes: 32 << 20 / *sizeDivisor,
 		CompactionConcurrency: 1, MaxOpenTableCount: 8192,
@@ -73,7 +73,7 @@ func (r *replica) open() (err error) {
 	return err
 }
 
-func (r *replica) waitForCompactions() pebblebase.Stats {
+func (r *replica) waitForCompactions() diskbase.Stats {
 	for {
 		if stats := r.engine.GetStats(); stats.PendingCompactionCount == 0 {
 			return stats
@@ -98,7 +98,7 @@ func (r *replica) ageUntil(endBytes float64) error {
 	divisor := float64(*sizeDivisor)
 	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getProcessCPUTime()
 	var (
-		end                                                         pebblebase.Stats
+		end                                                         diskbase.Stats
 		checkpointCount, liveBytes, maxSpaceAmplification, runCount float64
 		checkpointCPUTime                                           time.Duration
 	)

@@ -1,0 +1,55 @@
+package diskbase
+
+import (
+	"fmt"
+
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+)
+
+// GetImageBytes implements storage.ImageSource.
+func (v *view) GetImageBytes() int64 {
+	if v.state.FormatVersion == levelsFormatVersion || v.levels != nil {
+		return 0
+	}
+	return v.tables.GetImageBytes()
+}
+
+func (v *view) ReadImage(data []byte, offset int64) error {
+	return v.withRows(func() error { return v.tables.ReadImage(data, offset) })
+}
+
+// imageWriter implements storage.ImageWriter.
+type imageWriter struct {
+	base   *base
+	tables *tiers.ImageWriter
+	meta   []storage.Meta
+}
+
+// NewImageWriter implements storage.ImageTarget.
+func (b *base) NewImageWriter(meta []storage.Meta) (storage.ImageWriter, bool) {
+	if !b.format.allowsTiers() || b.state.Load().hasLevels() {
+		return nil, false
+	}
+	tables, ok := b.tree.NewImageWriter()
+	return &imageWriter{b, tables, meta}, ok
+}
+
+func (w *imageWriter) Append(data []byte) error {
+	return w.base.withUse(func() error {
+		edit, err := w.tables.Append(data)
+		if edit == nil {
+			return err
+		}
+		withoutRows := batch{base: w.base}
+		if err := w.base.commitEdit(edit, func(next *state) error { return withoutRows.updateState(next, 0, w.meta) }); err != nil {
+			return fmt.Errorf("%w: %w", storage.ErrPieceNotCommitted, err)
+		}
+		return nil
+	})
+}
+
+func (w *imageWriter) Close() {
+	w.tables.Close()
+	w.base.compactor.requestStep()
+}

@@ -1,0 +1,217 @@
+package diskbase
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
+)
+
+// view implements storage.View. Its rows are the changes in tables, applied to the rows of levels from state.LevelsStart on.
+type view struct {
+	base   *base
+	state  *state
+	tables *tiers.Version
+	// levels is nil unless state has levels.
+	levels *levelsSnapshot
+
+	// releaseMutex is held for reading during a read of rows.
+	releaseMutex sync.RWMutex
+	isReleased   bool
+}
+
+func (v *view) Timestamp() kv.Timestamp { return v.state.Timestamp }
+
+func (v *view) EstimateBytes() int64 {
+	stats := v.tables.GetStats()
+	if v.levels != nil {
+		stats.BottomBytes += v.base.levels.Load().getMetrics().diskBytes
+	}
+	return stats.BottomBytes + stats.UpperBytes
+}
+
+func (v *view) ReadMeta() ([]storage.Meta, error) {
+	if !v.base.beginUse() {
+		return nil, storage.ErrClosed
+	}
+	defer v.base.endUse()
+	var meta []storage.Meta
+	for _, entry := range v.state.Meta {
+		value := append([]byte{}, entry.Value...)
+		if entry.File != "" {
+			var err error
+			if value, err = readFile(v.base.fs, v.base.getPath(entry.File)); err != nil {
+				return nil, err
+			}
+			if computeChecksum(value) != entry.Checksum {
+				return nil, fmt.Errorf("%s is corrupt: checksum mismatch", v.base.getPath(entry.File))
+			}
+		}
+		meta = append(meta, storage.Meta{Key: string(entry.Key), Value: value})
+	}
+	return meta, nil
+}
+
+// withRows calls read while neither the base nor the view can close.
+func (v *view) withRows(read func() error) error {
+	return v.base.withUse(func() error {
+		v.releaseMutex.RLock()
+		defer v.releaseMutex.RUnlock()
+		if v.isReleased {
+			return storage.ErrClosed
+		}
+		return read()
+	})
+}
+
+func (v *view) isInLevels(key []byte) bool {
+	return v.levels != nil && bytes.Compare(key, v.state.LevelsStart) >= 0
+}
+
+func (v *view) MayContain(key []byte) bool { return v.isInLevels(key) || v.tables.MayContain(key) }
+
+func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
+	return v.getRows(keys, table.RandomAccess, (*levelsSnapshot).get, visit)
+}
+
+func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
+	return v.getRows([][]byte{key}, table.ClusteredAccess, (*levelsSnapshot).getRecent, func(_ int, row kv.Row) { visit(row) })
+}
+
+func (v *view) PrefetchRecent(keys [][]byte) {
+	if v.base.engine.environment.Reader.GetStats().BypassesPageCache {
+		// GetRecent reports a closed view.
+		_ = v.withRows(func() error {
+			v.tables.Prefetch(keys)
+			return nil
+		})
+	}
+}
+
+type levelsLookup func(snapshot *levelsSnapshot, key []byte, visit func(row kv.Row)) error
+
+func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsLookup, visit func(keyIndex int, row kv.Row)) error {
+	return v.withRows(func() error {
+		return v.tables.Get(keys, access, func(keyIndex int, change storage.Change) error {
+			if !tiers.IsFinal(change) && v.isInLevels(change.Key) {
+				isFound := false
+				err := getFromLevels(v.levels, change.Key, func(row kv.Row) {
+					if isFound = true; change.Kind == kv.Add {
+						row, _ = change.ApplyTo(row.Value)
+					}
+					visit(keyIndex, row)
+				})
+				if isFound || err != nil {
+					return err
+				}
+			}
+			if row, exists := change.ApplyTo(nil); exists && change.Kind != 0 {
+				visit(keyIndex, row)
+			}
+			return nil
+		})
+	})
+}
+
+func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
+	return v.withRows(func() (err error) {
+		s := scanner{changes: v.tables.NewIterator(r), poll: v.base.newPoll(), visit: visit}
+		defer s.changes.Close()
+		s.change, s.hasChange = s.changes.Next()
+		if v.levels != nil {
+			if !v.isInLevels(r.Start) {
+				r.Start = v.state.LevelsStart
+			}
+			if r.Contains(r.Start) {
+				err = v.levels.scan(r, s.visitLevelsRow)
+			}
+		}
+		for err == nil && !s.isStopped && s.hasChange {
+			s.visitChange(nil)
+		}
+		if s.changes.NeedsCompaction() {
+			v.base.compactor.requestStep()
+		}
+		return cmp.Or(err, s.pollErr, s.changes.Err())
+	})
+}
+
+// scanner merges the changes of the tiers with the rows of the levels.
+type scanner struct {
+	changes *tiers.Iterator
+	poll    func() error
+	visit   func(row kv.Row) bool
+
+	// change is the lowest that has not been visited, if hasChange is set.
+	change    storage.Change
+	hasChange bool
+	isStopped bool
+	pollErr   error
+}
+
+func (s *scanner) visitRow(row kv.Row, exists bool) {
+	s.pollErr = s.poll()
+	s.isStopped = s.pollErr != nil || s.changes.Err() != nil || exists && !s.visit(row)
+}
+
+// visitChange applies the pending change to the previous value of its key.
+func (s *scanner) visitChange(previous []byte) {
+	if s.visitRow(s.change.ApplyTo(previous)); !s.isStopped {
+		s.change, s.hasChange = s.changes.Next()
+	}
+}
+
+func (s *scanner) visitLevelsRow(row kv.Row) bool {
+	for !s.isStopped && s.hasChange && bytes.Compare(s.change.Key, row.Key) < 0 {
+		s.visitChange(nil)
+	}
+	switch {
+	case s.isStopped:
+	case s.hasChange && bytes.Equal(s.change.Key, row.Key):
+		s.visitChange(row.Value)
+	default:
+		s.visitRow(row, true)
+	}
+	return !s.isStopped
+}
+
+func (v *view) OpenKeyLists(since kv.Timestamp) ([]storage.KeyList, error) {
+	if since < v.state.HistoryStart {
+		return nil, storage.ErrNoKeyHistory
+	}
+	var lists []storage.KeyList
+	for _, list := range v.state.keyLists {
+		if list.timestamp > since {
+			lists = append(lists, &keyListReader{fs: v.base.fs, name: v.base.getPath(list.getName())})
+		}
+	}
+	return lists, nil
+}
+
+// Close is asynchronous because it may delete files, and the caller may be an
+// event loop. A base that is closing releases its views itself.
+func (v *view) Close() { go v.base.runInBackground("close a view of", v.release) }
+
+func (v *view) release() (err error) {
+	v.releaseMutex.Lock()
+	defer v.releaseMutex.Unlock()
+	if v.isReleased {
+		return nil
+	}
+	v.isReleased = true
+	v.tables.Release()
+	if v.levels != nil {
+		err = v.levels.close()
+		// The migration may be waiting for this view.
+		defer v.base.compactor.requestStep()
+	}
+	v.base.viewMutex.Lock()
+	delete(v.base.views, v)
+	v.base.viewMutex.Unlock()
+	return err
+}
