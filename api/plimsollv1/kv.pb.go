@@ -929,7 +929,8 @@ func (x *KeyRange) GetShard() uint32 {
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	// The maximum row count. Zero means 1,000. A page also ends after about 4 MiB.
+	// The maximum row count. Zero means 1,000. A page also ends before its
+	// response would exceed 4 MiB, but has at least one row.
 	Limit         uint32     `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
 	ReadPoint     *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1286,7 +1287,11 @@ type CommitRequest struct {
 	LockOwner uint64 `protobuf:"fixed64,8,opt,name=lock_owner,json=lockOwner,proto3" json:"lock_owner,omitempty"`
 	// Permits a response with highest_vote as soon as these shards of the transaction have voted yes. A caller
 	// saves a round trip by sending the request to the leaders of all its shards, each with those that it leads.
-	VoteShards    []uint32 `protobuf:"varint,9,rep,packed,name=vote_shards,json=voteShards,proto3" json:"vote_shards,omitempty"`
+	VoteShards []uint32 `protobuf:"varint,9,rep,packed,name=vote_shards,json=voteShards,proto3" json:"vote_shards,omitempty"`
+	// The caller sends this request, to any node of either site, until the answer is final: a CommitResponse,
+	// an Error with aborted, or one with permanent. Any other Error is OUTCOME_UNKNOWN, or precedes the
+	// node's look at the request, as UNAUTHENTICATED does. It needs transaction_id, and no Resolve.
+	Repeatable    bool `protobuf:"varint,40,opt,name=repeatable,proto3" json:"repeatable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1382,6 +1387,13 @@ func (x *CommitRequest) GetVoteShards() []uint32 {
 		return x.VoteShards
 	}
 	return nil
+}
+
+func (x *CommitRequest) GetRepeatable() bool {
+	if x != nil {
+		return x.Repeatable
+	}
+	return false
 }
 
 type CommitResponse struct {
@@ -1879,7 +1891,7 @@ type Error struct {
 	Permanent bool `protobuf:"varint,4,opt,name=permanent,proto3" json:"permanent,omitempty"`
 	// With THROTTLED and key: for GetRequest.lock_priority, so that a retry keeps its position.
 	LockPriority uint64 `protobuf:"varint,5,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
-	// For Commit: a shard has refused the transaction, so it commits through no other call either.
+	// For Commit: the transaction has been refused for good, so it commits through no other call either.
 	Aborted bool `protobuf:"varint,30,opt,name=aborted,proto3" json:"aborted,omitempty"`
 	// For THROTTLED: the node has too many requests, whatever their keys. Keep fewer in flight to it.
 	NodeOverloaded bool `protobuf:"varint,50,opt,name=node_overloaded,json=nodeOverloaded,proto3" json:"node_overloaded,omitempty"`
@@ -2486,7 +2498,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x06ABSENT\x10\x01\x12\v\n" +
 	"\aPRESENT\x10\x02\x12\x10\n" +
 	"\fVALUE_EQUALS\x10\x03\x12\x12\n" +
-	"\x0eVERSION_EQUALS\x10\x04\"\x8b\x03\n" +
+	"\x0eVERSION_EQUALS\x10\x04\"\xab\x03\n" +
 	"\rCommitRequest\x12%\n" +
 	"\x0etransaction_id\x18\x01 \x01(\fR\rtransactionId\x125\n" +
 	"\n" +
@@ -2502,7 +2514,10 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\n" +
 	"lock_owner\x18\b \x01(\x06R\tlockOwner\x12\x1f\n" +
 	"\vvote_shards\x18\t \x03(\rR\n" +
-	"voteShards\"^\n" +
+	"voteShards\x12\x1e\n" +
+	"\n" +
+	"repeatable\x18( \x01(\bR\n" +
+	"repeatable\"^\n" +
 	"\x0eCommitResponse\x12)\n" +
 	"\x10commit_timestamp\x18\x01 \x01(\x04R\x0fcommitTimestamp\x12!\n" +
 	"\fhighest_vote\x18\x02 \x01(\x04R\vhighestVote\"F\n" +

@@ -2,8 +2,8 @@
 // client in any language must follow:
 //
 // 1. Every attempt gets a new transaction ID from Begin.
-// 2. A Commit is never sent twice. If its reply is lost, Resolve gives the outcome.
-// 3. A new attempt starts only after a definite "not committed".
+// 2. A repeatable Commit is sent again until its answer is final.
+// 3. A new attempt starts only after the answer "aborted".
 // 4. If no outcome can be determined, the caller is told so.
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -31,8 +31,8 @@ export class CallError extends Error {
     return this.detail === undefined || RETRYABLE_CODES.has(this.detail.code);
   }
 
-  get leavesOutcomeUnknown() {
-    return this.detail === undefined || this.detail.code === Error_Code.OUTCOME_UNKNOWN;
+  get isAccessDenied() {
+    return [Error_Code.UNAUTHENTICATED, Error_Code.PERMISSION_DENIED].includes(this.detail?.code);
   }
 }
 
@@ -105,7 +105,7 @@ export class Database {
         const result = await body(transaction);
         const { readKeys, mutations } = transaction;
         if (mutations.length > 0) {
-          await this.#commit({ transactionId, readPoint, readKeys, mutations, priority }, deadline);
+          await this.#commit({ transactionId, readPoint, readKeys, mutations, priority, repeatable: true }, deadline);
         }
         return result;
       } catch (error) {
@@ -117,22 +117,12 @@ export class Database {
 
   /** Throws a CallError only if the transaction has not committed and never will. */
   async #commit(request, deadline) {
-    try {
-      await this.call("commit", request);
-    } catch (error) {
-      if (!error.leavesOutcomeUnknown) throw error;
-      if (!(await this.#resolve(request, deadline))) throw new CallError(new Error("the attempt was aborted"));
-    }
-  }
-
-  async #resolve(request, deadline) {
     for (let attempt = 0; ; attempt++) {
       try {
-        return (await this.call("resolve", { request })).committed;
+        return await this.call("commit", request);
       } catch (error) {
-        // A failed Resolve says nothing about the transaction.
-        const isTemporary = error.isRetryable || (error.leavesOutcomeUnknown && !error.detail.permanent);
-        if (!isTemporary || performance.now() > deadline) throw new OutcomeUnknownError(request.transactionId, error);
+        if (error.detail?.aborted || (attempt === 0 && error.isAccessDenied)) throw error;
+        if (error.detail?.permanent || performance.now() > deadline) throw new OutcomeUnknownError(request.transactionId, error);
       }
       await waitForRetry(attempt);
     }

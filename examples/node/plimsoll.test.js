@@ -29,7 +29,7 @@ test("concurrent read-modify-write transactions lose no update", async () => {
 
 for (const send of [true, false]) {
   test(`a commit is applied once when its ${send ? "reply" : "request"} is lost`, async () => {
-    const interceptors = [failCalls("Commit", 1, { send }), failCalls("Resolve", 2, { send })];
+    const interceptors = [failCalls("Commit", 3, { send })];
     const key = randomUUID();
     let attemptCount = 0;
     await new Database(urls, { interceptors }).update((transaction) => {
@@ -37,12 +37,12 @@ for (const send of [true, false]) {
       transaction.add(key, 1n);
     });
     assert.equal(await read(key), "1");
-    assert.equal(attemptCount, send ? 1 : 2);
+    assert.equal(attemptCount, 1);
   });
 }
 
-test("an unresolved commit is reported and not repeated", async () => {
-  const interceptors = [failCalls("Commit", 1, { send: true }), failCalls("Resolve", Infinity, { send: false })];
+test("an unresolved commit is reported and applied once", async () => {
+  const interceptors = [failCalls("Commit", Infinity, { send: true })];
   const key = randomUUID();
   const update = new Database(urls, { interceptors, timeoutMs: 3_000 }).update((transaction) => transaction.add(key, 1n));
   await assert.rejects(update, OutcomeUnknownError);

@@ -103,8 +103,11 @@ func (g *Gateway) NewCall(request *pb.Request, sink Sink, options CallOptions) *
 	default:
 		call.response.GetTopology = g.GetTopology()
 	}
-	if call.rejection == nil {
-		call.rejection = planner.checkReadPoint(call.readPoint)
+	if call.rejection = cmp.Or(call.rejection, planner.checkReadPoint(call.readPoint)); call.rejection != nil {
+		call.operation = nil
+	}
+	if request.GetCommit().GetRepeatable() {
+		call.sink = &repeatableCommit{site: &g.siteView, followUps: &g.followUps, sink: sink, commit: call}
 	}
 	return call
 }

@@ -14,7 +14,7 @@ import (
 const maxRangeCopyCount = 1 << 20
 
 func (p planner) planCommit(call *Call, request *pb.CommitRequest) *pb.Error {
-	if err := checkCommit(request); err != nil {
+	if err := cmp.Or(checkCommit(request), checkRepeatable(request)); err != nil {
 		return err
 	}
 	writes := make([]write, 0, 8)
@@ -230,13 +230,17 @@ func (p planner) planResolve(call *Call, resolve *pb.ResolveRequest) *pb.Error {
 		}
 		shards = shards.addShard(kv.ShardOfKey(mutation.Key, p.shardCount))
 	}
+	return planResolution(call, transactionKey{id, computeFingerprint(request)}, shards, request.ReadPoint.GetTimeline())
+}
+
+func planResolution(call *Call, key transactionKey, shards shardSet, timeline uint64) *pb.Error {
 	if len(shards) == 0 {
 		return newError(pb.Error_INVALID_ARGUMENT, "the request to resolve has no keys or ranges")
 	}
 	operation := &resolveOperation{}
-	operation.transaction.transactionKey = transactionKey{id, computeFingerprint(request)}
+	operation.transaction.transactionKey = key
 	operation.transaction.setParticipants(shards)
 	call.operation, call.priority = operation, recoveryWork
-	call.readPoint = &pb.ReadPoint{Timeline: request.ReadPoint.GetTimeline()}
+	call.readPoint = &pb.ReadPoint{Timeline: timeline}
 	return nil
 }

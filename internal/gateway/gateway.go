@@ -79,6 +79,8 @@ type Gateway struct {
 	calls, pinCalls, digestCalls timeoutQueue[Call]
 	// Calls that wait for a fetch or for the standby's cut to rise, and commits that wait for the lag to fall.
 	epochWaiters, cutWaiters, lagWaiters list[Call]
+	// followUps has the resolutions of repeatable commits, until the next Flush.
+	followUps list[Call]
 
 	requests      map[uint64]*shardRequest
 	nextRequestID uint64
@@ -181,6 +183,7 @@ func (g *Gateway) Tick() {
 
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
+	g.followUps.drain(g.Submit)
 	g.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.overload.callCount) {
 		g.announceBoundReads()

@@ -67,7 +67,7 @@ func (h *harness) answerStrictly(rows []*pb.Row) (totalBytes, peakBytes int) {
 }
 
 func TestScanMovesOnlyTheLargeRowsOfItsPage(t *testing.T) {
-	rows, _ := newSizedRows(slices.Repeat([]int{2 << 20}, 128))
+	rows, _ := newSizedRows(slices.Repeat([]int{1900 << 10}, 128))
 	for limit, expectedCount := range map[uint32]int{1: 1, 1000: 2} {
 		h := newHarness(t)
 		result := h.submit(&pb.Request{Scan: &pb.ScanRequest{Limit: limit}})
@@ -86,12 +86,14 @@ func TestReadsOfMixedSizesReturnAFullPrefix(t *testing.T) {
 		h.answerStrictly(rows)
 		scan := h.submit(&pb.Request{Scan: &pb.ScanRequest{}})
 		h.answerStrictly(rows)
-		valueBytes, rowBytes := 0, 0
+		valueBytes, rowBytes := 0, pageOverheadBytes
 		for index, row := range rows {
+			rowBytes += measureRow(row) + rowOverheadBytes
 			requireEqual(t, "the Get has the value", index < len(get.Get.Values) && len(get.Get.Values[index].Value) == sizes[index], valueBytes <= maxGetResponseBytes)
-			requireEqual(t, "the Scan has the row", index < len(scan.Scan.Rows) && scan.Scan.Rows[index] == row, rowBytes < maxPageBytes)
-			valueBytes, rowBytes = valueBytes+sizes[index], rowBytes+measureRow(row)
+			requireEqual(t, "the Scan has the row", index < len(scan.Scan.Rows) && scan.Scan.Rows[index] == row, index == 0 || rowBytes <= maxPageBytes)
+			valueBytes += sizes[index]
 		}
+		requireEqual(t, "the page fits in a default gRPC message", len(scan.Scan.Rows) == 1 || scan.SizeVT() <= 4<<20, true)
 		requireEqual(t, "reserved bytes", h.gateway.reads.largeBytes+h.gateway.reads.speculativeBytes, 0)
 	})
 }

@@ -16,9 +16,12 @@ const (
 	defaultPageRowCount = 1000
 	// maxPageRowCount bounds the time that one merge takes on the loop.
 	maxPageRowCount = 10_000
-	maxPageBytes    = 4 << 20
-	// maxShardPageBytes includes the row that ends a page, unless that is large.
-	maxShardPageBytes = maxPageBytes + 4*minReadBytes
+	// maxPageBytes is the size of the largest message that a gRPC client accepts by default.
+	maxPageBytes = 4 << 20
+	// pageOverheadBytes bounds what a response has beside its rows, in a Batch stream too: next_key, the read point and replica terms.
+	pageOverheadBytes = 32 << 10
+	// rowOverheadBytes bounds the tags, the lengths and the version in a row's encoding.
+	rowOverheadBytes = 24
 	// maxRoundBytes bounds the sum of the byte limits in one round of reads.
 	maxRoundBytes = 2 * maxPageBytes
 	// surplusDeviations is how many standard deviations above its even share of a page
@@ -65,7 +68,7 @@ func (cursor *scanCursor) estimateBytes(rowCount, pageBytes int) int {
 		rowCount--
 	}
 	rowBytes := max(cursor.nextBytes, cursor.receivedBytes/max(cursor.receivedCount, 1))
-	return max(min(cursor.nextBytes+2*rowCount*rowBytes, pageBytes+rowBytes), minReadBytes)
+	return max(min(cursor.nextBytes+2*rowCount*rowBytes, pageBytes), cursor.nextBytes, minReadBytes)
 }
 
 func measureRow(row *pb.Row) int { return len(row.Key) + len(row.Value) }
@@ -79,6 +82,14 @@ func (cursor *scanCursor) getFirstKey() []byte {
 		return cursor.nextKey
 	}
 	return cursor.rows[0].Key
+}
+
+// measureFirstRow returns zero if the size is unknown.
+func (cursor *scanCursor) measureFirstRow() int {
+	if len(cursor.rows) == 0 {
+		return cursor.nextBytes
+	}
+	return measureRow(cursor.rows[0])
 }
 
 // cursorHeap is a heap.Interface ordered by each cursor's first key.
@@ -144,7 +155,7 @@ func (scan *scanOperation) resume(g *Gateway, call *Call) {
 	// With hashed keys, a shard's rows in the page follow a Poisson distribution.
 	mean := float64(scan.rowLimit) / float64(len(scan.cursors))
 	rowShare := min(int(math.Ceil(mean+surplusDeviations*math.Sqrt(mean))), scan.rowLimit)
-	byteShare := g.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxShardPageBytes))
+	byteShare := g.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxPageBytes))
 	for index := range scan.cursors {
 		scan.cursors[index].request = &call.requests[index]
 		g.startRead(&call.requests[index], &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)})
@@ -167,14 +178,16 @@ func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, resul
 	}
 }
 
-func (scan *scanOperation) hasCapacity(rowCount, byteCount int) bool {
-	return rowCount < scan.rowLimit && byteCount < maxPageBytes
+// hasCapacity reports whether the first row of next may follow rowCount rows of byteCount bytes.
+func (scan *scanOperation) hasCapacity(rowCount, byteCount int, next *scanCursor) bool {
+	encodedBytes := pageOverheadBytes + byteCount + next.measureFirstRow() + (rowCount+1)*rowOverheadBytes
+	return rowCount == 0 || rowCount < scan.rowLimit && encodedBytes <= maxPageBytes
 }
 
 // mergeRows fills the page and replies, unless it reaches a row that has not been read.
 func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 	cursors := newCursorHeap(scan.cursors)
-	for len(cursors) > 0 && scan.hasCapacity(len(scan.rows), scan.byteCount) {
+	for len(cursors) > 0 && scan.hasCapacity(len(scan.rows), scan.byteCount, cursors[0]) {
 		row := cursors.takeRow()
 		if row == nil {
 			scan.refillCursors(g, call)
@@ -195,7 +208,7 @@ func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
 func (scan *scanOperation) refillCursors(g *Gateway, call *Call) {
 	copies, reads := newCursorHeap(slices.Clone(scan.cursors)), make([]*wire.Read, len(scan.cursors))
 	rowCount, byteCount, requestedCount, requestedBytes := len(scan.rows), scan.byteCount, 0, 0
-	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount) && requestedCount < maxRefillRowCount && requestedBytes < maxRoundBytes; rowCount++ {
+	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount, copies[0]) && requestedCount < maxRefillRowCount && requestedBytes < maxRoundBytes; rowCount++ {
 		if row := copies.takeRow(); row != nil {
 			byteCount += measureRow(row)
 			continue

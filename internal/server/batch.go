@@ -249,7 +249,7 @@ func (b *batchStream) sendMessage(message *pb.BatchResponse, responses []sizedRe
 	message.AcceptsFanOut = b.acceptsFanOut()
 	b.termProbes.fillAnswer(message, b.frontend.terms)
 	count, byteCount := 0, 0
-	for ; count < len(responses) && byteCount < targetResponseBytes; count++ {
+	for ; count < len(responses) && (count == 0 || byteCount+responses[count].byteCount <= targetResponseBytes); count++ {
 		message.Responses = append(message.Responses, responses[count].response)
 		byteCount += responses[count].byteCount
 	}

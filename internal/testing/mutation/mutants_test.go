@@ -36,6 +36,11 @@ var mutants = []mutant{
 			}`,
 	},
 	{
+		name: "P2 a repeatable commit is reported as aborted without a resolution", test: "TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer",
+		original:    `case !isValid: // Validation depends`,
+		replacement: "case !isValid || true: // Validation depends",
+	},
+	{
 		name: "T6 a direct read needs no confirmation", test: "TestDirectReadNeedsNewerReportWithoutHigherTerm",
 		original:    `count > len(response.Voters)/2`,
 		replacement: `count > 0`,

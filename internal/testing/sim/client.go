@@ -22,6 +22,8 @@ const (
 	idReuseChance = 0.08
 	// duplicateChance is the share of requests, of every kind, that a second gateway receives too.
 	duplicateChance = 0.15
+	// repeatableChance is the share of commits that are sent again in place of a Resolve.
+	repeatableChance = 0.2
 )
 
 // client sends requests to gateways. It checks nothing: the history sees every call.
@@ -175,6 +177,9 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 		epoch, request.ReadPoint = kv.Epoch(topology.Epoch), &pb.ReadPoint{Timeline: topology.Timelines[len(topology.Timelines)-1]}
 	}
 	c.assignID(request, epoch)
+	if c.sendsDuplicates && c.sim.drawChance(repeatableChance) {
+		return c.repeatCommit(request)
+	}
 	if c.sendsDuplicates && len(request.ReadRanges) == 0 && c.sim.drawChance(0.4) {
 		if c.collectVotes(request) {
 			return true
@@ -186,6 +191,19 @@ func (c *client) commit(request *pb.CommitRequest) bool {
 		if resolved := c.resolve(request); resolved != nil {
 			return resolved.Committed
 		}
+	}
+	return false
+}
+
+// repeatCommit sends request until it has a final answer.
+func (c *client) repeatCommit(request *pb.CommitRequest) bool {
+	request.Repeatable = true
+	for range 4 {
+		response := c.callPrimary(&pb.Request{Commit: request})
+		if failure := response.GetError(); response != nil && (failure == nil || failure.Aborted || failure.Permanent) {
+			return failure == nil
+		}
+		c.sim.counts["repeatable commit without a final answer"]++
 	}
 	return false
 }

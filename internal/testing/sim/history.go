@@ -129,6 +129,9 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 	if code != pb.Error_CODE_UNSPECIFIED {
 		s.counts["error: "+code.String()]++
 	}
+	if c.request.Commit.GetRepeatable() && response.Error != nil && response.Error.Aborted == (code == pb.Error_OUTCOME_UNKNOWN) {
+		s.fail("P2 outcome", "the repeatable commit %v got %v, expected an abort or an unknown outcome", c.transaction.id, response)
+	}
 	switch t := c.transaction; {
 	case s.faults.historyLoss != nil:
 		if response.Commit != nil {
@@ -153,6 +156,8 @@ func (s *simulation) recordResponse(c *call, response *pb.Response) {
 		s.recordRejection(t, response)
 	case c.request.Commit != nil && response.Error.GetAborted() && t.abortReason == nil && t.timeline.getID() == c.machine.instance.gatewayState.Mode.Timeline:
 		s.recordRejection(t, response)
+	case c.request.Commit.GetRepeatable() && response.Error.GetAborted():
+		s.recordAbort(t, response)
 	}
 }
 

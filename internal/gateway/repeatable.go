@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// repeatableCommit is the sink of a commit that its caller may have sent before. The
+// error of a call says only that this call wrote nothing. So unless the shards have
+// given the verdict, the transaction is resolved before the caller gets an answer.
+type repeatableCommit struct {
+	site *siteView
+	// followUps has the calls that the gateway submits at its next flush.
+	followUps *list[Call]
+	sink      Sink
+	commit    *Call
+}
+
+func checkRepeatable(request *pb.CommitRequest) *pb.Error {
+	if request.Repeatable && (len(request.TransactionId) == 0 || len(request.VoteShards) > 0) {
+		return newError(pb.Error_INVALID_ARGUMENT, "a repeatable commit needs transaction_id, and cannot have vote_shards")
+	}
+	return nil
+}
+
+// Reply implements Sink.
+func (r *repeatableCommit) Reply(response *pb.Response) {
+	operation, isValid := r.commit.operation.(*commitOperation)
+	switch failure := response.Error; {
+	case failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN:
+	case !isValid:
+		// Validation depends only on the request, so no other call has passed it.
+		response.Error = markAborted(failure)
+	case failure.Aborted && r.isIDOfCurrentTimeline(&operation.transaction):
+	case failure.NodeOverloaded:
+		// A resolution would add to the load.
+		response.Error = convertToResend(failure)
+	default:
+		r.resolve(&operation.transaction, failure)
+		return
+	}
+	r.sink.Reply(response)
+}
+
+// isIDOfCurrentTimeline is false if an abort on this timeline leaves open whether t committed on an earlier one.
+func (r *repeatableCommit) isIDOfCurrentTimeline(t *transaction) bool {
+	return uint64(t.id.Epoch()) > r.site.site.GetEpochFloor()
+}
+
+// resolve answers with the outcome of t. failure is the reason if that is an abort.
+func (r *repeatableCommit) resolve(t *transaction, failure *pb.Error) {
+	timeline := r.commit.readPoint.GetTimeline()
+	if timeline == 0 && r.isIDOfCurrentTimeline(t) {
+		timeline = r.site.getTimeline()
+	}
+	var shards shardSet
+	for index := range t.participants {
+		shards = append(shards, t.participants[index].shard)
+	}
+	call := &Call{sink: SinkFunc(func(resolution *pb.Response) {
+		response := convertResolution(resolution, failure)
+		response.Id = r.commit.response.Id
+		r.sink.Reply(response)
+	})}
+	call.rejection = planResolution(call, t.transactionKey, shards, timeline)
+	r.followUps.pushBack(&call.waitLink, call)
+}
+
+func convertResolution(resolution *pb.Response, failure *pb.Error) *pb.Response {
+	switch err := resolution.Error; {
+	case resolution.Resolve.GetCommitted():
+		return &pb.Response{Commit: &pb.CommitResponse{CommitTimestamp: resolution.Resolve.CommitTimestamp}}
+	case err == nil:
+		return &pb.Response{Error: markAborted(failure)}
+	case err.Aborted || err.Code == pb.Error_OUTCOME_UNKNOWN:
+		return &pb.Response{Error: err}
+	default:
+		return &pb.Response{Error: convertToResend(err)}
+	}
+}
+
+// markAborted copies failure, because the calls that fail together share theirs.
+func markAborted(failure *pb.Error) *pb.Error {
+	failure = failure.CloneVT()
+	failure.Aborted = true
+	return failure
+}
+
+func convertToResend(failure *pb.Error) *pb.Error {
+	return &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: failure.Message, NodeOverloaded: failure.NodeOverloaded}
+}

@@ -1,0 +1,88 @@
+package gateway
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+func (h *harness) newRepeatableCommit() (transactionKey, *pb.Request) {
+	key, request := h.newCommit(0)
+	request.Id, request.Commit.Repeatable = 7, true
+	return key, request
+}
+
+func TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer(t *testing.T) {
+	const lossyParent, losslessParent = 50, 60
+	success := &pb.Response{Id: 7, Commit: &pb.CommitResponse{CommitTimestamp: 9}}
+	abort := &pb.Response{Id: 7, Error: &pb.Error{Code: pb.Error_SNAPSHOT_EXPIRED, Aborted: true}}
+	unknown := &pb.Response{Id: 7, Error: &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Permanent: true}}
+	for _, test := range []struct {
+		timeline uint64
+		state    wire.TxnState
+		expected *pb.Response
+	}{
+		{losslessParent, committed, success},
+		{losslessParent, aborted, abort},
+		{losslessParent, forgotten, unknown},
+		{lossyParent, committed, success},
+		{lossyParent, aborted, unknown},
+		{0, committed, success},
+		{0, aborted, unknown},
+		{999, committed, &pb.Response{Id: 7, Error: &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN}}},
+	} {
+		h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+			site.Timelines = []*wire.Timeline{{Id: lossyParent}, {Id: losslessParent}, {Id: testTimeline, Lossless: true}}
+		})
+		key, request := h.newRepeatableCommit()
+		request.Commit.ReadPoint.Timeline, h.site.EpochFloor = test.timeline, uint64(key.id.Epoch())
+		result := h.submit(request)
+		takeMessages[*wire.Prepare](h, 0)
+		for len(actortest.Take[*wire.Query](h.env)) > 0 {
+			h.deliverVote(key, 0, test.state, 9)
+		}
+		actual := result.CloneVT()
+		if actual.GetError() != nil {
+			actual.Error.Message = ""
+		}
+		if !proto.Equal(actual, test.expected) {
+			t.Errorf("timeline %d with the state %v gave {%v}, expected {%v}", test.timeline, test.state, result.Response, test.expected)
+		}
+	}
+}
+
+func TestRepeatableCommitReportsVerdictOfShard(t *testing.T) {
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) { site.Timelines = []*wire.Timeline{{Id: 50}, {Id: testTimeline}} })
+	key, request := h.newRepeatableCommit()
+	request.Commit.ReadPoint = nil
+	result := h.submit(request)
+	h.deliverRefusal(key, 0, wire.Failure_FAILURE_CONDITION, []byte("key"))
+	h.requireError(result, pb.Error_CONDITION_FAILED, "condition")
+	requireEqual(t, "aborted", result.Error.Aborted, true)
+	takeMessages[*wire.Query](h, 0)
+}
+
+func TestRepeatableCommitAtOverloadedNodeIsToBeResent(t *testing.T) {
+	h := newHarness(t, func(config *Config, _ *wire.SiteState) { config.MaxInFlightCalls = 4 })
+	var result *reply
+	for range 5 {
+		_, request := h.newRepeatableCommit()
+		result = h.submit(request)
+	}
+	h.requireError(result, pb.Error_OUTCOME_UNKNOWN, "")
+	requireEqual(t, "node_overloaded, aborted and permanent", [3]bool{result.Error.NodeOverloaded, result.Error.Aborted, result.Error.Permanent}, [3]bool{true})
+	takeMessages[*wire.Query](h, 0)
+}
+
+func TestRepeatableCommitNeedsTransactionID(t *testing.T) {
+	h := newHarness(t)
+	_, request := h.newRepeatableCommit()
+	request.Commit.TransactionId = nil
+	result := h.submit(request)
+	h.requireError(result, pb.Error_INVALID_ARGUMENT, "needs transaction_id")
+	requireEqual(t, "aborted", result.Error.Aborted, true)
+}
