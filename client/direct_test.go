@@ -72,7 +72,7 @@ func TestCommitSentToAllLeadersSurvivesSilentLeader(t *testing.T) {
 }
 
 func updateBothShards(txn *Txn) error {
-	_, err := txn.Get(findKeyOfShard(0))
+	_, err := txn.GetForUpdate(findKeyOfShard(0))
 	txn.Put(findKeyOfShard(1), nil)
 	return err
 }

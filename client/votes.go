@@ -2,9 +2,10 @@ package client
 
 import "slices"
 
-// A small cross-shard commit goes to the nodes of all its leaders, and each answers with
-// the votes of its own shards. That saves the round trip from a coordinator to the
-// other leaders. Every one of those nodes also completes the transaction by itself.
+// A lock owner's small cross-shard commit goes to the nodes of all its leaders, and each answers
+// with the votes of its own shards. That saves the lock's queue the round trip from a coordinator to
+// the other leaders. Every one of those nodes also completes the transaction by itself, so each
+// shard gets the prepare and the decision several times. Other commits would saturate a hot shard that way.
 // See journal/client-prepares.md.
 const (
 	// The messages between the nodes grow with the square of the shard count.
@@ -14,8 +15,7 @@ const (
 
 // trySendToLeaders returns false, and sends nothing, if one coordinator is the better choice.
 func (c *committer) trySendToLeaders(e *exchange, site *siteRoutes) bool {
-	// Without reads, the coordinator's round trip overlaps its epoch fetch.
-	if len(c.commit.ReadKeys) == 0 || len(c.commit.ReadRanges) > 0 || c.byteCount > maxFanOutBytes || c.target.excluded != nil {
+	if c.commit.LockOwner == 0 || len(c.commit.ReadRanges) > 0 || c.byteCount > maxFanOutBytes || c.target.excluded != nil {
 		return false
 	}
 	shards := c.appendShards(make([]uint32, 0, maxFanOutShardCount+1))

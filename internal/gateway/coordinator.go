@@ -117,7 +117,7 @@ func (c *coordinator) isExplainedByBacklog(inDoubt *wire.InDoubt) bool {
 		return false
 	}
 	for shard := range kv.ShardList(inDoubt.Participants).All() {
-		if time.Duration(inDoubt.AgeWithLiveCoordinator) < resolutionLatencyFactor*c.router.routes[shard].window.latency {
+		if time.Duration(inDoubt.AgeWithLiveCoordinator) < resolutionLatencyFactor*c.router.routes[shard].window.estimateLatency() {
 			return true
 		}
 	}

@@ -170,9 +170,7 @@ func (g *Gateway) Tick() {
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
-	if g.router.tickWindows() {
-		g.resumeAllRouteWaiters()
-	}
+	g.tickWindows()
 	g.router.retransmitExpired()
 	g.admission.tick()
 	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -19,10 +20,13 @@ const (
 	medianStepDivisor = 64
 
 	minWindowSize = 16
+	// maxSitePendingCount is divided among the gateways of a site, whatever they have measured. A worker's mailbox
+	// has room for that many prepares and their decisions. A full one would block all messages to its node.
+	maxSitePendingCount = 16 << 10
 	// maxWaitingWindowCount bounds the commits that wait for a shard, in multiples of its window.
 	maxWaitingWindowCount = 3
 
-	// A shard that is silent for maxSampleDuration may have lost the prepares, and is no longer limited.
+	// A shard that is silent for maxSampleDuration may have lost the prepares, and is limited only by maxSitePendingCount.
 	maxSampleDuration = time.Second
 	// maxLatencyEstimate bounds how long a backlog can postpone retransmission and resolution.
 	maxLatencyEstimate = 500 * time.Millisecond
@@ -37,6 +41,8 @@ type prepareWindow struct {
 	pendingCount int
 	// size limits pendingCount. It is zero, for no limit, unless the shard has a standing queue or waiting commits.
 	size int
+	// maxSize always limits pendingCount, unless it is zero.
+	maxSize int
 	// latency is the minLatency of the previous sample.
 	latency time.Duration
 
@@ -46,7 +52,17 @@ type prepareWindow struct {
 	minLatency     time.Duration
 }
 
-func (w *prepareWindow) isFull() bool { return w.size > 0 && w.pendingCount >= w.size }
+func (w *prepareWindow) isFull() bool { return w.getLimit() > 0 && w.pendingCount >= w.getLimit() }
+
+func (w *prepareWindow) getLimit() int { return min(cmp.Or(w.size, w.maxSize), w.maxSize) }
+
+// estimateLatency returns how long the shard's queue delays a vote. A full window is evidence even without a recent vote.
+func (w *prepareWindow) estimateLatency() time.Duration {
+	if w.isFull() {
+		return maxLatencyEstimate
+	}
+	return w.latency
+}
 
 func (w *prepareWindow) recordVote(latency time.Duration) {
 	if w.voteCount++; w.voteCount == 1 || latency < w.minLatency {
@@ -55,7 +71,7 @@ func (w *prepareWindow) recordVote(latency time.Duration) {
 }
 
 // reset forgets all measurements.
-func (w *prepareWindow) reset() { *w = prepareWindow{pendingCount: w.pendingCount} }
+func (w *prepareWindow) reset() { *w = prepareWindow{pendingCount: w.pendingCount, maxSize: w.maxSize} }
 
 // finishInterval sets size to the votes per interval. That lowers it while the
 // latency exceeds the interval, and raises it while the latency is below.
@@ -64,7 +80,7 @@ func (w *prepareWindow) finishInterval(interval time.Duration, hasWaiters bool) 
 	if w.voteCount == 0 && w.pendingCount > 0 && w.sampleDuration < maxSampleDuration {
 		return
 	}
-	next := prepareWindow{pendingCount: w.pendingCount, latency: min(w.minLatency, maxLatencyEstimate)}
+	next := prepareWindow{pendingCount: w.pendingCount, maxSize: w.maxSize, latency: min(w.minLatency, maxLatencyEstimate)}
 	if w.minLatency > interval || w.size > 0 && hasWaiters && w.voteCount > 0 {
 		next.size = max(int(time.Duration(w.voteCount)*interval/w.sampleDuration), minWindowSize)
 	}
@@ -87,19 +103,24 @@ func (s *windowSchedule) recordLatency(latency time.Duration) {
 	s.medianLatency = max(s.medianLatency, minWindowInterval/medianLatencyFactor)
 }
 
-// tickWindows returns true if it has resized the windows.
-func (r *router) tickWindows() bool {
-	now := r.env.Now()
+// tickWindows resizes the windows at the end of an interval.
+func (g *Gateway) tickWindows() {
+	r, now := g.router, g.env.Now()
 	elapsed := now - r.schedule.intervalStart
 	if elapsed < max(minWindowInterval, medianLatencyFactor*r.schedule.medianLatency) {
-		return false
+		return
 	}
 	r.schedule.intervalStart = now
+	share := maxSitePendingCount / max(len(g.site.ListLocalNodes()), 1)
 	for shard := range r.routes {
 		route := &r.routes[shard]
+		// Clients send all one-shard commits to the leader's own node.
+		if route.window.maxSize = share; route.leader == g.config.NodeID {
+			route.window.maxSize = maxSitePendingCount
+		}
 		route.window.finishInterval(elapsed, route.waiters.Len() > 0)
 	}
-	return true
+	g.resumeAllRouteWaiters()
 }
 
 // waitForRoutes returns true if a participant of t has no leader or a full window, so that call waits or is refused.
@@ -110,7 +131,7 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 			continue
 		case !route.isActive:
 			route.waiters.pushBack(&call.waitLink, call)
-		case route.waiters.Len() < maxWaitingWindowCount*route.window.size:
+		case route.waiters.Len() < maxWaitingWindowCount*route.window.getLimit():
 			g.stats.WindowWaitCount.Add(1)
 			route.waiters.pushBack(&call.waitLink, call)
 		default:

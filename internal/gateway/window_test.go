@@ -116,3 +116,18 @@ func TestElectionDoesNotLimitNewLeader(t *testing.T) {
 	h.advance(minWindowInterval)
 	requireEqual(t, "window size", h.gateway.router.routes[0].window.size, 0)
 }
+
+func TestPendingPreparesAreBoundedWithoutVotesAndAcrossLeaderChange(t *testing.T) {
+	h := newHarness(t)
+	h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{100}})
+	h.advance(2 * minWindowInterval)
+	h.deliver(3, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{101}})
+	share := maxSitePendingCount / len(h.gateway.site.ListLocalNodes())
+	for range share + 1 {
+		_, request := h.newCommit(0)
+		h.submitWithoutEpoch(request)
+	}
+	h.advance(2 * timing.TickInterval)
+	requireEqual(t, "prepares sent", len(actortest.Take[*wire.Prepare](h.env)), share)
+	requireEqual(t, "waiting commits", h.gateway.router.routes[0].waiters.Len(), 1)
+}

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -28,6 +27,7 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
+			l.inDoubt.remove(t)
 			l.appendRecords().AddDecision(id, commitTimestamp)
 			l.expediteGrant(t)
 			if commitTimestamp != 0 {
@@ -69,25 +69,30 @@ func (l *primaryLeader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *tran
 	return t
 }
 
-// sweepInDoubt asks the local gateway to resolve the prepares that are old,
+// maxReportCountPerTick keeps the resolution of a hot shard's backlog from saturating the gateway.
+const maxReportCountPerTick = 512
+
+// reportInDoubt asks the local gateway to resolve the prepares that are old,
 // were inherited from an earlier leader, or have lost their coordinator (C5).
-func (l *primaryLeader) sweepInDoubt() {
+func (l *primaryLeader) reportInDoubt() {
 	w, now := l.replica.worker, l.env.Now()
-	for prepare := range l.replica.state.ListPrepares() {
-		t, _ := l.transactions.Get(prepare.ID)
-		isOrphaned := w.host.IsDead(t.coordinator)
-		if t.phase != phasePrepared || now < t.resolveAt && (t.wasOrphaned || !isOrphaned) {
-			continue
+	for range maxReportCountPerTick {
+		t := l.inDoubt.takeDue(now)
+		if t == nil {
+			return
 		}
-		t.reportCount, t.resolveAt, t.wasOrphaned = t.reportCount+1, now+timing.ResolutionDelay, isOrphaned
-		report := &wire.InDoubt{
-			IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.replica.state.Mode().Timeline, Participants: prepare.Participants,
-		}
-		if t.coordinator != 0 && !isOrphaned {
-			report.AgeWithLiveCoordinator = int64(t.reportCount) * int64(timing.ResolutionDelay)
+		report := &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.timeline, Participants: t.getParticipants()}
+		if t.coordinator != 0 && !w.host.IsDead(t.coordinator) {
+			report.AgeWithLiveCoordinator = int64(now - t.stageStart)
 		}
 		w.env.Send(w.config.Node, report)
 	}
+}
+
+// reportOrphans follows a change of the failure detector's verdict.
+func (l *primaryLeader) reportOrphans() {
+	l.inDoubt.markOrphans(l.replica.worker.host.IsDead)
+	l.reportInDoubt()
 }
 
 // countResolvable returns the number of undecided prepares that a drain has to wait for.

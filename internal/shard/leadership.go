@@ -7,6 +7,9 @@ import (
 
 // SetLeading implements multiraft.StateMachine.
 func (r *replica) SetLeading(leading bool) {
+	if r.primary != nil {
+		r.primary.keepUnappliedDecisions()
+	}
 	r.leader, r.primary, r.standby = nil, nil, nil
 	if !leading {
 		return

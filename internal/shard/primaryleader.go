@@ -24,6 +24,8 @@ type primaryLeader struct {
 	leader
 	// token is random, and tells this leader from every other (T5).
 	token uint64
+	// timeline is the applied one. A fork replaces the leader.
+	timeline uint64
 
 	// maxTimestamp is at or above every timestamp read at, voted, committed or
 	// closed, by this leader or, once hasFreshEpoch, by any earlier one (T2).
@@ -37,6 +39,7 @@ type primaryLeader struct {
 	// transactions has every transaction that is waiting, proposed or undecided.
 	transactions kv.TxnMap[*transaction]
 	locks        *locks.Table[*transaction]
+	inDoubt      inDoubtQueue
 	intents      intentTable
 	advisory     *locks.Advisory
 	// advisoryWaits is keyed by owner.
@@ -62,6 +65,7 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 	return &primaryLeader{
 		leader:         newLeader(r),
 		token:          w.env.Random() | 1,
+		timeline:       r.state.Mode().Timeline,
 		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit()),
 		locks:          locks.NewTable[*transaction](),
 		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
@@ -77,7 +81,7 @@ func (l *primaryLeader) start() {
 	for prepare := range l.replica.state.ListPrepares() {
 		l.recoverPrepare(prepare)
 	}
-	l.sweepInDoubt()
+	l.reportInDoubt()
 	l.maybeProposeMode()
 	if l.mode.Role.IsPrimary() {
 		l.firstEpochSequence = l.replica.worker.requestFreshEpoch()
@@ -105,6 +109,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 }
 
 func (l *primaryLeader) tick() {
+	l.reportInDoubt()
 	l.advisory.Expire(l.env.Now())
 	l.expireAdvisoryWaits()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)

@@ -23,8 +23,9 @@ type replica struct {
 	// leader is nil unless the replica leads.
 	leader *leader
 	// While it leads, exactly one of primary and standby is set, and contains leader.
-	primary *primaryLeader
-	standby *standbyLeader
+	primary        *primaryLeader
+	standby        *standbyLeader
+	strayDecisions strayDecisions
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
 	// hasLargeRows describes the rows that the last scans have met.
@@ -149,6 +150,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 		}
 	}
 	if r.leader == nil || !r.raft.IsLeading() {
+		if decision, isDecision := message.(*wire.Decide); isDecision {
+			r.strayDecisions.add(decision, r.worker.env.Now())
+		}
 		return false
 	}
 	r.receiveAsLeader(from, message)

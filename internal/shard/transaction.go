@@ -6,7 +6,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -34,7 +33,9 @@ type transaction struct {
 	phase       phase
 	// request is nil if an earlier leader voted, or if there is only an abort record.
 	request *wire.Prepare
-	claim   locks.Claim
+	// inherited is set if an earlier leader voted.
+	inherited *shardstate.Prepare
+	claim     locks.Claim
 	// vote is not zero exactly while the transaction holds locks.
 	vote  kv.Timestamp
 	grant *locks.Grant[*transaction]
@@ -56,11 +57,8 @@ type transaction struct {
 	epochSequence uint64
 	// stageStart is when the yes vote was cast, and later when it was proposed.
 	stageStart time.Duration
-	// resolveAt is when a prepared transaction is next reported as in doubt.
-	resolveAt   time.Duration
-	reportCount int32
-	// wasOrphaned means that the coordinator was dead at the last report.
-	wasOrphaned bool
+	// inDoubt is in use during phasePrepared.
+	inDoubt inDoubtEntry
 	// isUnresolvable means that every other participant is prepared or destroyed.
 	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.
@@ -77,6 +75,14 @@ func (t *transaction) isCrossShard() bool {
 	return t.request == nil || len(t.request.Participants) > 0
 }
 
+// getParticipants requires that t is prepared.
+func (t *transaction) getParticipants() kv.ShardList {
+	if t.inherited != nil {
+		return t.inherited.Participants
+	}
+	return t.request.Participants
+}
+
 // addInquirer ignores a different request with t's ID. Its retransmission finds t's applied state.
 func (t *transaction) addInquirer(node kv.NodeID, fingerprint kv.Fingerprint) {
 	if fingerprint == t.fingerprint && node != t.coordinator && !slices.Contains(t.inquirers, node) {
@@ -86,9 +92,10 @@ func (t *transaction) addInquirer(node kv.NodeID, fingerprint kv.Fingerprint) {
 
 // recoverPrepare takes the locks of a prepare that an earlier leader replicated.
 func (l *primaryLeader) recoverPrepare(prepare *shardstate.Prepare) {
-	t := &transaction{id: prepare.ID, fingerprint: prepare.Fingerprint, phase: phasePrepared, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
+	t := &transaction{id: prepare.ID, fingerprint: prepare.Fingerprint, phase: phasePrepared, inherited: prepare, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
 	l.transactions.Put(t.id, t)
 	t.grant = l.locks.Acquire(t)
+	l.inDoubt.addOrphan(t)
 	l.maxTimestamp = max(l.maxTimestamp, t.vote)
 }
 
@@ -116,7 +123,10 @@ func (l *primaryLeader) observe(id kv.TxnID, status shardstate.Status) {
 	if status.State != wire.TxnState_TXN_STATE_PREPARED {
 		l.finish(t)
 	} else if t.phase == phaseVoting {
-		t.phase, t.resolveAt = phasePrepared, l.env.Now()+timing.ResolutionDelay
+		t.phase = phasePrepared
+		if l.inDoubt.schedule(t, l.env.Now()); l.replica.worker.host.IsDead(t.coordinator) {
+			l.inDoubt.addOrphan(t)
+		}
 	}
 }
 
@@ -137,6 +147,7 @@ func (l *primaryLeader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status 
 func (l *primaryLeader) finish(t *transaction) {
 	t.phase = phaseFinished
 	l.transactions.Delete(t.id)
+	l.inDoubt.remove(t)
 	if t.vote == 0 {
 		return
 	}

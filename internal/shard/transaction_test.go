@@ -314,3 +314,23 @@ func (c *testCluster) restartPrimaryFromCheckpoints() {
 		c.start(n)
 	}
 }
+
+func TestDecisionsSurviveLeaderChange(t *testing.T) {
+	c := newCluster(t, 1)
+	previous := c.waitForLeader(c.primary)
+	var decisions []*wire.Decide
+	for _, key := range []string{"unreplicated", "late"} {
+		request := c.newCrossShardPrepare(newPut(key, "1"))
+		vote := c.requireVote(c.requestVote(request), prepared, noFailure)
+		decisions = append(decisions, &wire.Decide{IdHigh: request.IdHigh, IdLow: request.IdLow, Timeline: request.Timeline, CommitTimestamp: uint64(vote)})
+	}
+	c.setIsolated(previous, true)
+	c.send(previous, decisions[0])
+	c.waitForLeader(c.primary)
+	c.setIsolated(previous, false)
+	c.advance(300 * time.Millisecond)
+	c.requireValue("unreplicated", "1")
+	c.send(previous, decisions[1])
+	c.advance(20 * time.Millisecond)
+	c.requireValue("late", "1")
+}

@@ -254,7 +254,7 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	w.host.SetLiveness(liveness)
 	for _, r := range w.replicas {
 		if r.primary != nil {
-			r.primary.sweepInDoubt()
+			r.primary.reportOrphans()
 		}
 	}
 }
@@ -264,6 +264,7 @@ func (w *Worker) Tick() {
 	w.host.Tick()
 	for _, r := range w.replicas {
 		r.applyUpToCut()
+		r.forwardStrayDecisions()
 		if r.leader != nil {
 			r.tickAsLeader()
 		}
@@ -286,9 +287,6 @@ func (w *Worker) runMaintenance() {
 	w.slowReads.removeExpired(w.env.Now())
 	for _, r := range w.replicas {
 		r.tickCatchUp()
-		if r.primary != nil {
-			r.primary.sweepInDoubt()
-		}
 		if r.leader != nil {
 			r.leader.maybeRaiseGCThreshold()
 		}
