@@ -21,6 +21,7 @@ const (
 
 	queueSampleInterval = 64
 	batchRequestsField  = 1
+	requestIDField      = 1
 )
 
 // batch is a BatchRequest under construction, in wire format. Callers encode
@@ -37,27 +38,30 @@ type batch struct {
 	sampleTimes      []time.Time
 }
 
-// add encodes request. It returns true if the batch became non-empty or urgent.
-func (b *batch) add(request *pb.Request) bool {
+// requestBody is a Request in wire format, without its ID.
+type requestBody []byte
+
+// encodeBody overwrites buffer. request.Id must be zero.
+func encodeBody(buffer []byte, request *pb.Request) requestBody {
 	size := request.SizeVT()
-	b.appendTag(batchRequestsField, protowire.BytesType)
-	b.encoded = protowire.AppendVarint(b.encoded, uint64(size))
-	b.encoded = slices.Grow(b.encoded, size)[:len(b.encoded)+size]
+	buffer = slices.Grow(buffer[:0], size)[:size]
 	// The generated encoder fails only for message types that Request does not contain.
-	_, _ = request.MarshalToSizedBufferVT(b.encoded)
+	_, _ = request.MarshalToSizedBufferVT(buffer)
+	return buffer
+}
+
+// add copies body. It returns true if the batch became non-empty or urgent.
+func (b *batch) add(id uint64, body requestBody, isUrgent bool) bool {
+	b.appendTag(batchRequestsField, protowire.BytesType)
+	b.encoded = protowire.AppendVarint(b.encoded, uint64(protowire.SizeTag(requestIDField)+protowire.SizeVarint(id)+len(body)))
+	b.appendTag(requestIDField, protowire.VarintType)
+	b.encoded = append(protowire.AppendVarint(b.encoded, id), body...)
 	wasUrgent := b.isUrgent
-	b.isUrgent = wasUrgent || usesAdvisoryLock(request) || len(b.encoded) >= urgentBatchBytes
-	if b.observeQueueTime != nil && request.Id%queueSampleInterval == 0 {
+	b.isUrgent = wasUrgent || isUrgent || len(b.encoded) >= urgentBatchBytes
+	if b.observeQueueTime != nil && id%queueSampleInterval == 0 {
 		b.sampleTimes = append(b.sampleTimes, time.Now())
 	}
 	return b.markWork() || b.isUrgent != wasUrgent
-}
-
-// addEncoded adds a request that has waited for the sendWindow. It returns true if the batch became non-empty.
-func (b *batch) addEncoded(request []byte) bool {
-	b.appendTag(batchRequestsField, protowire.BytesType)
-	b.encoded = protowire.AppendBytes(b.encoded, request)
-	return b.markWork()
 }
 
 func (b *batch) appendTag(field protowire.Number, fieldType protowire.Type) {
@@ -95,7 +99,7 @@ func (b *batch) take() mem.Buffer {
 // bufferPool is a mem.BufferPool that, unlike gRPC's own, does not zero buffers.
 type bufferPool struct{ pool sync.Pool }
 
-var batchBuffers bufferPool
+var batchBuffers, bodyBuffers bufferPool
 
 // Get returns a buffer of the given length with undefined contents.
 func (p *bufferPool) Get(length int) *[]byte {

@@ -45,6 +45,7 @@ type connection struct {
 	tickCount          uint64
 	closed             bool
 
+	completer completer
 	health
 	termProbes
 	epoch atomic.Pointer[observedEpoch]
@@ -66,33 +67,43 @@ func newConnection(ctx context.Context, address string, cancel context.CancelCau
 		lastSentID: probeID,
 	}
 	conn.epoch.Store(&observedEpoch{})
+	conn.completer.onIdle = func() {
+		// The commits that follow the completed reads have entered the window first.
+		conn.mutex.Lock()
+		defer conn.mutex.Unlock()
+		conn.releaseQueuedRequests()
+	}
 	return conn
 }
 
-// enqueue assigns request.Id and adds request to the next batch. With a nil
+// enqueue adds request, under a new ID, to the next batch. With a nil
 // waiter the response is discarded. After an error nothing was sent.
 func (conn *connection) enqueue(request *pb.Request, waiter *call) *Error {
 	if waiter != nil && waiter.exchange.ctx.Err() != nil {
 		return newContextError(waiter.exchange.ctx)
 	}
+	// Encoding takes most of the time, and all cores share the mutex.
+	buffer := bodyBuffers.Get(0)
+	defer bodyBuffers.Put(buffer)
+	body := encodeBody(*buffer, request)
+	*buffer = body
 	conn.mutex.Lock()
 	if failure := conn.checkCapacity(request); failure != nil {
 		conn.mutex.Unlock()
 		return failure
 	}
 	conn.lastID++
-	request.Id = conn.lastID
 	if waiter != nil {
-		waiter.id, waiter.startTick, waiter.underLoad = request.Id, conn.tickCount, conn.pending.count >= underLoadCallCount
+		waiter.id, waiter.startTick, waiter.underLoad = conn.lastID, conn.tickCount, conn.pending.count >= underLoadCallCount
 		mustWait := (conn.window.queuedCount > 0 || !conn.window.hasRoom(conn.pending.count)) && isNewWork(request)
 		conn.pending.add(waiter)
 		if mustWait {
-			conn.window.addRequest(request, waiter, time.Now())
+			conn.window.addRequest(body, waiter, time.Now())
 			conn.mutex.Unlock()
 			return nil
 		}
 	}
-	wake := conn.batch.add(request)
+	wake := conn.batch.add(conn.lastID, body, usesAdvisoryLock(request))
 	conn.mutex.Unlock()
 	if wake {
 		conn.signalSender()
@@ -120,7 +131,7 @@ func (conn *connection) sendProbe() {
 	}
 	conn.uploadTicksAtProbe.Store(conn.uploadTicks.Load())
 	conn.mutex.Lock()
-	conn.batch.add(&pb.Request{Id: probeID, GetTopology: &pb.GetTopologyRequest{}})
+	conn.batch.add(probeID, encodeBody(nil, &pb.Request{GetTopology: &pb.GetTopologyRequest{}}), false)
 	conn.mutex.Unlock()
 	conn.signalSender()
 }
@@ -199,14 +210,8 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 		conn.flushNanoseconds.Store(message.FlushIntervalNanoseconds)
 		conn.recordTerms(message)
 		completed = conn.confirmer.filterCalls(conn, conn.claimCalls(message.Responses, completed[:0]))
-		for _, waiter := range completed {
-			waiter.complete()
-		}
+		conn.completer.completeCalls(completed)
 		clear(completed)
-		// The commits that follow those reads have entered the window first.
-		conn.mutex.Lock()
-		conn.releaseQueuedRequests()
-		conn.mutex.Unlock()
 	}
 }
 

@@ -187,6 +187,8 @@ func (r *readConfirmer) advanceTicks(tickCount uint64) {
 		timeoutTicks := callTimeoutTicks
 		if conn.ctx.Err() != nil || conn.silentTicks >= confirmationTimeoutTicks {
 			timeoutTicks = confirmationTimeoutTicks
+		} else if !isScanDue(r.tickCount, len(reads)) {
+			continue
 		}
 		r.waiting[conn] = slices.DeleteFunc(reads, func(read *waitingRead) bool {
 			if read.call != nil && (r.tickCount-read.startTick >= timeoutTicks || read.call.exchange.ctx.Err() != nil) {

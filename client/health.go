@@ -148,7 +148,7 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	conn.tickCount++
 	conn.window.tick()
 	conn.releaseQueuedRequests()
-	if conn.tickCount%uint64(min(1+conn.pending.count/scannedCallsPerTick, maxScanPeriodTicks)) != 0 {
+	if !isScanDue(conn.tickCount, conn.pending.count) {
 		return conn.tickCount, conn.pending.count
 	}
 	for waiter := range conn.pending.listCalls {
@@ -160,4 +160,8 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 		}
 	}
 	return conn.tickCount, conn.pending.count
+}
+
+func isScanDue(tickCount uint64, callCount int) bool {
+	return tickCount%uint64(min(1+callCount/scannedCallsPerTick, maxScanPeriodTicks)) == 0
 }

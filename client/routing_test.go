@@ -221,7 +221,7 @@ func TestOnlyABusyConnectionFollowsTheFlushIntervalOfItsNode(t *testing.T) {
 			conn.pending.add(&call{id: uint64(id)})
 		}
 		conn.flushNanoseconds.Store(uint32(test.reported))
-		conn.batch.add(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}})
+		requireNoError(t, conn.enqueue(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}}, nil).asError())
 		requireEqual(t, fmt.Sprintf("interval for %+v", test), conn.getFlushInterval(), test.expected)
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Handler is a transaction for Client.Submit. Its methods are called one at a
-// time, usually on the goroutine that receives a node's responses. They must not
+// time, on goroutines that other transactions share. They must not
 // block or call a blocking method of the Client.
 type Handler interface {
 	// Build adds the conditions and mutations of one attempt to writes, which is

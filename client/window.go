@@ -1,6 +1,7 @@
 package client
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -42,8 +43,8 @@ type sendWindow struct {
 
 // queuedRequest has no call once it has been removed.
 type queuedRequest struct {
-	call    *call
-	encoded []byte
+	call *call
+	body requestBody
 	// expiry is zero for a call without a deadline.
 	start, expiry time.Time
 }
@@ -70,10 +71,8 @@ func (w *sendWindow) isQueueFull() bool {
 	return w.queuedCount >= maxPendingCalls/2 || w.queuedBytes >= maxQueuedBytes/2
 }
 
-func (w *sendWindow) addRequest(request *pb.Request, waiter *call, now time.Time) {
-	// The generated encoder fails only for message types that Request does not contain.
-	encoded, _ := request.MarshalVT()
-	waiter.queued = &queuedRequest{call: waiter, encoded: encoded, start: now}
+func (w *sendWindow) addRequest(body requestBody, waiter *call, now time.Time) {
+	waiter.queued = &queuedRequest{call: waiter, body: slices.Clone(body), start: now}
 	if deadline, hasDeadline := waiter.exchange.ctx.Deadline(); hasDeadline {
 		waiter.queued.expiry = computeExpiry(deadline, now)
 	}
@@ -82,7 +81,7 @@ func (w *sendWindow) addRequest(request *pb.Request, waiter *call, now time.Time
 		queue = &w.queues[0]
 	}
 	*queue = append(*queue, waiter.queued)
-	w.queuedCount, w.queuedBytes = w.queuedCount+1, w.queuedBytes+len(encoded)
+	w.queuedCount, w.queuedBytes = w.queuedCount+1, w.queuedBytes+len(body)
 }
 
 // computeExpiry returns the end of a wait for capacity that begins at now.
@@ -90,12 +89,12 @@ func computeExpiry(deadline, now time.Time) time.Time {
 	return deadline.Add(-min(deadline.Sub(now)/2, maxDeadlineMargin))
 }
 
-// removeRequest returns the encoded request of waiter, which must be queued.
-func (w *sendWindow) removeRequest(waiter *call) []byte {
-	encoded := waiter.queued.encoded
-	w.queuedCount, w.queuedBytes = w.queuedCount-1, w.queuedBytes-len(encoded)
+// removeRequest returns the request of waiter, which must be queued.
+func (w *sendWindow) removeRequest(waiter *call) requestBody {
+	body := waiter.queued.body
+	w.queuedCount, w.queuedBytes = w.queuedCount-1, w.queuedBytes-len(body)
 	*waiter.queued, waiter.queued = queuedRequest{}, nil
-	return encoded
+	return body
 }
 
 // findNextCall returns nil if no request is queued.
@@ -164,7 +163,7 @@ func (conn *connection) releaseQueuedRequests() {
 		case !window.hasRoom(conn.pending.count):
 			return
 		default:
-			if next.startTick = conn.tickCount; conn.batch.addEncoded(window.removeRequest(next)) {
+			if next.startTick = conn.tickCount; conn.batch.add(next.id, window.removeRequest(next), false) {
 				conn.signalSender()
 			}
 		}

@@ -73,7 +73,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.options.Workload.Scale, "scale", 1, "data size; 1 is 5,000,000 shipments, 1,000,000 invoices and 100,000 accounts")
 	flags.Uint64Var(&f.options.Workload.Seed, "seed", 1, "seed of all keys and values")
 	flags.StringVar(&f.options.Workload.Namespace, "namespace", "", "key prefix of this run, which must be unused (default: random)")
-	flags.IntVar(&f.clientCount, "clients", 0, "independent clients, each with one connection per node (default: by workload and rate)")
+	flags.IntVar(&f.clientCount, "clients", 0, "independent clients, each with one connection per node (default: by workload)")
 	flags.IntVar(&f.options.MaxInFlight, "max-in-flight", bench.DefaultMaxInFlight, "limit on concurrent operations")
 	flags.DurationVar(&f.options.Timeout, "timeout", bench.DefaultTimeout, "limit on one operation, retries included")
 	flags.BoolVar(&f.options.NoStandby, "ignore-standby", false, "neither measure nor verify the standby site, for example while it is down")

@@ -8,7 +8,6 @@ import (
 	"math"
 	"net/http"
 	"os"
-	"runtime"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -163,17 +162,8 @@ func (t *benchTarget) planProfiles(a *app, flags *benchFlags) bench.Event {
 	}}
 }
 
-// One goroutine handles the responses of a connection, which limits its rate.
-const (
-	ratePerConnection = 50_000
-	// searchRatePerCore stands in for the rate of a search, which is not known in advance.
-	searchRatePerCore = 8000
-)
-
-// countClients returns the client count that gives the workload and the rate enough connections to the primary.
+// countClients returns the client count that gives the workload its connections to the primary.
 func (t *benchTarget) countClients(flags *benchFlags) int {
-	generatorCount := float64(flags.options.GeneratorCount)
-	rate := cmp.Or(flags.stage.Rate/generatorCount, float64(searchRatePerCore*runtime.GOMAXPROCS(0)))
-	connectionCount := max(float64(flags.options.Workload.MinimumConnectionCount())/generatorCount, rate/ratePerConnection)
+	connectionCount := max(float64(flags.options.Workload.MinimumConnectionCount())/float64(flags.options.GeneratorCount), 1)
 	return int(math.Ceil(connectionCount / float64(max(len(t.primary.Nodes), 1))))
 }
