@@ -28,26 +28,16 @@ const (
 
 // dial opens a connection with one Batch stream. It ends when ctx does.
 func dial(ctx context.Context, address string, config Config) (*connection, error) {
-	var err error
-	if config.TLS, err = config.LoadTLS(); err != nil {
-		return nil, err
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	conn := newConnection(ctx, address, cancel)
 	conn.batch.observeQueueTime = config.ObserveQueueTime
-	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, &conn.socketReadCount)...)
+	channel, ctx, err := openChannel(ctx, address, config, &conn.socketReadCount)
 	if err != nil {
 		cancel(err)
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = channel.Close() })
-
 	timer := time.AfterFunc(dialTimeout, func() { cancel(fmt.Errorf("no connection within %s", dialTimeout)) })
 	defer timer.Stop()
-	if config.Token != "" {
-		// A token that was read from a file usually ends with a newline.
-		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(config.Token))
-	}
 	if conn.stream, err = pb.NewKeyValueClient(channel).Batch(ctx); err != nil {
 		// gRPC has no error type for a server that accepts the socket and then closes it.
 		if config.TLS == nil && strings.Contains(err.Error(), "error reading server preface") {
@@ -57,6 +47,24 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 		return nil, context.Cause(ctx)
 	}
 	return conn, nil
+}
+
+// openChannel returns a gRPC channel that is closed when ctx ends, and the context for its calls.
+func openChannel(ctx context.Context, address string, config Config, socketReadCount *atomic.Uint64) (*grpc.ClientConn, context.Context, error) {
+	var err error
+	if config.TLS, err = config.LoadTLS(); err != nil {
+		return nil, nil, err
+	}
+	channel, err := grpc.NewClient("passthrough:///"+address, buildDialOptions(config, socketReadCount)...)
+	if err != nil {
+		return nil, nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = channel.Close() })
+	if config.Token != "" {
+		// A token that was read from a file usually ends with a newline.
+		ctx = metadata.AppendToOutgoingContext(ctx, "authorization", "Bearer "+strings.TrimSpace(config.Token))
+	}
+	return channel, ctx, nil
 }
 
 func buildDialOptions(config Config, socketReadCount *atomic.Uint64) []grpc.DialOption {

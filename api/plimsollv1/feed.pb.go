@@ -40,7 +40,7 @@ type WatchRequest struct {
 	// With a partition_count above 1, deliver only the transactions whose ID hashes to partition.
 	Partition      uint32 `protobuf:"varint,8,opt,name=partition,proto3" json:"partition,omitempty"`
 	PartitionCount uint32 `protobuf:"varint,9,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
-	// Include the internal keys, which start with "\xff\xff". It needs an administrator's credentials.
+	// Include the internal keys, which start with "\xff\xff".
 	IncludeSystemKeys bool `protobuf:"varint,10,opt,name=include_system_keys,json=includeSystemKeys,proto3" json:"include_system_keys,omitempty"`
 	// On the primary, do not wait for the standby's confirmation. A forced promotion can lose what was delivered.
 	Unconfirmed   bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
@@ -163,7 +163,7 @@ type Transaction struct {
 	// The primary's wall time shortly after timestamp was issued, in Unix nanoseconds.
 	// It is advisory, and never decreases within a stream.
 	WallTime int64 `protobuf:"varint,3,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
-	// Those of one key are in the order of their application. An ADD has its amount, without bounds.
+	// A key occurs at most once. An ADD has its amount, without bounds.
 	Mutations     []*Mutation `protobuf:"bytes,4,rep,name=mutations,proto3" json:"mutations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -227,7 +227,7 @@ func (x *Transaction) GetMutations() []*Mutation {
 	return nil
 }
 
-// WatchResponse has about 1 MiB at most, unless a single transaction is larger. A node
+// WatchResponse has at most 2 MiB, unless a single transaction is larger. A node
 // sends at least two per second. One without a resume_token only shows that the node is alive.
 type WatchResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -240,7 +240,9 @@ type WatchResponse struct {
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Resumes after this response. To resume after one of its transactions,
 	// replace the last 24 bytes by that transaction's big-endian timestamp and its id.
-	ResumeToken   []byte `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	ResumeToken []byte `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// This node has had nothing that it may deliver for 2 s. Another node or the other site may be ahead.
+	Stalled       bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -310,6 +312,13 @@ func (x *WatchResponse) GetResumeToken() []byte {
 	return nil
 }
 
+func (x *WatchResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
 var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
@@ -332,13 +341,14 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x123\n" +
-	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\"\xe9\x01\n" +
+	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\"\x83\x02\n" +
 	"\rWatchResponse\x12<\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x18.plimsoll.v1.TransactionR\ftransactions\x12-\n" +
 	"\x12resolved_timestamp\x18\x02 \x01(\x04R\x11resolvedTimestamp\x12,\n" +
 	"\x12resolved_wall_time\x18\x03 \x01(\x03R\x10resolvedWallTime\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12!\n" +
-	"\fresume_token\x18\x05 \x01(\fR\vresumeToken2H\n" +
+	"\fresume_token\x18\x05 \x01(\fR\vresumeToken\x12\x18\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled2H\n" +
 	"\x04Feed\x12@\n" +
 	"\x05Watch\x12\x19.plimsoll.v1.WatchRequest\x1a\x1a.plimsoll.v1.WatchResponse0\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 

@@ -28,6 +28,7 @@ var methodRoles = []struct {
 }{
 	{pb.KeyValue_GetTopology_FullMethodName, security.RoleMonitor},
 	{"/plimsoll.v1.KeyValue/", security.RoleRead},
+	{"/plimsoll.v1.Feed/", security.RoleRead},
 	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
 	{"/grpc.reflection.", security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},

@@ -31,6 +31,8 @@ type budgets struct {
 	// that clients have not read yet. The rest of Memory is for connections, queues
 	// and garbage. If they need more, package heap takes it from rowCacheBytes, a part of workerBytes.
 	blockCacheBytes, rowCacheBytes, workerBytes, requestBytes, responseBytes int64
+	// feedBytes is for the commits that change feeds have fetched.
+	feedBytes int64
 }
 
 // resolveBudgets derives the values that the configuration leaves zero from the
@@ -52,6 +54,7 @@ func resolveBudgets(deployment *config.Config, self config.Node) budgets {
 	return budgets{
 		Budgets: resolved, blockCacheBytes: cacheBytes / 3, rowCacheBytes: cacheBytes / 3 * 2, workerBytes: memory/5*3 - cacheBytes/3,
 		requestBytes: min(max(memory/32, minRequestBytes), maxRequestBytes), responseBytes: max(memory/16, maxUnsentBytes),
+		feedBytes: memory / 16,
 	}
 }
 

@@ -70,6 +70,8 @@ var statusCodes = map[pb.Error_Code]codes.Code{
 	pb.Error_WRONG_SITE:        codes.FailedPrecondition,
 	pb.Error_PERMISSION_DENIED: codes.PermissionDenied,
 	pb.Error_UNAUTHENTICATED:   codes.Unauthenticated,
+	pb.Error_HISTORY_EXPIRED:   codes.OutOfRange,
+	pb.Error_HISTORY_DIVERGED:  codes.DataLoss,
 }
 
 // convertError returns a gRPC status error with failure in its details.

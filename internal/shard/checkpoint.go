@@ -90,6 +90,7 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 	}
 	if now >= schedule.nextMark {
 		schedule.nextMark = now + timing.MarkInterval
+		r.maintainChangeHistory()
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
 		r.raft.ReleaseLog(r.getReleasableIndex())

@@ -8,6 +8,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
@@ -36,6 +37,7 @@ func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err erro
 		return errors.Join(err, r.store.Close())
 	}
 	r.checkpoints.replayIndex = position.GetIndex()
+	r.changes = changehistory.NewSource(w.env, r.state, r.runInfallibleJob)
 	r.diffSource = rowdiff.NewSource(w.env, r.runInfallibleJob, &w.scratch)
 	w.replicas = append(w.replicas, r)
 	w.byShard[r.shard] = r

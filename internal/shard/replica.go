@@ -7,6 +7,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -40,6 +41,7 @@ type replica struct {
 	// awaitingApplied holds the requests for timestamps above state.Applied().
 	awaitingApplied []appliedWaiter
 	subscription    changestream.Subscription
+	changes         *changehistory.Source
 	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
 	diffSource *rowdiff.Source
 	catchUp    *catchUp
@@ -129,6 +131,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 		return true
 	case *wire.StreamAck:
 		r.receiveStreamAck(from, request)
+		return true
+	case *wire.FetchChanges:
+		r.serveChanges(from, request)
 		return true
 	case *wire.Pin:
 		r.receivePin(from, request)

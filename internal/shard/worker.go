@@ -216,6 +216,12 @@ func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failu
 		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: w.pins.hasTimestamp(request.Timestamp)})
 	case *wire.Digest:
 		w.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.FetchChanges:
+		if w.changing[kv.ShardID(shard)] {
+			w.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
+		} else {
+			w.env.Send(from, request.NewReply(wire.Changes_NO_REPLICA))
+		}
 	case *wire.DiffRequest:
 		// A voter that has lost its replica must not be waited for as a source.
 		if !w.changing[kv.ShardID(shard)] {

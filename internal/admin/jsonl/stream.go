@@ -132,11 +132,16 @@ func (c *chunk) flush(consume func(key, value []byte) error) error {
 	return nil
 }
 
-// Write writes one line per row, without versions, and adds the rows to progress.
-func Write(output io.Writer, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
+func newLineEncoder(output io.Writer) (*bufio.Writer, *json.Encoder) {
 	buffered := bufio.NewWriterSize(output, bufferBytes)
 	encoder := json.NewEncoder(buffered)
 	encoder.SetEscapeHTML(false)
+	return buffered, encoder
+}
+
+// Write writes one line per row, without versions, and adds the rows to progress.
+func Write(output io.Writer, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
+	buffered, encoder := newLineEncoder(output)
 	for row, err := range rows {
 		if err != nil {
 			return err

@@ -42,7 +42,9 @@ type ShardCheckpoint struct {
 	// The primary's wall time at the start of the shard's last refill, or zero.
 	RefillWallTime int64 `protobuf:"varint,13,opt,name=refill_wall_time,json=refillWallTime,proto3" json:"refill_wall_time,omitempty"`
 	// The first release ignores them, and writes none.
-	Incarnations  []*Incarnation `protobuf:"bytes,100,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []*Incarnation `protobuf:"bytes,100,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// The first release ignores it, and writes none.
+	LogIndex      *LogIndex `protobuf:"bytes,120,opt,name=log_index,json=logIndex,proto3" json:"log_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -168,11 +170,18 @@ func (x *ShardCheckpoint) GetIncarnations() []*Incarnation {
 	return nil
 }
 
+func (x *ShardCheckpoint) GetLogIndex() *LogIndex {
+	if x != nil {
+		return x.LogIndex
+	}
+	return nil
+}
+
 var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xc9\x04\n" +
+	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xff\x04\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -187,7 +196,8 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	" \x01(\x03R\bwallTime\x12,\n" +
 	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
 	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
-	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnationsB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
+	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndexB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_checkpoint_proto_rawDescOnce sync.Once
@@ -207,16 +217,18 @@ var file_internal_base_wire_checkpoint_proto_goTypes = []any{
 	(*LogPosition)(nil),     // 1: plimsoll.wire.LogPosition
 	(*Mode)(nil),            // 2: plimsoll.wire.Mode
 	(*Incarnation)(nil),     // 3: plimsoll.wire.Incarnation
+	(*LogIndex)(nil),        // 4: plimsoll.wire.LogIndex
 }
 var file_internal_base_wire_checkpoint_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.ShardCheckpoint.position:type_name -> plimsoll.wire.LogPosition
 	2, // 1: plimsoll.wire.ShardCheckpoint.mode:type_name -> plimsoll.wire.Mode
 	3, // 2: plimsoll.wire.ShardCheckpoint.incarnations:type_name -> plimsoll.wire.Incarnation
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: plimsoll.wire.ShardCheckpoint.log_index:type_name -> plimsoll.wire.LogIndex
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_checkpoint_proto_init() }
@@ -224,6 +236,7 @@ func file_internal_base_wire_checkpoint_proto_init() {
 	if File_internal_base_wire_checkpoint_proto != nil {
 		return
 	}
+	file_internal_base_wire_feed_proto_init()
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_raft_proto_init()
 	file_internal_base_wire_site_proto_init()

@@ -14,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
@@ -42,6 +43,8 @@ type Config struct {
 	GetWorkerMemoryLimit func() int64
 	// RequestBytes is gateway.Config.MaxInFlightBytes.
 	RequestBytes int
+	// FeedBytes is feed.Config.MemoryBytes.
+	FeedBytes int
 	// These are as in control.Config.
 	RereplicationDelay   time.Duration
 	RefillBytesPerSecond uint64
@@ -69,6 +72,8 @@ type Node struct {
 	Gateway *gateway.Gateway
 	Agent   *control.Agent
 	Workers []*shard.Worker
+	// Feeds shares the loop of Gateway.
+	Feeds *feed.Hub
 	// ShardStats is shared by the workers. Any goroutine may read it.
 	ShardStats *shard.Stats
 	// Terms is shared in the same way.
@@ -95,6 +100,7 @@ func New(config Config, host Host) (*Node, error) {
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
 		GetUnsentPercent: config.GetUnsentPercent,
 	})
+	n.Feeds = feed.NewHub(host.GetEnv(actor.Gateway), feed.Config{Node: config.Self, MemoryBytes: config.FeedBytes, GetEpoch: n.Gateway.GetEpoch})
 	n.collector = reconcile.NewCollector(host.GetEnv(actor.Gateway), config.Self, n.Gateway)
 	n.admission = admissionReporter{stats: n.Gateway.GetStats(), log: host.Log, getTime: host.GetEnv(actor.Agent).Now}
 	constructors := []func() error{func() error { return n.createAgent(config, host) }}
@@ -160,7 +166,7 @@ func (n *Node) RecountPendingEntries() { n.collector.RequestRecount() }
 
 // ListActors returns the actors, indexed by actor.ID.
 func (n *Node) ListActors() []actor.Actor {
-	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway}, actor.Agent: n.Agent}
+	actors := []actor.Actor{actor.Gateway: actor.Group{n.collector, n.Gateway, n.Feeds}, actor.Agent: n.Agent}
 	for _, worker := range n.Workers {
 		actors = append(actors, worker)
 	}

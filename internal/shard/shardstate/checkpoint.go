@@ -69,6 +69,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 		}
 	}
 	s.persisted.timeline, s.persisted.lost = s.mode.Timeline, s.lost
+	s.UpdateLogIndex(0, max(position.GetIndex(), initialLogIndex))
 	return s, position, nil
 }
 
@@ -105,6 +106,7 @@ func (s *State) restoreState(metadata []storage.Meta) (*wire.LogPosition, error)
 	s.applied = s.resolved
 	s.wallTimes = []wallTimeSample{{s.resolved, state.EarliestWallTime, state.WallTime}}
 	s.refillWallTime, s.incarnations = state.RefillWallTime, state.Incarnations
+	s.logIndex = decodeLogIndex(state.LogIndex)
 	for _, body := range state.Prepares {
 		if _, err := s.prepares.add(body); err != nil {
 			return nil, err
@@ -130,7 +132,7 @@ func (s *State) describe(position *wire.LogPosition) *wire.ShardCheckpoint {
 		Position: position, Mode: s.mode,
 		ClosedTimestamp: uint64(s.closed), ResolvedTimestamp: uint64(s.resolved), GcThreshold: uint64(s.gcThreshold),
 		LastLostSequence: s.lastLostSequence, WallTime: s.GetWallTime(s.resolved), EarliestWallTime: s.GetEarliestWallTime(s.resolved),
-		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations,
+		RefillWallTime: s.refillWallTime, Incarnations: s.incarnations, LogIndex: s.logIndex.encode(),
 	}
 	for prepare := range s.ListPrepares() {
 		state.Prepares = append(state.Prepares, prepare.body)

@@ -61,6 +61,7 @@ func (s *State) applyMode(mode *wire.Mode) error {
 	// A new shard's first mode record only names its role and timeline.
 	if s.mode.Version > 0 && mode.Timeline != s.mode.Timeline {
 		forkTimestamp := kv.Timestamp(mode.ForkTimestamp)
+		s.logIndex.addFork(mode)
 		if mode.ExportsPrepares {
 			s.savePrepares(forkTimestamp)
 		}

@@ -79,5 +79,6 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 	}
 	s.resetTimestamps(min(s.resolved, common))
 	s.rollbackCount++
+	s.logIndex = logIndex{}
 	return nil
 }

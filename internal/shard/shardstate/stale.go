@@ -35,6 +35,7 @@ func (s *State) markStale(validUpTo kv.Timestamp) {
 	}
 	staleness.ValidUpTo, staleness.historyEnd = min(staleness.ValidUpTo, validUpTo), min(staleness.historyEnd, validUpTo)
 	s.staleness, s.marks, s.backlog, s.applied = &staleness, nil, backlog{}, 0
+	s.logIndex = logIndex{}
 }
 
 func (s *State) applyRefill(timestamp kv.Timestamp) {

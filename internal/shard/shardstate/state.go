@@ -69,6 +69,10 @@ type State struct {
 	// staleness is nil while the store is valid.
 	staleness *Staleness
 
+	logIndex logIndex
+	// skippedVotes replaces the outcomes from before the start of a Replay.
+	skippedVotes map[voteKey]bool
+
 	marks     []*mark
 	persisted persistedMeta
 }
@@ -150,7 +154,7 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 		if !ok {
 			return errTruncatedRecord
 		}
-		status, err := s.applyPrepare(commit.ID, body)
+		status, err := s.applyPrepare(commit, body)
 		if err != nil {
 			return err
 		}
@@ -195,27 +199,29 @@ func (s *State) applyRecord(reader *recordReader, observe Observer) error {
 	return nil
 }
 
-// admitVote returns true if a yes vote for id is the shard's first record of
-// it. Otherwise it returns the status that overrides the vote.
-func (s *State) admitVote(id kv.TxnID) (Status, bool) {
+// admitVote returns true if vote is the shard's first record of its
+// transaction. Otherwise it returns the status that overrides the vote.
+func (s *State) admitVote(vote kv.Commit) (Status, bool) {
+	id := vote.ID
 	if status := s.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		s.logIndex.addOverriddenVote(vote)
 		return status, false
 	}
 	if s.mode.Role != wire.Role_ROLE_PRIMARY {
 		return s.applyDecision(id, 0), false
 	}
-	return Status{}, true
+	return Status{}, !s.isOverridden(vote)
 }
 
 func (s *State) applyCommit(commit kv.Commit) Status {
-	if status, ok := s.admitVote(commit.ID); !ok {
+	if status, ok := s.admitVote(commit); !ok {
 		return status
 	}
 	return s.storeCommit(commit)
 }
 
-func (s *State) applyPrepare(id kv.TxnID, body []byte) (Status, error) {
-	if status, ok := s.admitVote(id); !ok {
+func (s *State) applyPrepare(vote kv.Commit, body []byte) (Status, error) {
+	if status, ok := s.admitVote(vote); !ok {
 		return status, nil
 	}
 	prepare, err := s.prepares.add(body)

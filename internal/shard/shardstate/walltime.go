@@ -2,6 +2,7 @@ package shardstate
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -71,4 +72,15 @@ func (s *State) estimateCommitTime(timestamp kv.Timestamp) int64 {
 		return min(s.wallTimes[index].wallTime, s.wallTimes[index-1].wallTime+int64(maxCloseGap))
 	}
 	return s.GetWallTime(timestamp)
+}
+
+// ListWallTimes iterates over the timestamps above after that have a wall time of their own.
+func (s *State) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
+	return func(yield func(kv.Timestamp, int64) bool) {
+		for _, sample := range s.wallTimes[max(s.findWallTimeIndex(after), 0):] {
+			if sample.timestamp > after && sample.wallTime != 0 && !yield(sample.timestamp, sample.wallTime) {
+				return
+			}
+		}
+	}
 }

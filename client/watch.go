@@ -1,0 +1,177 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"math"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+)
+
+// siteFallbackDuration is how long a feed stays on the other site before it tries the preferred one again.
+const siteFallbackDuration = 30 * time.Second
+
+// WatchOptions configures Watch. The zero value follows all keys from now on.
+type WatchOptions struct {
+	// At most one of these three sets the start. After is the read point of a
+	// snapshot or a backup, which has the earlier transactions.
+	Resume    ResumeToken
+	After     ReadPoint
+	StartTime time.Time
+	// EndTimestamp and EndTime, unless they are zero, end the feed after the last transaction that is not above them.
+	EndTimestamp Timestamp
+	EndTime      time.Time
+
+	// Prefix omits the mutations of other keys, and the transactions that have none left.
+	Prefix []byte
+	// PartitionCount consumers share a feed if each has another Partition, from 0 to
+	// PartitionCount-1. Every transaction goes whole to one of them, whatever its keys.
+	Partition, PartitionCount int
+	// IncludeSystemKeys adds Plimsoll's internal keys.
+	IncludeSystemKeys bool
+
+	// Standby prefers the standby site. A feed uses the other site while the preferred one cannot serve it.
+	Standby bool
+	// Unconfirmed does not wait for the standby. A forced promotion can then lose what was delivered.
+	Unconfirmed bool
+}
+
+func (options WatchOptions) toProto() (*pb.WatchRequest, *Error) {
+	if options.Partition < 0 || options.Partition >= max(options.PartitionCount, 1) || options.PartitionCount < 0 || options.PartitionCount > math.MaxInt32 {
+		return nil, newError(ErrInvalidArgument, "WatchOptions.Partition is %d, but must be from 0 to one below PartitionCount, which is %d", options.Partition, options.PartitionCount)
+	}
+	return &pb.WatchRequest{
+		ResumeToken: options.Resume, Timeline: uint64(options.After.Timeline), AfterTimestamp: uint64(options.After.Timestamp),
+		StartWallTime: toWallTime(options.StartTime), EndTimestamp: uint64(options.EndTimestamp), EndWallTime: toWallTime(options.EndTime),
+		Prefix: options.Prefix, Partition: uint32(options.Partition), PartitionCount: uint32(options.PartitionCount),
+		IncludeSystemKeys: options.IncludeSystemKeys, Unconfirmed: options.Unconfirmed,
+	}, nil
+}
+
+// toWallTime returns zero for the zero Time, and otherwise the nearest positive number of Unix nanoseconds.
+func toWallTime(instant time.Time) int64 {
+	if instant.IsZero() {
+		return 0
+	}
+	return max(int64(instant.Sub(time.Unix(0, 0))), 1)
+}
+
+// Watch iterates over the committed transactions in commit order, without gaps or duplicates. The
+// first batch is empty and names the start. Watch moves to other nodes, and follows a switchover
+// or a promotion, by itself. An error is the last element: ErrHistoryExpired, ErrHistoryDiverged,
+// or ErrUnavailable if ctx ends or no node has served the feed for Config.RetryTimeout.
+func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*ChangeBatch, error] {
+	return func(yield func(*ChangeBatch, error) bool) {
+		request, failure := options.toProto()
+		if failure == nil {
+			w := &watcher{client: c, request: request, prefersStandby: options.Standby, consume: func(batch *ChangeBatch) bool { return yield(batch, nil) }}
+			failure = w.run(ctx)
+		}
+		if failure != nil {
+			yield(nil, failure)
+		}
+	}
+}
+
+// watcher is one iteration over a feed, through any number of streams.
+type watcher struct {
+	client *Client
+	// request starts after the last batch.
+	request        *pb.WatchRequest
+	prefersStandby bool
+	consume        func(*ChangeBatch) bool
+
+	hasStarted   bool
+	lastWallTime int64
+	// hasExpired means that one site has refused the current position as too old.
+	hasExpired bool
+	// lastProgress is when a node last delivered a batch, or reported that there is none to deliver.
+	lastProgress time.Time
+	failureCount int
+}
+
+func (w *watcher) run(ctx context.Context) *Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(w.client.pool.ctx, cancel)()
+	target := destination{standby: w.prefersStandby, shard: anyShard}
+	for w.lastProgress = time.Now(); ; w.failureCount++ {
+		selected, failure := w.selectRoute(ctx, &target)
+		if failure == nil {
+			failure = w.receiveStream(ctx, selected.conn.address, target.standby != w.prefersStandby)
+		}
+		switch {
+		case failure == nil:
+			return nil
+		case w.client.pool.ctx.Err() != nil:
+			return newClientClosedError()
+		case ctx.Err() != nil:
+			return newContextError(ctx)
+		case failure.is(ErrHistoryExpired) && !w.hasExpired:
+			// The sites may not reach each other.
+			w.hasExpired, target.standby = true, !target.standby
+			continue
+		case !failure.is(ErrUnavailable) && !failure.is(ErrThrottled) || time.Since(w.lastProgress) >= w.client.config.RetryTimeout:
+			return failure
+		}
+		// The preferred site gets two attempts of every three.
+		target.standby, target.excluded = w.prefersStandby != (w.failureCount%3 == 1), selected.conn
+		sleep(ctx, computeBackoff(minRedialDelay, maxRedialDelay, w.failureCount))
+	}
+}
+
+// selectRoute changes the site of target if no node of it is connected.
+func (w *watcher) selectRoute(ctx context.Context, target *destination) (route, *Error) {
+	routes, other := w.client.pool.routes.Load(), *target
+	if other.standby = !other.standby; routes.findRoute(*target).conn == nil && routes.findRoute(other).conn != nil {
+		*target = other
+	}
+	return w.client.pool.selectRoute(ctx, *target)
+}
+
+// receiveStream delivers the batches of one stream. It returns nil if the feed or the iteration has ended.
+func (w *watcher) receiveStream(ctx context.Context, address string, isFallback bool) *Error {
+	stream, failure := openWatchStream(ctx, address, w.client.config, w.client.DeploymentID(), w.request)
+	if failure != nil {
+		return failure
+	}
+	defer stream.close()
+	for openedAt := time.Now(); ; {
+		response, err := stream.receive()
+		if errors.Is(err, io.EOF) {
+			return nil
+		}
+		if err != nil {
+			return convertWatchError(address, err)
+		}
+		if response.Stalled {
+			w.lastProgress = time.Now()
+			return newError(ErrUnavailable, "the feed of node %s has stalled", address)
+		}
+		if !w.deliver(response) {
+			return nil
+		}
+		preferred := destination{standby: w.prefersStandby, shard: anyShard}
+		if isFallback && time.Since(openedAt) >= siteFallbackDuration && w.client.pool.routes.Load().findRoute(preferred).conn != nil {
+			return newError(ErrUnavailable, "node %s is not of the preferred site", address)
+		}
+	}
+}
+
+// deliver passes response to the consumer unless it has nothing new, and returns false if the consumer has stopped.
+func (w *watcher) deliver(response *pb.WatchResponse) bool {
+	request := w.request
+	if len(response.ResumeToken) == 0 || w.hasStarted && bytes.Equal(response.ResumeToken, request.ResumeToken) {
+		return true
+	}
+	batch := convertWatchResponse(response, w.lastWallTime)
+	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime = bytes.Clone(batch.Token), 0, 0, 0
+	w.hasStarted, w.hasExpired, w.lastWallTime, w.failureCount = true, false, batch.ResolvedTime.UnixNano(), 0
+	// The time that the consumer takes is not a failure of the nodes.
+	defer func() { w.lastProgress = time.Now() }()
+	return w.consume(batch)
+}

@@ -1,0 +1,88 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// watchSilenceTimeout is three times the interval of a node's heartbeats.
+const watchSilenceTimeout = 1500 * time.Millisecond
+
+// watchStream is one Watch call. It has its own connection, so that no transaction queues behind its responses.
+type watchStream struct {
+	ctx             context.Context
+	cancel          context.CancelCauseFunc
+	responses       grpc.ServerStreamingClient[pb.WatchResponse]
+	socketReadCount atomic.Uint64
+}
+
+func openWatchStream(ctx context.Context, address string, config Config, deploymentID string, request *pb.WatchRequest) (*watchStream, *Error) {
+	s := &watchStream{}
+	s.ctx, s.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, kv.DeploymentHeader, deploymentID))
+	channel, callContext, err := openChannel(s.ctx, address, config, &s.socketReadCount)
+	if err == nil {
+		err = s.waitUnlessSilent(func() (err error) {
+			s.responses, err = pb.NewFeedClient(channel).Watch(callContext, request)
+			return err
+		})
+	}
+	if err != nil {
+		s.close()
+		return nil, convertWatchError(address, err)
+	}
+	return s, nil
+}
+
+func (s *watchStream) close() { s.cancel(nil) }
+
+func (s *watchStream) receive() (response *pb.WatchResponse, err error) {
+	err = s.waitUnlessSilent(func() (err error) {
+		response, err = s.responses.Recv()
+		return err
+	})
+	return response, err
+}
+
+// waitUnlessSilent runs wait, and ends the stream if no byte arrives during one watchSilenceTimeout of it.
+func (s *watchStream) waitUnlessSilent(wait func() error) error {
+	var isOver atomic.Bool
+	defer isOver.Store(true)
+	var scheduleCheck func() *time.Timer
+	scheduleCheck = func() *time.Timer {
+		readCount := s.socketReadCount.Load()
+		return time.AfterFunc(watchSilenceTimeout, func() {
+			if isOver.Load() {
+				return
+			}
+			if s.socketReadCount.Load() == readCount {
+				s.cancel(fmt.Errorf("no response within %s", watchSilenceTimeout))
+			} else {
+				scheduleCheck()
+			}
+		})
+	}
+	defer scheduleCheck().Stop()
+	err := wait()
+	if err != nil && s.ctx.Err() != nil {
+		return context.Cause(s.ctx)
+	}
+	return err
+}
+
+func convertWatchError(address string, err error) *Error {
+	for _, detail := range status.Convert(err).Details() {
+		if failure, isError := detail.(*pb.Error); isError {
+			return convertServerError(failure)
+		}
+	}
+	return convertStreamError(address, err)
+}

@@ -1,0 +1,92 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
+)
+
+type watchFlags struct {
+	options          client.WatchOptions
+	prefix, token    string
+	printsSnapshot   bool
+	resolvedInterval time.Duration
+}
+
+func newWatchCommand(a *app) *cobra.Command {
+	var watch watchFlags
+	command := &cobra.Command{
+		Use:   "watch",
+		Short: "Print committed transactions as JSON Lines",
+		Long: `Print one JSON line per committed transaction, in commit order, until interrupted.
+Each line has a token, with which --resume continues after that line.
+
+A time has its zone, as in 2027-01-08T09:30:00Z, or is a duration before now, such as 10m.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if watch.options.Prefix = []byte(watch.prefix); command.Flags().Changed("resume") {
+				if watch.options.Resume, err = client.ParseResumeToken(watch.token); err != nil {
+					return err
+				}
+			}
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				return watch.run(ctx, db, jsonl.NewFeedWriter(a.stdout))
+			})
+		},
+	}
+	flags, options := command.Flags(), &watch.options
+	flags.StringVar(&watch.prefix, "prefix", "", "print only the changes to keys that start with `prefix`")
+	flags.StringVar(&watch.token, "resume", "", "start after the line that had this `token`")
+	flags.Var(timeFlag{&options.StartTime}, "since", "start at this time")
+	flags.BoolVar(&watch.printsSnapshot, "snapshot", false, "first print the rows of a snapshot, and then every later change")
+	flags.Var(timeFlag{&options.EndTime}, "until", "exit at this time")
+	flags.IntVar(&options.PartitionCount, "partitions", 1, "share the transactions among this `number` of consumers")
+	flags.IntVar(&options.Partition, "partition", 0, "this consumer's `index` among them, from 0")
+	flags.DurationVar(&watch.resolvedInterval, "resolved", 0, "also print the resolved timestamp and its token at this `interval`")
+	flags.BoolVar(&options.Standby, "standby", false, "prefer the standby site")
+	flags.BoolVar(&options.Unconfirmed, "unconfirmed", false, "do not wait for the standby; a forced promotion can lose what was printed")
+	command.MarkFlagsMutuallyExclusive("resume", "since", "snapshot")
+	command.MarkFlagsMutuallyExclusive("partitions", "snapshot")
+	command.MarkFlagsRequiredTogether("partitions", "partition")
+	return command
+}
+
+func (w watchFlags) run(ctx context.Context, db *client.Client, output *jsonl.FeedWriter) (err error) {
+	if w.printsSnapshot {
+		if w.options.After, err = w.printSnapshot(ctx, db, output); err != nil {
+			return err
+		}
+	}
+	// The first batch is empty, and its token ends a snapshot.
+	isResolvedDue, lastResolved := w.printsSnapshot, time.Time{}
+	for batch, err := range db.Watch(ctx, w.options) {
+		if errors.Is(err, context.Canceled) {
+			break
+		}
+		if err != nil {
+			return err
+		}
+		if w.resolvedInterval > 0 && time.Since(lastResolved) >= w.resolvedInterval {
+			isResolvedDue, lastResolved = true, time.Now()
+		}
+		if err := output.WriteBatch(batch, isResolvedDue); err != nil {
+			return err
+		}
+		isResolvedDue = false
+	}
+	return nil
+}
+
+func (w watchFlags) printSnapshot(ctx context.Context, db *client.Client, output *jsonl.FeedWriter) (client.ReadPoint, error) {
+	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Standby: w.options.Standby, Label: "watch"})
+	if err != nil {
+		return client.ReadPoint{}, err
+	}
+	defer snapshot.Close()
+	return snapshot.ReadPoint(), output.WriteRows(snapshot.Scan(ctx, client.PrefixRange(w.options.Prefix)))
+}

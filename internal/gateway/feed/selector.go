@@ -1,0 +1,84 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// sourceSelector decides when a shard's next request is sent, and to which node. It stays with
+// a node that answers, and otherwise tries the candidates in turn.
+type sourceSelector struct {
+	current   kv.NodeID
+	isWaiting bool
+	// mustMove means that the next request goes to the candidate after current.
+	mustMove bool
+	// dueAt is when the reply is overdue or, unless isWaiting, the next request may be sent.
+	dueAt time.Duration
+	// failingSince is when the first request since the last success was sent. It is valid if isTrying.
+	failingSince time.Duration
+	isTrying     bool
+	// lacking has the nodes that do not have the requested commits. expiredCount of them have had them.
+	lacking      []kv.NodeID
+	expiredCount int
+}
+
+// isDue reports whether a request should be sent now.
+func (s *sourceSelector) isDue(now time.Duration, isDead func(kv.NodeID) bool) bool {
+	return now >= s.dueAt || s.isWaiting && isDead(s.current)
+}
+
+// selectNode returns the node for a request that is sent now, or zero if no candidate can answer.
+func (s *sourceSelector) selectNode(candidates []kv.NodeID, now time.Duration, isDead func(kv.NodeID) bool) kv.NodeID {
+	if !s.isTrying {
+		s.isTrying, s.failingSince = true, now
+	}
+	first := slices.Index(candidates, s.current)
+	if first < 0 || s.mustMove || s.isWaiting {
+		first++
+	}
+	for offset := range candidates {
+		if node := candidates[(first+offset)%len(candidates)]; !isDead(node) && !slices.Contains(s.lacking, node) {
+			s.current, s.isWaiting, s.mustMove, s.dueAt = node, true, false, now+timing.FeedFetchTimeout
+			return node
+		}
+	}
+	s.isWaiting, s.dueAt = false, now+timing.FeedRetryDelay
+	return 0
+}
+
+// recordSuccess makes the next request go to node at once, unless that node is behind.
+func (s *sourceSelector) recordSuccess(node kv.NodeID, isBehind bool) {
+	*s = sourceSelector{current: node, mustMove: isBehind}
+}
+
+// recordFailure handles a reply of node without commits.
+func (s *sourceSelector) recordFailure(node kv.NodeID, status wire.Changes_Status, now time.Duration) {
+	if status != wire.Changes_UNAVAILABLE && !slices.Contains(s.lacking, node) {
+		if s.lacking = append(s.lacking, node); status == wire.Changes_EXPIRED {
+			s.expiredCount++
+		}
+	}
+	if node == s.current && s.isWaiting {
+		s.isWaiting, s.mustMove, s.dueAt = false, true, now+timing.FeedRetryDelay
+	}
+}
+
+// recordSeek makes node, which is reading its log, get the request again.
+func (s *sourceSelector) recordSeek(node kv.NodeID) {
+	if s.isTrying = false; node == s.current {
+		s.isWaiting, s.dueAt = false, 0
+	}
+}
+
+func (s *sourceSelector) hasTimedOut(now time.Duration) bool {
+	return s.isTrying && now-s.failingSince >= timing.FeedSourceTimeout
+}
+
+// listUndecided returns the candidates that may have the requested commits.
+func (s *sourceSelector) listUndecided(candidates []kv.NodeID) []kv.NodeID {
+	return slices.DeleteFunc(slices.Clone(candidates), func(node kv.NodeID) bool { return slices.Contains(s.lacking, node) })
+}

@@ -1,0 +1,147 @@
+package server
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
+)
+
+// feedService implements plimsoll.v1.Feed.
+type feedService struct {
+	pb.UnimplementedFeedServer
+	frontend *frontend
+	hub      *feed.Hub
+}
+
+func (s feedService) Watch(request *pb.WatchRequest, stream pb.Feed_WatchServer) error {
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-s.frontend.stopping:
+		case <-s.frontend.runtime.Context().Done():
+		case <-ctx.Done():
+		}
+		cancel(errStopping)
+	}()
+	call := &watchCall{
+		ctx: ctx, frontend: s.frontend, request: request,
+		sender: feedSender{stream: stream.(*grpc.GenericServerStream[pb.WatchRequest, pb.WatchResponse]).ServerStream.(*limitedStream).ServerStream},
+	}
+	defer s.frontend.loop.Post(call.closeFeed)
+	if _, err := callLoop(ctx, s.frontend.runtime, actor.Gateway, func(reply func(struct{}, error)) { reply(struct{}{}, call.openFeed(s.hub)) }); err != nil {
+		return err
+	}
+	// The feed keeps its place in the node's limit until its last response has left.
+	defer call.sender.waitUntilSent(ctx)
+	return call.run()
+}
+
+// watchCall is one call of Watch.
+type watchCall struct {
+	ctx      context.Context
+	frontend *frontend
+	request  *pb.WatchRequest
+	sender   feedSender
+	// feed is used only on the gateway's loop.
+	feed *feed.Feed
+}
+
+func (c *watchCall) openFeed(hub *feed.Hub) error {
+	var failure *pb.Error
+	if c.feed, failure = hub.Open(c.request); failure != nil {
+		return convertError(failure)
+	}
+	return nil
+}
+
+func (c *watchCall) closeFeed() {
+	if c.feed != nil {
+		c.feed.Close()
+	}
+}
+
+func (c *watchCall) run() error {
+	type event struct {
+		window  *feed.Window
+		failure *pb.Error
+	}
+	events, merger := make(chan event, 1), feed.NewMerger(c.request)
+	requestWindow := func() {
+		c.feed.Next(func(window *feed.Window, failure *pb.Error) { events <- event{window, failure} })
+	}
+	heartbeat := time.NewTimer(timing.FeedHeartbeatInterval)
+	defer heartbeat.Stop()
+	send := func(response *pb.WatchResponse) error {
+		if err := getCaller(c.ctx).revalidate(); err != nil {
+			return err
+		}
+		defer heartbeat.Reset(timing.FeedHeartbeatInterval)
+		return c.sender.send(c.ctx, response)
+	}
+	for c.frontend.loop.Post(requestWindow); ; {
+		select {
+		case <-c.ctx.Done():
+			return context.Cause(c.ctx)
+		case <-heartbeat.C:
+			isStalled, err := callLoop(c.ctx, c.frontend.runtime, actor.Gateway, func(reply func(bool, error)) { reply(c.feed.IsStalled(), nil) })
+			if err == nil {
+				err = send(&pb.WatchResponse{Stalled: isStalled})
+			}
+			if err != nil {
+				return err
+			}
+		case next := <-events:
+			if next.failure != nil {
+				return convertError(next.failure)
+			}
+			if isDone, err := merger.Merge(next.window, send); isDone || err != nil {
+				return err
+			}
+			c.frontend.loop.Post(requestWindow)
+		}
+	}
+}
+
+// feedSender encodes one response while gRPC writes the previous one. Unlike
+// limitedStream, it lets the client take any time, because the number of feeds is bounded.
+type feedSender struct {
+	stream grpc.ServerStream
+	// queued belongs to gRPC until freed is closed. freed is nil if nothing is queued.
+	queued, spare []byte
+	freed         freeNotifier
+}
+
+func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error {
+	// gRPC reports when it has freed a buffer only if that is large enough to pool.
+	const minBufferBytes = 4 << 10
+	size := response.SizeVT()
+	encoded := slices.Grow(wire.ReuseBuffer(s.spare), max(size, minBufferBytes))[:size]
+	if _, err := response.MarshalToSizedBufferVT(encoded); err != nil {
+		return err
+	}
+	if s.waitUntilSent(ctx); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	s.spare, s.queued, s.freed = s.queued, encoded, make(freeNotifier)
+	return s.stream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, s.freed)})
+}
+
+func (s *feedSender) waitUntilSent(ctx context.Context) {
+	if s.freed != nil {
+		select {
+		case <-s.freed:
+		case <-ctx.Done():
+		}
+	}
+}
