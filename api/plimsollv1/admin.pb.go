@@ -1225,7 +1225,7 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
+	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
 	"\x10GetStatusRequest\"\xec\t\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
@@ -1337,7 +1337,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x04node\x18\x02 \x01(\rR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x18\n" +
-	"\afailure\x18\x05 \x01(\tR\afailure2\xc5\a\n" +
+	"\afailure\x18\x05 \x01(\tR\afailure2\xee\t\n" +
 	"\x05Admin\x12C\n" +
 	"\tGetStatus\x12\x1d.plimsoll.v1.GetStatusRequest\x1a\x17.plimsoll.v1.SiteStatus\x12G\n" +
 	"\fRunProcedure\x12\x1d.plimsoll.v1.ProcedureRequest\x1a\x16.plimsoll.v1.Procedure0\x01\x12S\n" +
@@ -1348,7 +1348,10 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x14ListLostTransactions\x12(.plimsoll.v1.ListLostTransactionsRequest\x1a).plimsoll.v1.ListLostTransactionsResponse\x12o\n" +
 	"\x19SummarizeLostTransactions\x12-.plimsoll.v1.SummarizeLostTransactionsRequest\x1a#.plimsoll.v1.LostTransactionSummary\x12q\n" +
 	"\x16SettleLostTransactions\x12*.plimsoll.v1.SettleLostTransactionsRequest\x1a+.plimsoll.v1.SettleLostTransactionsResponse\x12t\n" +
-	"\x17RestoreLostTransactions\x12+.plimsoll.v1.RestoreLostTransactionsRequest\x1a,.plimsoll.v1.RestoreLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x17RestoreLostTransactions\x12+.plimsoll.v1.RestoreLostTransactionsRequest\x1a,.plimsoll.v1.RestoreLostTransactionsResponse\x12n\n" +
+	"\x15PurgeLostTransactions\x12).plimsoll.v1.PurgeLostTransactionsRequest\x1a*.plimsoll.v1.PurgeLostTransactionsResponse\x12_\n" +
+	"\x10ListAuditRecords\x12$.plimsoll.v1.ListAuditRecordsRequest\x1a%.plimsoll.v1.ListAuditRecordsResponse\x12V\n" +
+	"\rRecordCommand\x12!.plimsoll.v1.RecordCommandRequest\x1a\".plimsoll.v1.RecordCommandResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_admin_proto_rawDescOnce sync.Once
@@ -1386,12 +1389,18 @@ var file_api_plimsollv1_admin_proto_goTypes = []any{
 	(*SummarizeLostTransactionsRequest)(nil), // 19: plimsoll.v1.SummarizeLostTransactionsRequest
 	(*SettleLostTransactionsRequest)(nil),    // 20: plimsoll.v1.SettleLostTransactionsRequest
 	(*RestoreLostTransactionsRequest)(nil),   // 21: plimsoll.v1.RestoreLostTransactionsRequest
-	(*ListSnapshotsResponse)(nil),            // 22: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 23: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 24: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 25: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 26: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 27: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsRequest)(nil),     // 22: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 23: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 24: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 25: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 26: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 27: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 28: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 29: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 30: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 31: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 32: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 33: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	13, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
@@ -1414,18 +1423,24 @@ var file_api_plimsollv1_admin_proto_depIdxs = []int32{
 	19, // 17: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
 	20, // 18: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
 	21, // 19: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	1,  // 20: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	14, // 21: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	9,  // 22: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	11, // 23: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	22, // 24: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	23, // 25: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	24, // 26: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	25, // 27: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	26, // 28: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	27, // 29: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	20, // [20:30] is the sub-list for method output_type
-	10, // [10:20] is the sub-list for method input_type
+	22, // 20: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	23, // 21: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	24, // 22: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	1,  // 23: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	14, // 24: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	9,  // 25: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	11, // 26: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	25, // 27: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	26, // 28: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	27, // 29: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	28, // 30: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	29, // 31: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	30, // 32: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	31, // 33: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	32, // 34: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	33, // 35: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	23, // [23:36] is the sub-list for method output_type
+	10, // [10:23] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1436,6 +1451,7 @@ func file_api_plimsollv1_admin_proto_init() {
 	if File_api_plimsollv1_admin_proto != nil {
 		return
 	}
+	file_api_plimsollv1_audit_proto_init()
 	file_api_plimsollv1_kv_proto_init()
 	file_api_plimsollv1_procedure_proto_init()
 	file_api_plimsollv1_reconcile_proto_init()

@@ -29,6 +29,9 @@ const (
 	Admin_SummarizeLostTransactions_FullMethodName = "/plimsoll.v1.Admin/SummarizeLostTransactions"
 	Admin_SettleLostTransactions_FullMethodName    = "/plimsoll.v1.Admin/SettleLostTransactions"
 	Admin_RestoreLostTransactions_FullMethodName   = "/plimsoll.v1.Admin/RestoreLostTransactions"
+	Admin_PurgeLostTransactions_FullMethodName     = "/plimsoll.v1.Admin/PurgeLostTransactions"
+	Admin_ListAuditRecords_FullMethodName          = "/plimsoll.v1.Admin/ListAuditRecords"
+	Admin_RecordCommand_FullMethodName             = "/plimsoll.v1.Admin/RecordCommand"
 )
 
 // AdminClient is the client API for Admin service.
@@ -61,6 +64,12 @@ type AdminClient interface {
 	SettleLostTransactions(ctx context.Context, in *SettleLostTransactionsRequest, opts ...grpc.CallOption) (*SettleLostTransactionsResponse, error)
 	// RestoreLostTransactions writes rows of the reconciliation log from a backup. It is idempotent.
 	RestoreLostTransactions(ctx context.Context, in *RestoreLostTransactionsRequest, opts ...grpc.CallOption) (*RestoreLostTransactionsResponse, error)
+	// PurgeLostTransactions deletes the keys and values of the applied and dismissed entries in one page of the log.
+	PurgeLostTransactions(ctx context.Context, in *PurgeLostTransactionsRequest, opts ...grpc.CallOption) (*PurgeLostTransactionsResponse, error)
+	// ListAuditRecords returns the administrative commands that this node has received.
+	ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error)
+	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
+	RecordCommand(ctx context.Context, in *RecordCommandRequest, opts ...grpc.CallOption) (*RecordCommandResponse, error)
 }
 
 type adminClient struct {
@@ -180,6 +189,36 @@ func (c *adminClient) RestoreLostTransactions(ctx context.Context, in *RestoreLo
 	return out, nil
 }
 
+func (c *adminClient) PurgeLostTransactions(ctx context.Context, in *PurgeLostTransactionsRequest, opts ...grpc.CallOption) (*PurgeLostTransactionsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PurgeLostTransactionsResponse)
+	err := c.cc.Invoke(ctx, Admin_PurgeLostTransactions_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListAuditRecords(ctx context.Context, in *ListAuditRecordsRequest, opts ...grpc.CallOption) (*ListAuditRecordsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListAuditRecordsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListAuditRecords_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RecordCommand(ctx context.Context, in *RecordCommandRequest, opts ...grpc.CallOption) (*RecordCommandResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecordCommandResponse)
+	err := c.cc.Invoke(ctx, Admin_RecordCommand_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -210,6 +249,12 @@ type AdminServer interface {
 	SettleLostTransactions(context.Context, *SettleLostTransactionsRequest) (*SettleLostTransactionsResponse, error)
 	// RestoreLostTransactions writes rows of the reconciliation log from a backup. It is idempotent.
 	RestoreLostTransactions(context.Context, *RestoreLostTransactionsRequest) (*RestoreLostTransactionsResponse, error)
+	// PurgeLostTransactions deletes the keys and values of the applied and dismissed entries in one page of the log.
+	PurgeLostTransactions(context.Context, *PurgeLostTransactionsRequest) (*PurgeLostTransactionsResponse, error)
+	// ListAuditRecords returns the administrative commands that this node has received.
+	ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error)
+	// RecordCommand adds a command that the caller runs by itself, such as a restore, to this node's audit log. It needs the role read.
+	RecordCommand(context.Context, *RecordCommandRequest) (*RecordCommandResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -249,6 +294,15 @@ func (UnimplementedAdminServer) SettleLostTransactions(context.Context, *SettleL
 }
 func (UnimplementedAdminServer) RestoreLostTransactions(context.Context, *RestoreLostTransactionsRequest) (*RestoreLostTransactionsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) PurgeLostTransactions(context.Context, *PurgeLostTransactionsRequest) (*PurgeLostTransactionsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PurgeLostTransactions not implemented")
+}
+func (UnimplementedAdminServer) ListAuditRecords(context.Context, *ListAuditRecordsRequest) (*ListAuditRecordsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListAuditRecords not implemented")
+}
+func (UnimplementedAdminServer) RecordCommand(context.Context, *RecordCommandRequest) (*RecordCommandResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RecordCommand not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -444,6 +498,60 @@ func _Admin_RestoreLostTransactions_Handler(srv interface{}, ctx context.Context
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_PurgeLostTransactions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PurgeLostTransactionsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).PurgeLostTransactions(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_PurgeLostTransactions_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).PurgeLostTransactions(ctx, req.(*PurgeLostTransactionsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListAuditRecords_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListAuditRecordsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListAuditRecords(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListAuditRecords_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListAuditRecords(ctx, req.(*ListAuditRecordsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RecordCommand_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecordCommandRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RecordCommand(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RecordCommand_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RecordCommand(ctx, req.(*RecordCommandRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -486,6 +594,18 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreLostTransactions",
 			Handler:    _Admin_RestoreLostTransactions_Handler,
+		},
+		{
+			MethodName: "PurgeLostTransactions",
+			Handler:    _Admin_PurgeLostTransactions_Handler,
+		},
+		{
+			MethodName: "ListAuditRecords",
+			Handler:    _Admin_ListAuditRecords_Handler,
+		},
+		{
+			MethodName: "RecordCommand",
+			Handler:    _Admin_RecordCommand_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -691,6 +691,113 @@ func (*RestoreLostTransactionsResponse) Descriptor() ([]byte, []int) {
 	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{8}
 }
 
+type PurgeLostTransactionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The ID of the entry after which the page starts. Empty for the first page.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// Only count the entries.
+	DryRun        bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeLostTransactionsRequest) Reset() {
+	*x = PurgeLostTransactionsRequest{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeLostTransactionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeLostTransactionsRequest) ProtoMessage() {}
+
+func (x *PurgeLostTransactionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeLostTransactionsRequest.ProtoReflect.Descriptor instead.
+func (*PurgeLostTransactionsRequest) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PurgeLostTransactionsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *PurgeLostTransactionsRequest) GetDryRun() bool {
+	if x != nil {
+		return x.DryRun
+	}
+	return false
+}
+
+type PurgeLostTransactionsResponse struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PurgedCount uint64                 `protobuf:"varint,1,opt,name=purged_count,json=purgedCount,proto3" json:"purged_count,omitempty"`
+	// The value of after for the next page. Empty at the end of the log.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeLostTransactionsResponse) Reset() {
+	*x = PurgeLostTransactionsResponse{}
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeLostTransactionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeLostTransactionsResponse) ProtoMessage() {}
+
+func (x *PurgeLostTransactionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_reconcile_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeLostTransactionsResponse.ProtoReflect.Descriptor instead.
+func (*PurgeLostTransactionsResponse) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_reconcile_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PurgeLostTransactionsResponse) GetPurgedCount() uint64 {
+	if x != nil {
+		return x.PurgedCount
+	}
+	return 0
+}
+
+func (x *PurgeLostTransactionsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 var File_api_plimsollv1_reconcile_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
@@ -745,7 +852,13 @@ const file_api_plimsollv1_reconcile_proto_rawDesc = "" +
 	"\x06errors\x18\x01 \x03(\tR\x06errors\"F\n" +
 	"\x1eRestoreLostTransactionsRequest\x12$\n" +
 	"\x04rows\x18\x01 \x03(\v2\x10.plimsoll.v1.RowR\x04rows\"!\n" +
-	"\x1fRestoreLostTransactionsResponseB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
+	"\x1fRestoreLostTransactionsResponse\"M\n" +
+	"\x1cPurgeLostTransactionsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x17\n" +
+	"\adry_run\x18\x02 \x01(\bR\x06dryRun\"V\n" +
+	"\x1dPurgeLostTransactionsResponse\x12!\n" +
+	"\fpurged_count\x18\x01 \x01(\x04R\vpurgedCount\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04nextB3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 
 var (
 	file_api_plimsollv1_reconcile_proto_rawDescOnce sync.Once
@@ -760,7 +873,7 @@ func file_api_plimsollv1_reconcile_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_reconcile_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_plimsollv1_reconcile_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(LostTransaction_State)(0),               // 0: plimsoll.v1.LostTransaction.State
 	(*LostTransaction)(nil),                  // 1: plimsoll.v1.LostTransaction
@@ -772,15 +885,17 @@ var file_api_plimsollv1_reconcile_proto_goTypes = []any{
 	(*SettleLostTransactionsResponse)(nil),   // 7: plimsoll.v1.SettleLostTransactionsResponse
 	(*RestoreLostTransactionsRequest)(nil),   // 8: plimsoll.v1.RestoreLostTransactionsRequest
 	(*RestoreLostTransactionsResponse)(nil),  // 9: plimsoll.v1.RestoreLostTransactionsResponse
-	(*Mutation)(nil),                         // 10: plimsoll.v1.Mutation
-	(*Row)(nil),                              // 11: plimsoll.v1.Row
+	(*PurgeLostTransactionsRequest)(nil),     // 10: plimsoll.v1.PurgeLostTransactionsRequest
+	(*PurgeLostTransactionsResponse)(nil),    // 11: plimsoll.v1.PurgeLostTransactionsResponse
+	(*Mutation)(nil),                         // 12: plimsoll.v1.Mutation
+	(*Row)(nil),                              // 13: plimsoll.v1.Row
 }
 var file_api_plimsollv1_reconcile_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.v1.LostTransaction.state:type_name -> plimsoll.v1.LostTransaction.State
-	10, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
+	12, // 1: plimsoll.v1.LostTransaction.mutations:type_name -> plimsoll.v1.Mutation
 	1,  // 2: plimsoll.v1.ListLostTransactionsResponse.transactions:type_name -> plimsoll.v1.LostTransaction
 	0,  // 3: plimsoll.v1.SettleLostTransactionsRequest.state:type_name -> plimsoll.v1.LostTransaction.State
-	11, // 4: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
+	13, // 4: plimsoll.v1.RestoreLostTransactionsRequest.rows:type_name -> plimsoll.v1.Row
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -801,7 +916,7 @@ func file_api_plimsollv1_reconcile_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_reconcile_proto_rawDesc), len(file_api_plimsollv1_reconcile_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

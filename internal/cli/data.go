@@ -164,22 +164,6 @@ func newPutCommand(a *app) *cobra.Command {
 	})
 }
 
-func newDeleteCommand(a *app) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "delete KEY...",
-		Short: "Delete keys in one transaction",
-		Long:  "Delete keys in one transaction. An absent key is not an error.",
-		Args:  cobra.MinimumNArgs(1),
-	}
-	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, keys [][]byte) error {
-		var transaction client.OneShot
-		for _, key := range keys {
-			transaction.Delete(key)
-		}
-		return a.commitAndPrint(ctx, db, &transaction)
-	})
-}
-
 // commitOutput is empty for a transaction that wrote nothing.
 type commitOutput struct {
 	CommitTimestamp client.Timestamp `json:"commit_timestamp,omitempty,string"`

@@ -77,7 +77,7 @@ standard output. The file appears only when it is complete.`,
 }
 
 func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.Range, options client.SnapshotOptions, progress *bulk.Progress) error {
-	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
+	return a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error {
 		options.Label = "export"
 		snapshot, err := db.OpenSnapshot(ctx, options)
 		if err != nil {

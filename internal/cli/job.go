@@ -16,19 +16,19 @@ func (a *app) withJobTarget(ctx context.Context, action func(context.Context, jo
 	if err != nil {
 		return err
 	}
-	return a.withClient(ctx, func(ctx context.Context, db *client.Client) error {
+	return a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error {
 		return action(ctx, job.Target{DB: db, Config: clientConfig})
 	})
 }
 
 func newJobCommand(a *app) *cobra.Command {
-	return newParentCommand("job", "Manage unfinished restores and imports", newJobListCommand(a), newJobDiscardCommand(a))
+	return newParentCommand("job", "Manage unfinished jobs, such as restores and imports", newJobListCommand(a), newJobDiscardCommand(a))
 }
 
 func newJobListCommand(a *app) *cobra.Command {
 	return &cobra.Command{
 		Use:   "list",
-		Short: "List the restores and imports that are running or were interrupted",
+		Short: "List the jobs that are running or were interrupted",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
@@ -60,7 +60,7 @@ func newJobDiscardCommand(a *app) *cobra.Command {
 		Short: "Forget the progress of a job, and keep the rows that it has written",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+			return a.withAuditedClient(command.Context(), func(ctx context.Context, db *client.Client) error {
 				if err := job.Discard(ctx, db, arguments[0]); err != nil {
 					return err
 				}

@@ -20,6 +20,8 @@ type app struct {
 	stdout, stderr io.Writer
 	output         outputFormat
 	target         targetFlags
+	// command is the one that runs.
+	command *cobra.Command
 }
 
 // Run executes one command line and returns the process's exit code.
@@ -46,6 +48,8 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		Version:       readBuildInfo().Version,
 		SilenceErrors: true,
 		SilenceUsage:  true,
+
+		PersistentPreRun: func(command *cobra.Command, _ []string) { a.command = command },
 	}
 	root.SetIn(a.stdin)
 	root.SetOut(a.stdout)
@@ -63,7 +67,7 @@ any of these they use the local cluster in ./` + defaultDirectory + `.`,
 		newBackupCommand(a), newDeleteCommand(a), newExportCommand(a), newGetCommand(a), newImportCommand(a),
 		newPutCommand(a), newRestoreCommand(a), newJobCommand(a), newScanCommand(a), newTxnCommand(a), newWatchCommand(a))
 	addCommandGroup(root, "Operations",
-		newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
+		newAuditCommand(a), newNodeCommand(a), newPromoteCommand(a), newReconcileCommand(a), newRejoinCommand(a), newSiteCommand(a), newSnapshotCommand(a),
 		newStandbyCommand(a), newStatusCommand(a), newSwitchoverCommand(a), newUpgradeCommand(a), newVerifyCommand(a))
 	addCommandGroup(root, "Testing", newBenchCommand(a), newDrillCommand(a), newFloorCommand(a))
 	return root

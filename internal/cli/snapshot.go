@@ -74,13 +74,18 @@ func (a *app) listSnapshots(ctx context.Context) (client.Config, []*adminclient.
 		return config, nil, err
 	}
 	snapshots, failures := adminclient.ListSnapshots(ctx, config)
+	return config, snapshots, a.reportSkippedNodes(config, failures, "snapshots")
+}
+
+// reportSkippedNodes reports the nodes that have not listed subject, and fails if those are all.
+func (a *app) reportSkippedNodes(config client.Config, failures []error, subject string) error {
 	if len(failures) == len(config.Endpoints) {
-		return config, nil, fmt.Errorf("no node listed its snapshots: %w", errors.Join(failures...))
+		return fmt.Errorf("no node listed its %s: %w", subject, errors.Join(failures...))
 	}
 	for _, failure := range failures {
 		a.reportProgress("skipping %v", failure)
 	}
-	return config, snapshots, nil
+	return nil
 }
 
 func (a *app) releaseSnapshots(ctx context.Context, ids []string, holder string) error {

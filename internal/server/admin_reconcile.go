@@ -49,3 +49,8 @@ func (a adminService) RestoreLostTransactions(ctx context.Context, request *pb.R
 	defer a.server.node.RecountPendingEntries()
 	return &pb.RestoreLostTransactionsResponse{}, convertLogError(a.getReconciliationLog().Restore(ctx, request.Rows))
 }
+
+func (a adminService) PurgeLostTransactions(ctx context.Context, request *pb.PurgeLostTransactionsRequest) (*pb.PurgeLostTransactionsResponse, error) {
+	response, err := a.getReconciliationLog().Purge(ctx, request)
+	return response, convertLogError(err)
+}

@@ -30,6 +30,7 @@ var methodRoles = []struct {
 	{"/plimsoll.v1.KeyValue/", security.RoleRead},
 	{"/plimsoll.v1.Feed/", security.RoleRead},
 	{pb.Admin_GetStatus_FullMethodName, security.RoleMonitor},
+	{pb.Admin_RecordCommand_FullMethodName, security.RoleRead},
 	{"/grpc.reflection.", security.RoleMonitor},
 	{"/grpc.health.v1.Health/", noRole},
 }

@@ -34,7 +34,7 @@ func (s *server) listServices() []grpcService {
 	return []grpcService{
 		{&pb.KeyValue_ServiceDesc, keyValueService{frontend: s.frontend}},
 		{&pb.Feed_ServiceDesc, feedService{frontend: s.frontend, hub: s.node.Feeds}},
-		{&pb.Admin_ServiceDesc, adminService{server: s}},
+		{s.auditor.wrapService(pb.Admin_ServiceDesc), adminService{server: s}},
 	}
 }
 

@@ -1,11 +1,14 @@
 package server
 
 import (
+	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -45,7 +48,9 @@ func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.Handle
 			}
 			return nil
 		}
-		response, err := method(service.implementation, request.Context(), decode, nil)
+		address, _ := netip.ParseAddrPort(request.RemoteAddr) // The server has set it from a TCP connection.
+		ctx := peer.NewContext(request.Context(), &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)})
+		response, err := method(service.implementation, ctx, decode, nil)
 		if err != nil {
 			writeHTTPError(writer, err)
 			return

@@ -49,7 +49,7 @@ func (log Log) List(ctx context.Context, request *pb.ListLostTransactionsRequest
 		response.Next = entries[len(entries)-1].Id
 	}
 	response.Transactions = slices.DeleteFunc(entries, func(entry *pb.LostTransaction) bool {
-		return request.PendingOnly && entry.State != pb.LostTransaction_PENDING
+		return isPurged(entry) || request.PendingOnly && entry.State != pb.LostTransaction_PENDING
 	})
 	if request.OmitValues {
 		for _, entry := range response.Transactions {
@@ -112,9 +112,18 @@ func addToSummary(summary *pb.LostTransactionSummary, entry *pb.LostTransaction)
 // readEntries returns up to limit whole entries from the start of keys, and at
 // least one if there is any. Their size is about that of one scan page.
 func (log Log) readEntries(ctx context.Context, keys kv.Range, limit int) (entries []*pb.LostTransaction, hasMore bool, err error) {
+	rows, hasMore, err := log.readEntryRows(ctx, keys, limit)
+	if err != nil {
+		return nil, false, err
+	}
+	entries, err = DecodeEntries(rows)
+	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, err
+}
+
+// readEntryRows returns the rows of about limit whole entries from the start of keys.
+func (log Log) readEntryRows(ctx context.Context, keys kv.Range, limit int) (rows []*pb.Row, hasMore bool, err error) {
 	const typicalRowsPerEntry = 2
 	request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: uint32(min(limit*typicalRowsPerEntry+1, MaxPageSize))}
-	var rows []*pb.Row
 	for {
 		response, err := log.Call(ctx, &pb.Request{Scan: request})
 		if err != nil {
@@ -122,15 +131,12 @@ func (log Log) readEntries(ctx context.Context, keys kv.Range, limit int) (entri
 		}
 		rows, hasMore = append(rows, response.Scan.Rows...), len(response.Scan.NextKey) > 0
 		if !hasMore {
-			break
+			return rows, false, nil
 		}
 		// The last entry may continue on the next page.
 		if end := slices.IndexFunc(rows, func(row *pb.Row) bool { return isSameEntry(rows[len(rows)-1].Key, row.Key) }); end > 0 {
-			rows = rows[:end]
-			break
+			return rows[:end], true, nil
 		}
 		request = &pb.ScanRequest{Range: &pb.KeyRange{Start: response.Scan.NextKey, End: keys.End}, ReadPoint: response.Scan.ReadPoint}
 	}
-	entries, err = DecodeEntries(rows)
-	return entries[:min(len(entries), limit)], hasMore || len(entries) > limit, err
 }

@@ -1,0 +1,164 @@
+package server
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/config/security"
+	"github.com/jinhai-freight/plimsoll/internal/server/audit"
+)
+
+const (
+	defaultAuditRecordCount = 1000
+	maxAuditRecordCount     = 10_000
+	maxAuditFieldBytes      = 1 << 10
+)
+
+// unauditedMethods change nothing, and are polled or paged. Every other method of Admin is recorded.
+var unauditedMethods = []string{"GetStatus", "ListSnapshots", "ListLostTransactions", "SummarizeLostTransactions", "ListAuditRecords", "RecordCommand"}
+
+// auditor records administrative commands in the audit log and in the node's log.
+type auditor struct {
+	node   kv.NodeID
+	logger *slog.Logger
+	log    *audit.Log
+
+	mutex    sync.Mutex
+	lastTime int64
+}
+
+func newAuditor(node kv.NodeID, logger *slog.Logger, directory string) *auditor {
+	return &auditor{node: node, logger: logger, log: audit.NewLog(directory, audit.MaxFileBytes)}
+}
+
+// wrapService returns a description whose handlers record each command before it runs, and its result afterwards.
+func (a *auditor) wrapService(description grpc.ServiceDesc) *grpc.ServiceDesc {
+	description.Methods, description.Streams = slices.Clone(description.Methods), slices.Clone(description.Streams)
+	for index, method := range description.Methods {
+		if slices.Contains(unauditedMethods, method.MethodName) {
+			continue
+		}
+		description.Methods[index].Handler = func(service any, ctx context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			return method.Handler(service, ctx, decode, func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+				record := a.recordCommand(ctx, method.MethodName, describeRequest(request.(proto.Message)))
+				response, err := handler(ctx, request)
+				a.recordResult(record, err)
+				return response, err
+			})
+		}
+	}
+	for index, method := range description.Streams {
+		description.Streams[index].Handler = func(service any, inner grpc.ServerStream) error {
+			stream := &auditedStream{ServerStream: inner, auditor: a, method: method.StreamName}
+			err := method.Handler(service, stream)
+			if stream.record != nil {
+				a.recordResult(stream.record, cmp.Or(err, stream.refusal))
+			}
+			return err
+		}
+	}
+	return &description
+}
+
+// auditedStream is a call with one request.
+type auditedStream struct {
+	grpc.ServerStream
+	auditor *auditor
+	method  string
+	record  *pb.AuditRecord
+	// refusal is set if the call has reported a failed procedure.
+	refusal error
+}
+
+func (s *auditedStream) RecvMsg(request any) error {
+	err := s.ServerStream.RecvMsg(request)
+	if err == nil {
+		s.record = s.auditor.recordCommand(s.Context(), s.method, describeRequest(request.(proto.Message)))
+	}
+	return err
+}
+
+func (s *auditedStream) SendMsg(response any) error {
+	if procedure, _ := response.(*pb.Procedure); procedure.GetState() == pb.Procedure_FAILED {
+		s.refusal = errors.New(procedure.Message)
+	}
+	return s.ServerStream.SendMsg(response)
+}
+
+func describeRequest(request proto.Message) string {
+	if restore, hasValues := request.(*pb.RestoreLostTransactionsRequest); hasValues {
+		return fmt.Sprintf(`{"row_count":%d}`, len(restore.Rows))
+	}
+	return protojson.MarshalOptions{UseProtoNames: true}.Format(request)
+}
+
+func (a *auditor) recordCommand(ctx context.Context, command, arguments string) *pb.AuditRecord {
+	a.mutex.Lock()
+	a.lastTime = max(time.Now().UnixNano(), a.lastTime+1)
+	record := &pb.AuditRecord{UnixNs: a.lastTime, NodeId: uint32(a.node), Role: security.RoleAdmin.String()}
+	a.mutex.Unlock()
+	record.Command, record.Arguments = truncateAuditField(command), truncateAuditField(arguments)
+	if c := getCaller(ctx); c != nil {
+		record.Caller, record.Role = c.identity.Name, c.identity.Role.String()
+	}
+	if remote, isKnown := peer.FromContext(ctx); isKnown {
+		record.Address = remote.Addr.String()
+	}
+	a.writeRecord("administrative command received", record)
+	return record
+}
+
+func (a *auditor) recordResult(record *pb.AuditRecord, err error) {
+	if record.Result = "ok"; err != nil {
+		record.Result = truncateAuditField("failed: " + status.Convert(err).Message())
+	}
+	a.writeRecord("administrative command finished", record)
+}
+
+// writeRecord cannot fail a command, because a full disk must not prevent a failover.
+func (a *auditor) writeRecord(message string, record *pb.AuditRecord) {
+	a.logger.Info(message, "command", record.Command, "arguments", record.Arguments,
+		"caller", record.Caller, "role", record.Role, "address", record.Address, "result", record.Result)
+	if err := a.log.Append(record); err != nil {
+		a.logger.Error("the audit log lacks a command", "command", record.Command, "error", err)
+	}
+}
+
+func truncateAuditField(text string) string {
+	if len(text) > maxAuditFieldBytes {
+		text = text[:maxAuditFieldBytes] + "..."
+	}
+	return strings.ToValidUTF8(text, "")
+}
+
+func (a adminService) RecordCommand(ctx context.Context, request *pb.RecordCommandRequest) (*pb.RecordCommandResponse, error) {
+	if request.Command == "" || request.Command != strings.ToLower(request.Command) {
+		return nil, status.Errorf(codes.InvalidArgument, "command is %.80q, expected a name in lower case", request.Command)
+	}
+	a.server.auditor.recordCommand(ctx, request.Command, request.Arguments)
+	return &pb.RecordCommandResponse{}, nil
+}
+
+func (a adminService) ListAuditRecords(_ context.Context, request *pb.ListAuditRecordsRequest) (*pb.ListAuditRecordsResponse, error) {
+	if request.Limit > maxAuditRecordCount {
+		return nil, status.Errorf(codes.InvalidArgument, "limit is %d, and must be at most %d", request.Limit, maxAuditRecordCount)
+	}
+	records, err := a.server.auditor.log.ListRecords(int(cmp.Or(request.Limit, defaultAuditRecordCount)))
+	return &pb.ListAuditRecordsResponse{Records: records}, err
+}
