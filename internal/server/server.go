@@ -182,6 +182,7 @@ func (s *server) createRuntime() {
 		Node: s.self.ID, Assignment: s.assignment, Logger: s.logger,
 		NewOutbox:        func() eventloop.Outbox { return s.transport.NewOutbox() },
 		ObserveSiteState: s.observeSiteState,
+		PollDisk:         func() { s.engine.PollReads() },
 	})
 	settings := transport.Config{Node: s.self.ID, DeploymentID: s.deployment.DeploymentID, Logger: s.logger, GetFlushIntervals: s.runtime.GetFlushIntervals}
 	settings.MaxHandshakeCount = s.connectionLimits.peerHandshakeCount

@@ -9,13 +9,13 @@ import (
 )
 
 const (
-	// maxRunningLoads bounds a shard's jobs that wait for the disk.
+	// maxRunningLoads bounds a shard's loads that wait for the disk.
 	maxRunningLoads = 16
 	// maxLoadKeyCount splits the queue, unless one request needs more keys. The keys of a load are read at the same time.
 	maxLoadKeyCount = 8
 )
 
-// loadQueue batches a replica's reads of the base, which run in the background.
+// loadQueue batches a replica's reads of the base.
 type loadQueue struct {
 	batches      []loadBatch
 	waiterCount  int
@@ -57,20 +57,52 @@ func (r *replica) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storag
 func (r *replica) maybeStartLoad() {
 	q := &r.loads
 	for len(q.batches) > 0 && q.runningCount < maxRunningLoads && !r.isClosed {
-		load, waiters := r.store.NewLoad(q.batches[0].keys), q.batches[0].waiters
-		load.SkipValuesAbove(q.batches[0].maxValueBytes)
+		running := &runningLoad{replica: r, load: r.store.NewLoad(q.batches[0].keys), waiters: q.batches[0].waiters}
+		running.load.SkipValuesAbove(q.batches[0].maxValueBytes)
 		q.batches[0] = loadBatch{}
 		q.batches = q.batches[1:]
 		q.runningCount++
-		r.runJob(load.Run, func() {
-			q.runningCount--
-			q.waiterCount -= len(waiters)
-			r.store.FinishLoad(load)
-			for _, waiter := range waiters {
-				r.worker.env.RecordStage(stagetime.DiskRead, waiter.queueTime)
-				waiter.resume(load)
-			}
-			r.markDirty()
-		})
+		running.runStep()
 	}
+}
+
+// runningLoad is a loadBatch that has started. It runs on the worker's loop if that cannot
+// block, because each handover to another goroutine may wait for a core. See journal/cold-lookups.md.
+type runningLoad struct {
+	replica *replica
+	load    *storage.Load
+	waiters []loadWaiter
+}
+
+func (running *runningLoad) runStep() {
+	switch r := running.replica; running.load.RunStep(running.postNextStep) {
+	case storage.LookupFinished:
+		running.resumeWaiters()
+	case storage.LookupPending:
+		r.jobCount++
+	case storage.LookupWouldBlock:
+		r.runJob(running.load.Run, running.resumeWaiters)
+	}
+}
+
+// postNextStep may be called on any goroutine.
+func (running *runningLoad) postNextStep() {
+	r := running.replica
+	r.worker.env.Post(func() {
+		r.jobCount--
+		running.runStep()
+		r.maybeFinishClosing()
+	})
+}
+
+func (running *runningLoad) resumeWaiters() {
+	r := running.replica
+	r.loads.runningCount--
+	r.loads.waiterCount -= len(running.waiters)
+	r.store.FinishLoad(running.load)
+	for _, waiter := range running.waiters {
+		r.worker.env.RecordStage(stagetime.DiskRead, waiter.queueTime)
+		waiter.resume(running.load)
+	}
+	r.markDirty()
 }

@@ -12,7 +12,7 @@
 //   - A read above the closed timestamp and the last commit is answered only after a majority has
 //     confirmed the leader's term, unless its client does that (T6).
 //   - While the lag limit is in force, no checkpoint passes the confirmed cut (S1).
-//   - Reads of the base and checkpoints run as jobs, outside the worker's loop.
+//   - Checkpoints, and reads of the base that may block, run as jobs outside the worker's loop.
 package shard
 
 import (

@@ -23,6 +23,8 @@ type Load struct {
 	view *sharedView
 	keys [][]byte
 	rows []rowState
+	// lookup is nil unless RunStep has started one.
+	lookup Lookup
 
 	maxValueBytes int
 	skippedRows   map[string]SkippedRow
@@ -47,14 +49,9 @@ func (s *Store) NewLoad(keys [][]byte) *Load {
 // Run reads the rows. It blocks.
 func (load *Load) Run() error {
 	defer load.view.release()
-	slices.SortFunc(load.keys, bytes.Compare)
-	load.keys = slices.CompactFunc(load.keys, bytes.Equal)
+	load.sortKeys()
 	load.rows = make([]rowState, len(load.keys))
-	err := load.view.Get(load.keys, func(keyIndex int, row kv.Row) {
-		if !load.maybeSkip(load.keys[keyIndex], row) {
-			load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
-		}
-	})
+	err := load.view.Get(load.keys, load.setRow)
 	load.removeSkippedKeys()
 	// Only one key is followed, which bounds the latency that read-ahead adds.
 	if index := slices.IndexFunc(load.rows, func(row rowState) bool { return row.exists }); err == nil && load.readsAhead && index >= 0 {
@@ -64,6 +61,17 @@ func (load *Load) Run() error {
 		return fmt.Errorf("load %d keys: %w", len(load.keys), err)
 	}
 	return nil
+}
+
+func (load *Load) sortKeys() {
+	slices.SortFunc(load.keys, bytes.Compare)
+	load.keys = slices.CompactFunc(load.keys, bytes.Equal)
+}
+
+func (load *Load) setRow(keyIndex int, row kv.Row) {
+	if !load.maybeSkip(load.keys[keyIndex], row) {
+		load.rows[keyIndex] = rowState{exists: true, value: bytes.Clone(row.Value), version: row.Version}
+	}
 }
 
 func (load *Load) readAhead(key []byte) error {

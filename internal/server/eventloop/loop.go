@@ -65,7 +65,15 @@ func (l *Loop) run(target actor.Actor) {
 		}
 		l.runBatch(target, remaining, taken.tickDue)
 		clear(taken.events)
+		l.pollDisk()
 		l.waitForNextBatch()
+		l.pollDisk()
+	}
+}
+
+func (l *Loop) pollDisk() {
+	if poll := l.runtime.config.PollDisk; poll != nil && l.id >= actor.FirstWorker && l.GetFlushIntervals().Batch > 0 {
+		poll()
 	}
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	NewOutbox func() Outbox
 	// ObserveSiteState runs on the sender's loop for every local wire.SiteState.
 	ObserveSiteState func(state *wire.SiteState)
+	// PollDisk, which may be nil, runs on the workers' loops between their batches while the node is busy. It must not block.
+	PollDisk func()
 }
 
 // alignmentPeriod is the interval of a busy shard's close records. It divides those of other periodic work.

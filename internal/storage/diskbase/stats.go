@@ -27,7 +27,7 @@ func (engine *Engine) GetStats() Stats {
 	cache, levelsCache, reads := engine.environment.Cache.GetStats(), engine.levelsCache.getMetrics(), engine.environment.Reader.GetStats()
 	stats := Stats{
 		WrittenBytes: engine.writtenBytes.Load(), CompactedBytes: engine.compactedBytes.Load(),
-		DiskReadCount: reads.ReadCount + engine.levelsReadCount.Load(), DiskReadBytes: reads.ReadBytes, BypassesPageCache: reads.BypassesPageCache,
+		DiskReadCount: reads.ReadCount + engine.levelsReadCount.Load(), DiskReadBytes: reads.ReadBytes, BypassesPageCache: engine.environment.Reader.UsesQueue(),
 		IndexBytes: cache.IndexBytes, FilterBytes: cache.FilterBytes, BlockCacheBytes: cache.BlockBytes + levelsCache.Size,
 		CacheHits: int64(cache.HitCount) + levelsCache.Hits, CacheMisses: int64(cache.MissCount) + levelsCache.Misses,
 		PendingCompactionCount: engine.scheduler.countPending(),

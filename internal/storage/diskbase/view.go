@@ -84,7 +84,7 @@ func (v *view) GetRecent(key []byte, visit func(row kv.Row)) error {
 }
 
 func (v *view) PrefetchRecent(keys [][]byte) {
-	if v.base.engine.environment.Reader.GetStats().BypassesPageCache {
+	if v.base.engine.environment.Reader.UsesQueue() {
 		// GetRecent reports a closed view.
 		_ = v.withRows(func() error {
 			v.tables.Prefetch(keys)
@@ -110,7 +110,7 @@ func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsL
 					return err
 				}
 			}
-			if row, exists := change.ApplyTo(nil); exists && change.Kind != 0 {
+			if row, exists := toRow(change); exists {
 				visit(keyIndex, row)
 			}
 			return nil

@@ -27,10 +27,12 @@ func setDirect(file vfs.File) bool {
 	return getAlignment(file) <= maxAlignment && fsutil.SetDirectIO(file, true)
 }
 
-// controlBlock is struct iocb of linux/aio_abi.h. The opcode of a read is zero.
+// controlBlock is struct iocb of linux/aio_abi.h on a little-endian machine. The opcode of a read is zero.
 type controlBlock struct {
 	tag        uint64
-	_          [3]uint32
+	_          uint32
+	flags      uint32
+	_          uint32
 	descriptor uint32
 	address    uint64
 	length     uint64
@@ -48,9 +50,9 @@ type completionEvent struct {
 }
 
 // newControlBlock describes request, which the caller must keep reachable until it completes.
-func newControlBlock(tag int, request *Request) controlBlock {
+func newControlBlock(tag int, request *Request, flags uint32) controlBlock {
 	return controlBlock{
-		tag: uint64(tag), descriptor: uint32(request.handle.file.Fd()), offset: request.targetOffset,
+		tag: uint64(tag), flags: flags, descriptor: uint32(request.handle.file.Fd()), offset: request.targetOffset,
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(request.target)))), length: uint64(len(request.target)),
 	}
 }

@@ -13,6 +13,7 @@ type queue struct{}
 
 func startQueue() (*queue, error) { return nil, errors.ErrUnsupported }
 func (*queue) enqueue([]*Request) {}
+func (*queue) poll()              {}
 func (*queue) stop() error        { return nil }
 
 func getAlignment(vfs.File) int { return 1 }

@@ -23,6 +23,8 @@ type handle struct {
 	alignment int
 	// enableDirectReads sets O_DIRECT once, and reports whether the file system supports it.
 	enableDirectReads func() bool
+	// isDirect is set once that has returned true.
+	isDirect atomic.Bool
 }
 
 // NewFile returns the file of fs at path.
@@ -42,11 +44,21 @@ func (file *File) acquireHandle() (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &handle{file: opened, alignment: getAlignment(opened), enableDirectReads: sync.OnceValue(func() bool { return setDirect(opened) })}
+	created := &handle{file: opened, alignment: getAlignment(opened)}
+	created.enableDirectReads = sync.OnceValue(func() bool {
+		created.isDirect.Store(setDirect(opened))
+		return created.isDirect.Load()
+	})
 	if file.reader.descriptors.TryAcquire(1) && !file.retained.CompareAndSwap(nil, created) {
 		file.reader.descriptors.Release(1)
 	}
 	return created, nil
+}
+
+// IsOpenForQueue reports whether Reader.StartRead accepts file. That takes an earlier Read through the queue.
+func (file *File) IsOpenForQueue() bool {
+	retained := file.retained.Load()
+	return retained != nil && retained.isDirect.Load()
 }
 
 // releaseHandle accepts nil.

@@ -2,7 +2,9 @@ package diskread
 
 import (
 	"errors"
-	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,32 +12,39 @@ import (
 
 // The measurements behind these values are in journal/cold-lookups.md.
 const (
-	// queueDepth bounds the reads that are at the disk.
-	queueDepth = 256
+	// queueDepth bounds the reads that are at the disk, and maxBatchReadCount those of one system call.
+	queueDepth        = 256
+	maxBatchReadCount = 64
 	// batchInterval is the time between two submissions while several goroutines read.
 	batchInterval = 300 * time.Microsecond
 	// soloInterval replaces it for a single goroutine, which has no others to wait for. It is about one read of an SSD.
 	soloInterval = 100 * time.Microsecond
+	// assistedInterval replaces it for the queue's goroutine while others call poll.
+	assistedInterval = time.Millisecond
 )
 
-// queue submits reads and collects their results on one goroutine. That polls at
-// intervals, because a wake-up for each completion would cost more than the read.
+// queue submits reads and collects their results at intervals, because a wake-up for each completion would
+// cost more than the read. Any goroutine that is running anyway may do that with poll. The queue's own one does the rest.
 type queue struct {
-	// calls has an element for each goroutine that waits for its reads to be submitted.
-	calls   chan []*Request
-	stopped chan struct{}
 	context ioContext
 	timer   *preciseTimer
+	// hasWork wakes the queue's goroutine.
+	hasWork, stopped chan struct{}
+	// requestCount is the number of incomplete requests.
+	requestCount atomic.Int64
+	// callCount and wasPolled describe the time since the last round of the queue's goroutine.
+	callCount atomic.Int64
+	wasPolled atomic.Bool
 
-	// waiting has been taken from calls, but not submitted.
-	waiting []*Request
+	// mutex is never held during a system call.
+	mutex sync.Mutex
+	// waiting has not been submitted, and refused only in a way that could not block. Their callers bound both.
+	waiting, refused []*Request
+	submitTime       time.Time
 	// A read at the disk has a tag, which is its index in running and blocks.
 	running  [queueDepth]*Request
 	blocks   [queueDepth]controlBlock
 	freeTags []int
-	// batch and events are buffers.
-	batch  [queueDepth]*controlBlock
-	events [queueDepth]completionEvent
 }
 
 func startQueue() (*queue, error) {
@@ -47,7 +56,7 @@ func startQueue() (*queue, error) {
 	if err != nil {
 		return nil, errors.Join(err, context.destroy())
 	}
-	q := &queue{calls: make(chan []*Request, queueDepth), stopped: make(chan struct{}), context: context, timer: timer}
+	q := &queue{hasWork: make(chan struct{}, 1), stopped: make(chan struct{}), context: context, timer: timer}
 	for tag := range queueDepth {
 		q.freeTags = append(q.freeTags, tag)
 	}
@@ -55,93 +64,126 @@ func startQueue() (*queue, error) {
 	return q, nil
 }
 
-func (q *queue) enqueue(requests []*Request) { q.calls <- requests }
+// enqueue does not block.
+func (q *queue) enqueue(requests []*Request) {
+	wasIdle := q.requestCount.Add(int64(len(requests))) == int64(len(requests))
+	q.callCount.Add(1)
+	q.mutex.Lock()
+	q.waiting = append(q.waiting, requests...)
+	q.mutex.Unlock()
+	if wasIdle {
+		select {
+		case q.hasWork <- struct{}{}:
+		default:
+		}
+	}
+}
 
 func (q *queue) stop() error {
-	close(q.calls)
+	close(q.hasWork)
 	<-q.stopped
 	return errors.Join(q.context.destroy(), q.timer.file.Close())
 }
 
 func (q *queue) run() {
 	defer close(q.stopped)
-	for q.waiting = range q.calls {
-		for callCount := 1 + q.submitBatch(); len(q.freeTags) < queueDepth || len(q.waiting) > 0; callCount = q.submitBatch() {
-			if callCount == 1 {
-				q.timer.sleep(soloInterval)
-			} else {
-				q.timer.sleep(batchInterval)
+	for range q.hasWork {
+		for q.requestCount.Load() > 0 {
+			interval := batchInterval
+			if isSolo := q.callCount.Swap(0) == 1; q.wasPolled.Swap(false) {
+				interval = assistedInterval
+			} else if isSolo {
+				interval = soloInterval
 			}
+			q.submitReads(&q.refused, 0)
+			if interval != assistedInterval || q.claimSubmission() {
+				q.submitReads(&q.waiting, 0)
+			}
+			q.timer.sleep(interval)
 			q.completeReads()
 		}
 	}
 }
 
-// submitBatch submits as many reads as there are free tags, and returns the number of calls that it took.
-func (q *queue) submitBatch() (callCount int) {
-	batch := q.batch[:0]
-	for len(q.freeTags) > 0 && (len(q.waiting) > 0 || len(q.calls) > 0) {
-		if len(q.waiting) == 0 {
-			q.waiting = <-q.calls
-			callCount++
+// poll does a round of the queue's work without blocking.
+func (q *queue) poll() {
+	if q.requestCount.Load() == 0 {
+		return
+	}
+	q.wasPolled.Store(true)
+	if q.claimSubmission() {
+		q.submitReads(&q.waiting, unix.RWF_NOWAIT)
+	}
+	q.completeReads()
+}
+
+// claimSubmission returns true at most once per batchInterval, and only while requests are waiting.
+func (q *queue) claimSubmission() bool {
+	now := time.Now()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	isDue := len(q.waiting) > 0 && now.Sub(q.submitTime) >= batchInterval
+	if isDue {
+		q.submitTime = now
+	}
+	return isDue
+}
+
+// submitReads submits as many of *requests, a field of q, as there are free tags. flags are those of preadv2.
+func (q *queue) submitReads(requests *[]*Request, flags uint32) {
+	var buffer [maxBatchReadCount]*controlBlock
+	for isFull := true; isFull; {
+		batch := q.assignTags(requests, flags, buffer[:0])
+		for isFull = len(batch) == len(buffer); len(batch) > 0; {
+			acceptedCount := q.context.submit(batch)
+			if acceptedCount == 0 {
+				q.finishRead(batch[0].tag, -1)
+			}
+			batch = batch[max(acceptedCount, 1):]
 		}
+	}
+}
+
+// assignTags removes the first of *requests, and fills batch with their control blocks.
+func (q *queue) assignTags(requests *[]*Request, flags uint32, batch []*controlBlock) []*controlBlock {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, request := range (*requests)[:min(len(*requests), len(q.freeTags), cap(batch))] {
 		tag := q.freeTags[len(q.freeTags)-1]
-		q.running[tag], q.blocks[tag] = q.waiting[0], newControlBlock(tag, q.waiting[0])
-		batch, q.waiting, q.freeTags = append(batch, &q.blocks[tag]), q.waiting[1:], q.freeTags[:len(q.freeTags)-1]
+		q.running[tag], q.blocks[tag] = request, newControlBlock(tag, request, flags)
+		batch, q.freeTags = append(batch, &q.blocks[tag]), q.freeTags[:len(q.freeTags)-1]
 	}
-	for len(batch) > 0 {
-		acceptedCount := q.context.submit(batch)
-		if acceptedCount == 0 {
-			// An ordinary read either succeeds or reports the cause.
-			q.takeRequest(batch[0].tag).readSynchronously()
-		}
-		batch = batch[max(acceptedCount, 1):]
-	}
-	return callCount
+	*requests = slices.Delete(*requests, 0, len(batch))
+	return batch
 }
 
 func (q *queue) completeReads() {
-	for _, event := range q.context.pollEvents(q.events[:]) {
-		if request := q.takeRequest(event.tag); event.result < 0 {
-			request.complete(0, unix.Errno(-event.result))
-		} else {
-			request.complete(int(event.result), nil)
+	var buffer [maxBatchReadCount]completionEvent
+	for isFull := true; isFull; {
+		events := q.context.pollEvents(buffer[:])
+		for _, event := range events {
+			q.finishRead(event.tag, int(event.result))
 		}
+		isFull = len(events) == len(buffer)
 	}
 }
 
-func (q *queue) takeRequest(tag uint64) *Request {
+// finishRead takes the number of bytes that were read, which is negative after an error. An incomplete
+// read is repeated without its flags, or else as an ordinary read, which reports the cause.
+func (q *queue) finishRead(tag uint64, readBytes int) {
+	q.mutex.Lock()
 	request := q.running[tag]
 	q.running[tag], q.freeTags = nil, append(q.freeTags, int(tag))
-	return request
-}
-
-// preciseTimer wakes at the earlier of a timerfd and a Go timer. In an idle process a Go timer takes
-// at least a millisecond, and a busy one can take 10 ms to poll the timerfd.
-type preciseTimer struct {
-	file *os.File
-	// descriptor is that of file, whose Fd method would make it blocking.
-	descriptor  int
-	expiryCount [8]byte
-}
-
-func newPreciseTimer() (*preciseTimer, error) {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
-	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
+	isComplete := request.isCoveredBy(readBytes)
+	if !isComplete && q.blocks[tag].flags != 0 {
+		defer q.mutex.Unlock()
+		q.refused = append(q.refused, request)
+		return
 	}
-	return &preciseTimer{file: os.NewFile(uintptr(descriptor), "timerfd"), descriptor: descriptor}, nil
-}
-
-func (timer *preciseTimer) sleep(duration time.Duration) {
-	err := unix.TimerfdSettime(timer.descriptor, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(duration.Nanoseconds())}, nil)
-	if err == nil {
-		err = timer.file.SetReadDeadline(time.Now().Add(duration))
-	}
-	if err == nil {
-		_, err = timer.file.Read(timer.expiryCount[:])
-	}
-	if err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
-		time.Sleep(duration)
+	q.mutex.Unlock()
+	if q.requestCount.Add(-1); isComplete {
+		request.complete(readBytes, nil)
+	} else {
+		go request.readSynchronously()
 	}
 }

@@ -36,8 +36,20 @@ type Request struct {
 	target       []byte
 	targetOffset int64
 	err          error
-	// done is notified by whichever goroutine completes the Request.
-	done *sync.WaitGroup
+	call         *Call
+}
+
+// Call is a group of requests in progress. The zero value is ready for use.
+type Call struct {
+	pendingCount atomic.Int32
+	// notify is called by whichever goroutine completes the last request.
+	notify func()
+}
+
+func (call *Call) finishRequest() {
+	if call.pendingCount.Add(-1) == 0 {
+		call.notify()
+	}
 }
 
 // Release frees the memory of Data.
@@ -59,18 +71,23 @@ func (request *Request) prepare() {
 	request.target = request.buffer.data[:end-request.targetOffset]
 }
 
-// complete records that readBytes of target were read. The file may end within the widened part.
+// isCoveredBy reports whether the first readBytes of target suffice. The file may end within the widened part.
+func (request *Request) isCoveredBy(readBytes int) bool {
+	return readBytes >= int(request.Offset-request.targetOffset)+request.Length
+}
+
+// complete records that readBytes of target were read.
 func (request *Request) complete(readBytes int, err error) {
 	start := int(request.Offset - request.targetOffset)
 	switch {
-	case readBytes >= start+request.Length:
+	case request.isCoveredBy(readBytes):
 		request.Data = request.target[start : start+request.Length]
 	case err == nil || errors.Is(err, io.EOF):
 		request.err = io.ErrUnexpectedEOF
 	default:
 		request.err = err
 	}
-	request.done.Done()
+	request.call.finishRequest()
 }
 
 func (request *Request) readSynchronously() {
@@ -127,28 +144,25 @@ func (reader *Reader) beginCall() bool {
 }
 
 // Read completes all requests, and returns the first error.
-func (reader *Reader) Read(requests ...*Request) (err error) {
+func (reader *Reader) Read(requests ...*Request) error {
 	if len(requests) == 0 {
 		return nil
 	}
 	var (
-		done      sync.WaitGroup
-		direct    []*Request
-		byteCount int
+		done   sync.WaitGroup
+		direct []*Request
 	)
 	isCold, isAlone := reader.bypassesPageCache.Load(), false
 	if isCold {
 		isAlone = reader.beginCall() && len(requests) == 1
 		defer reader.callCount.Add(-1)
 	}
+	done.Add(1)
+	reader.prepareCall(new(Call), requests, done.Done)
 	for index, request := range requests {
-		if request.prepare(); request.err != nil {
-			continue
-		}
-		request.done = &done
-		done.Add(1)
-		byteCount += len(request.target)
 		switch {
+		case request.err != nil:
+			request.call.finishRequest()
 		case isCold && reader.queue != nil && request.handle.enableDirectReads() && !isAlone:
 			direct = append(direct, request)
 		case isCold && index < len(requests)-1 && reader.parallelReads.TryAcquire(1):
@@ -164,28 +178,58 @@ func (reader *Reader) Read(requests ...*Request) (err error) {
 		reader.queue.enqueue(direct)
 	}
 	done.Wait()
-	reader.readCount.Add(uint64(len(requests)))
-	reader.readBytes.Add(uint64(byteCount))
 	for _, request := range requests {
 		request.File.releaseHandle(request.handle)
-		if err == nil && request.err != nil {
-			err = fmt.Errorf("read %d bytes at offset %d of %s: %w", request.Length, request.Offset, request.File.path, request.err)
-		}
 	}
-	return err
+	return FindError(requests)
 }
 
-// Stats counts the reads of a Reader.
-type Stats struct {
-	ReadCount, ReadBytes uint64
-	// BypassesPageCache is true once reads go straight to the disk.
-	BypassesPageCache bool
+func (reader *Reader) prepareCall(call *Call, requests []*Request, notify func()) {
+	call.notify = notify
+	call.pendingCount.Store(int32(len(requests)))
+	byteCount := 0
+	for _, request := range requests {
+		request.call = call
+		request.prepare()
+		byteCount += len(request.target)
+	}
+	reader.readCount.Add(uint64(len(requests)))
+	reader.readBytes.Add(uint64(byteCount))
 }
+
+// StartRead is Read without blocking, for at least one request. Every file must pass IsOpenForQueue. Once
+// all requests are complete, any goroutine calls notify, which must not block. Until then call is in use.
+func (reader *Reader) StartRead(call *Call, requests []*Request, notify func()) {
+	reader.soloCallCount.Store(0)
+	reader.prepareCall(call, requests, notify)
+	reader.queue.enqueue(requests)
+}
+
+// FindError returns the first error of requests, which must be complete.
+func FindError(requests []*Request) error {
+	for _, request := range requests {
+		if request.err != nil {
+			return fmt.Errorf("read %d bytes at offset %d of %s: %w", request.Length, request.Offset, request.File.path, request.err)
+		}
+	}
+	return nil
+}
+
+// Poll submits and completes queued reads without blocking. A goroutine that
+// calls it more often than every millisecond saves those reads the wake-up of another.
+func (reader *Reader) Poll() {
+	if reader.UsesQueue() {
+		reader.queue.poll()
+	}
+}
+
+// UsesQueue reports whether reads go straight to the disk, in batches.
+func (reader *Reader) UsesQueue() bool { return reader.bypassesPageCache.Load() && reader.queue != nil }
+
+// Stats counts the reads of a Reader.
+type Stats struct{ ReadCount, ReadBytes uint64 }
 
 // GetStats returns the current counts.
 func (reader *Reader) GetStats() Stats {
-	return Stats{
-		ReadCount: reader.readCount.Load(), ReadBytes: reader.readBytes.Load(),
-		BypassesPageCache: reader.bypassesPageCache.Load() && reader.queue != nil,
-	}
+	return Stats{ReadCount: reader.readCount.Load(), ReadBytes: reader.readBytes.Load()}
 }

@@ -13,7 +13,7 @@ import (
 // would only cost CPU time. It returns false while reads use that cache, or if the file needs it.
 // The writer falls back to the cache from the first write that is not aligned, which is usually the last.
 func (reader *Reader) NewDirectWriter(file vfs.File) (io.Writer, bool) {
-	if !reader.GetStats().BypassesPageCache || !setDirect(file) {
+	if !reader.UsesQueue() || !setDirect(file) {
 		return file, false
 	}
 	return &directWriter{file: file, isDirect: true}, true

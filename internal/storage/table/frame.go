@@ -70,6 +70,15 @@ func getFrameBytes(header []byte) int {
 	return (frameHeaderBytes + int(binary.LittleEndian.Uint32(header[4:])/2) + frameUnit - 1) / frameUnit * frameUnit
 }
 
+// estimateContentBytes returns about the length of the content of frame, which need not be valid.
+func estimateContentBytes(frame []byte) int {
+	if len(frame) < frameUnit || binary.LittleEndian.Uint32(frame[4:])%2 == 0 {
+		return len(frame)
+	}
+	decodedBytes, _ := minlz.DecodedLen(frame[frameHeaderBytes:]) // decodeFrame reports the error.
+	return decodedBytes
+}
+
 // decodeFrame returns the verified content of frame, which lies either in frame or in *buffer.
 func decodeFrame(frame []byte, offset int64, buffer *[]byte) ([]byte, error) {
 	if len(frame) < frameUnit || getFrameBytes(frame) != len(frame) {

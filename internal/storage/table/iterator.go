@@ -79,41 +79,6 @@ func (it *Iterator) GetKey() []byte { return it.cursor.key }
 // GetChange returns the current entry, whose slices are valid until the Iterator moves.
 func (it *Iterator) GetChange() storage.Change { return it.cursor.getChange() }
 
-// Batch reads the first blocks of several iterators at the same time. The zero value is empty.
-type Batch struct {
-	reader    *diskread.Reader
-	requests  []*diskread.Request
-	byteCount int
-}
-
-// GetBytes returns how much Read is going to read.
-func (batch *Batch) GetBytes() int { return batch.byteCount }
-
-// Add selects the block of key for the next Seek or Find of iterator, which must follow Read.
-// It reports whether that block needs a read. The keys of one iterator must not descend.
-func (batch *Batch) Add(iterator *Iterator, key []byte) bool {
-	if block := iterator.table.index.findBlock(key); !iterator.isBlockOpen || block.offset != iterator.block.offset {
-		iterator.selectBlock(block)
-	}
-	if iterator.isBlockOpen || iterator.isBlockInWindow() {
-		return false
-	}
-	iterator.planRead()
-	batch.reader, batch.requests = iterator.table.reader, append(batch.requests, &iterator.window)
-	batch.byteCount += iterator.window.Length
-	return true
-}
-
-// Read reads the selected blocks and empties batch.
-func (batch *Batch) Read() error {
-	if len(batch.requests) == 0 {
-		return nil
-	}
-	requests := batch.requests
-	batch.requests, batch.byteCount = requests[:0], 0
-	return batch.reader.Read(requests...)
-}
-
 // Seek moves to the first entry that is not below key, which was passed to Batch.Add.
 func (it *Iterator) Seek(key []byte) bool {
 	if it.seekInBlock(key) {

@@ -85,6 +85,11 @@ func (l *lookup) finishRound() error {
 	return nil
 }
 
+func (l *lookup) getResult() storage.Change {
+	l.change.Key = l.key
+	return l.change
+}
+
 // lookupGroup searches several keys in rounds. Each round reads the blocks that they need next, all at the same time.
 type lookupGroup struct {
 	lookups    []lookup
@@ -135,42 +140,36 @@ func (group *lookupGroup) start(version *Version, keys [][]byte, access table.Ac
 	return nil
 }
 
-func (group *lookupGroup) runRounds(access table.Access) error {
-	for isPending := true; isPending; {
-		if err := group.batch.Read(); err != nil {
-			return err
+// finishRound searches the blocks that have been read, and selects those of the next round. It returns false if none is needed.
+func (group *lookupGroup) finishRound(access table.Access) (isPending bool, _ error) {
+	for index := range group.lookups {
+		l := &group.lookups[index]
+		if err := l.finishRound(); err != nil {
+			return false, err
 		}
-		isPending = false
-		for index := range group.lookups {
-			l := &group.lookups[index]
-			if err := l.finishRound(); err != nil {
-				return err
-			}
-			if !IsFinal(l.change) && len(l.candidates) > 0 {
-				group.selectTables(l, access)
-				isPending = true
-			}
+		if !IsFinal(l.change) && len(l.candidates) > 0 {
+			group.selectTables(l, access)
+			isPending = true
 		}
 	}
-	return nil
+	return isPending, nil
 }
 
 // finish runs the group and visits its results, which it numbers from firstKeyIndex.
-func (group *lookupGroup) finish(firstKeyIndex int, access table.Access, visit func(keyIndex int, change storage.Change) error) error {
+func (group *lookupGroup) finish(firstKeyIndex int, access table.Access, visit func(keyIndex int, change storage.Change) error) (err error) {
 	if group.batch.GetBytes() >= maxGroupBytes {
 		largeGroupSlots <- struct{}{}
 		defer func() { <-largeGroupSlots }()
 	}
-	if err := group.runRounds(access); err != nil {
-		return err
-	}
-	for index, l := range group.lookups {
-		l.change.Key = l.key
-		if err := visit(firstKeyIndex+index, l.change); err != nil {
-			return err
+	for isPending := true; isPending && err == nil; {
+		if err = group.batch.Read(); err == nil {
+			isPending, err = group.finishRound(access)
 		}
 	}
-	return nil
+	for index := 0; index < len(group.lookups) && err == nil; index++ {
+		err = visit(firstKeyIndex+index, group.lookups[index].getResult())
+	}
+	return err
 }
 
 func (group *lookupGroup) reset() {

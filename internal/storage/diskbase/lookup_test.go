@@ -1,0 +1,85 @@
+package diskbase
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// openDirectBase returns a base with one row, whose reads bypass the page cache.
+func openDirectBase(t *testing.T) (*Engine, storage.Base) {
+	engine, err := Open(t.TempDir(), Options{PageCacheBytes: 1, CacheBytes: 1, OnFailure: func(err error) { t.Errorf("engine failure: %v", err) }})
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, engine.Close()) })
+	b, err := engine.OpenBase(0)
+	requireNoError(t, err)
+	requireNoError(t, commitChanges(b, 1, []storage.Change{newRowPut(0, nil)}))
+	if !engine.GetStats().BypassesPageCache {
+		t.Skip("asynchronous I/O is unavailable")
+	}
+	return engine, b
+}
+
+// runLookup returns the last status of a lookup of keys, and the number of its steps.
+func runLookup(engine *Engine, v storage.View, keys [][]byte, visit func(int, kv.Row)) (status storage.LookupStatus, stepCount int) {
+	running, _ := v.(storage.AsyncView).NewLookup(keys)
+	isReady := make(chan struct{}, 1)
+	for stepCount = 1; ; stepCount++ {
+		if status = running.RunStep(func() { isReady <- struct{}{} }, visit); status != storage.LookupPending {
+			return status, stepCount
+		}
+		engine.PollReads()
+		<-isReady
+	}
+}
+
+func TestLookupAgreesWithGet(t *testing.T) {
+	engine, b := openDirectBase(t)
+	g, maxStepCount := historyGenerator{Rand: rand.New(rand.NewPCG(1, 0)), keyCount: 2000}, 0
+	for timestamp := kv.Timestamp(2); timestamp < 40; timestamp++ {
+		requireNoError(t, commitChanges(b, timestamp, g.drawChanges()))
+		v := openView(t, b)
+		for range 10 {
+			var actual, expected []string
+			appendTo := func(lines *[]string) func(int, kv.Row) {
+				return func(keyIndex int, row kv.Row) { *lines = append(*lines, fmt.Sprint(keyIndex, row)) }
+			}
+			keys := g.drawKeys(10)
+			status, stepCount := runLookup(engine, v, keys, appendTo(&actual))
+			requireNoError(t, v.Get(keys, appendTo(&expected)))
+			if status == storage.LookupWouldBlock {
+				expected, stepCount = nil, 0
+			}
+			if maxStepCount = max(maxStepCount, stepCount); !slices.Equal(actual, expected) {
+				t.Fatalf("the lookup of %q ended with status %d and visited %v, expected %v", keys, status, actual, expected)
+			}
+		}
+		v.Close()
+	}
+	if maxStepCount < 3 {
+		t.Errorf("the longest finished lookup took %d steps, expected one with two rounds of reads", maxStepCount)
+	}
+}
+
+// An event loop may stop between two steps.
+func TestPendingLookupDoesNotBlockClose(t *testing.T) {
+	_, b := openDirectBase(t)
+	var running storage.Lookup
+	visit := func(int, kv.Row) {}
+	waitUntil(t, "a lookup is pending", func() bool {
+		indexes := slices.Sorted(slices.Values(rand.Perm(1000)))
+		putRows(t, b, indexes)
+		v := openView(t, b)
+		requireNoError(t, v.Get([][]byte{newRowPut(0, nil).Key}, visit))
+		running, _ = v.(storage.AsyncView).NewLookup([][]byte{newRowPut(999, nil).Key})
+		return running.RunStep(func() {}, visit) == storage.LookupPending
+	})
+	requireNoError(t, b.Close())
+	if status := running.RunStep(func() {}, visit); status != storage.LookupWouldBlock {
+		t.Errorf("the status after Close is %d, expected LookupWouldBlock", status)
+	}
+}
