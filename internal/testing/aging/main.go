@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -34,7 +33,7 @@ var (
 	shardNumber     = flag.Uint("shard", 3, "shard number, which sets the fan-in of merges; 3 has the median")
 	formatVersion   = flag.Uint("format", uint(version.Latest), "1 for Pebble's levels, 2 for partitioned tiers")
 	cacheDivisor    = flag.Float64("cache-divisor", 300, "final size divided by the memory for indexes, filters and blocks")
-	writeRate       = flag.Float64("write-rate", math.MaxFloat32, "limit on writes in MB/s, to add compaction load to another benchmark")
+	writeRate       = flag.Float64("write-rate", 0, "MB/s to write from SIGUSR1 to SIGUSR2, beside the plimsoll command in the arguments, in place of the measurement")
 	profilePath     = flag.String("cpu-profile", "", "file for a CPU profile, in which the label \"probe\" names each read measurement")
 	probePattern    = flag.String("reads", "", "text that the names of the read measurements to run contain")
 	intervalSeconds = flag.Int("interval", 10, "seconds between two checkpoints")
@@ -47,16 +46,16 @@ const checkpointsPerWait = 8
 
 // replica is the base under test and its workload.
 type replica struct {
-	directory string
-	engine    *diskbase.Engine
-	base      storage.Base
-	workload  *workload
+	directory   string
+	engine      *diskbase.Engine
+	base        storage.Base
+	workload    *workload
+	waitToWrite func(byteCount int)
 	// rowFileBytes counts the bytes written to tables and key lists.
 	rowFileBytes atomic.Int64
 }
 
 func (r *replica) open() (err error) {
-	limiter := rate.NewLimiter(rate.Limit(*writeRate*1e6), 8<<20)
 	r.engine, err = diskbase.Open(r.directory, diskbase.Options{
 		Gate: version.NewGate(version.Deployment(*formatVersion)), SizeDivisor: *sizeDivisor, PageCacheBytes: 1, MinCompactionRate: math.MaxFloat32,
 		CacheBytes: int64(*endGigabytes*1e9 / *cacheDivisor) / *sizeDivisor, DiffBudgetBytes: 32 << 20 / *sizeDivisor,
@@ -64,7 +63,7 @@ func (r *replica) open() (err error) {
 		OnFailure: func(err error) { log.Fatal(err) },
 		WaitToWrite: func(byteCount int) {
 			r.rowFileBytes.Add(int64(byteCount))
-			time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
+			r.waitToWrite(byteCount)
 		},
 	})
 	if err == nil {
@@ -78,7 +77,7 @@ func (r *replica) waitForCompactions() diskbase.Stats {
 		if stats := r.engine.GetStats(); stats.PendingCompactionCount == 0 {
 			return stats
 		}
-		time.Sleep(time.Millisecond)
+		time.Sleep(5 * time.Millisecond)
 	}
 }
 
@@ -144,11 +143,13 @@ func (r *replica) prepareRows() error {
 	return nil
 }
 
+func getEndBytes() float64 { return *endGigabytes * 1e9 / float64(*sizeDivisor) }
+
 func (r *replica) age() error {
 	if err := r.prepareRows(); err != nil {
 		return err
 	}
-	startBytes, endBytes := r.workload.getLiveBytes(), *endGigabytes*1e9/float64(*sizeDivisor)
+	startBytes, endBytes := r.workload.getLiveBytes(), getEndBytes()
 	if startBytes >= endBytes {
 		return nil
 	}
@@ -162,7 +163,7 @@ func (r *replica) age() error {
 	return nil
 }
 
-func run() (err error) {
+func run() error {
 	if *profilePath != "" {
 		profile, err := os.Create(*profilePath)
 		if err != nil {
@@ -174,8 +175,18 @@ func run() (err error) {
 		}
 		defer pprof.StopCPUProfile()
 	}
-	r := &replica{directory: *keptDirectory}
-	if r.directory == "" {
+	return withReplica(*keptDirectory, func(int) {}, func(r *replica) error {
+		if err := r.age(); err != nil || *probeDuration == 0 {
+			return err
+		}
+		return r.measureReads()
+	})
+}
+
+// withReplica calls use with the open replica in directory, or in a temporary one if that is empty.
+func withReplica(directory string, waitToWrite func(byteCount int), use func(*replica) error) (err error) {
+	r := &replica{directory: directory, waitToWrite: waitToWrite}
+	if directory == "" {
 		if r.directory, err = os.MkdirTemp("", "aging"); err != nil {
 			return err
 		}
@@ -184,14 +195,14 @@ func run() (err error) {
 	if err := r.open(); err != nil {
 		return err
 	}
-	if err = r.age(); err == nil && *probeDuration > 0 {
-		err = r.measureReads()
-	}
+	err = use(r)
 	return errors.Join(err, r.engine.Close())
 }
 
 func main() {
-	flag.Parse()
+	if flag.Parse(); *writeRate > 0 {
+		runBackgroundLoad(flag.Args())
+	}
 	if err := run(); err != nil {
 		log.Fatal(err)
 	}

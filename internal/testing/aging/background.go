@@ -1,0 +1,77 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log"
+	"os"
+	"os/signal"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/jinhai-freight/plimsoll/internal/cli"
+)
+
+const (
+	// backgroundReplicaCount replicas share the rate, because each one waits for its reads and syncs.
+	backgroundReplicaCount = 4
+	// backgroundBurstBytes lets the replicas make up for such a wait.
+	backgroundBurstBytes = 4 << 20
+)
+
+// runBackgroundLoad ages replicas at -write-rate from SIGUSR1 until SIGUSR2, to stand in for the compactions of
+// large shards. With the arguments of a plimsoll command, it shares a process with that command, and so
+// has the scheduler, the garbage collector and the core limit of a node's own compactions. It does not return.
+func runBackgroundLoad(arguments []string) {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGUSR1, syscall.SIGUSR2)
+	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	go func() {
+		<-signals
+		load := backgroundLoad{limiter: rate.NewLimiter(rate.Limit(*writeRate*1e6), backgroundBurstBytes)}
+		startTime := time.Now()
+		for range backgroundReplicaCount {
+			go load.ageReplicas()
+		}
+		<-signals
+		load.isStopped.Store(true)
+		fmt.Printf("aged load: %.0f MB/s\n", float64(load.writtenBytes.Load())/1e6/time.Since(startTime).Seconds())
+	}()
+	if len(arguments) == 0 {
+		<-ctx.Done()
+		os.Exit(0)
+	}
+	os.Exit(cli.Run(ctx, arguments, os.Stdin, os.Stdout, os.Stderr))
+}
+
+type backgroundLoad struct {
+	limiter      *rate.Limiter
+	writtenBytes atomic.Int64
+	isStopped    atomic.Bool
+}
+
+func (load *backgroundLoad) waitToWrite(byteCount int) {
+	time.Sleep(load.limiter.ReserveN(time.Now(), min(byteCount, backgroundBurstBytes)).Delay())
+	load.writtenBytes.Add(int64(byteCount))
+}
+
+func (load *backgroundLoad) ageReplicas() {
+	for !load.isStopped.Load() {
+		if err := withReplica("", load.waitToWrite, load.ageReplica); err != nil {
+			log.Fatal(err)
+		}
+	}
+}
+
+func (load *backgroundLoad) ageReplica(r *replica) error {
+	err := r.prepareRows()
+	for count := 0; err == nil && r.workload.getLiveBytes() < getEndBytes() && !load.isStopped.Load(); count++ {
+		if err = r.workload.writeCheckpoint(r.base); count%checkpointsPerWait == 0 {
+			r.waitForCompactions()
+		}
+	}
+	return err
+}
