@@ -132,6 +132,8 @@ func (s *server) start(options Options) (err error) {
 		return err
 	}
 	s.createRuntime()
+	s.transport.Serve(s.peerListener)
+	s.addCleanup(s.transport.Close)
 	s.workerMemory = heap.Start(s.runtime.Context(), min(int64(s.budgets.Memory), machine.GetMemoryBytes()), s.shardStats.GetUsedBytes)
 	if err := s.openStorage(options); err != nil {
 		s.runtime.Abort(err)
@@ -143,7 +145,7 @@ func (s *server) start(options Options) (err error) {
 	}
 	go runPeriodically(s.runtime.Context(), diskUsageInterval, s.announceDiskUsage)
 	go s.limitBackgroundJobs()
-	s.transport.Serve(s.peerListener)
+	s.transport.StartDelivery()
 	s.serveGRPC()
 	s.serveHTTP()
 	return nil

@@ -10,6 +10,17 @@ import (
 // applySliceBytes bounds the compressed batches that one replica applies at a time.
 const applySliceBytes = 512 << 10
 
+// applyBacklogs runs at most once per batch of events. A slice for each queued progress
+// update would hold the streams' batches and acknowledgments back until the backlogs are empty.
+func (w *Worker) applyBacklogs() {
+	if w.isApplyDue {
+		w.isApplyDue = false
+		for _, r := range w.replicas {
+			r.applyUpToCut()
+		}
+	}
+}
+
 // applyUpToCut applies a standby's received batches up to the site's cut. It
 // pauses while the deltas are full; checkpoints then make room.
 func (r *replica) applyUpToCut() {

@@ -58,7 +58,8 @@ func (l *standbyLeader) tick() {
 		return
 	}
 	freeBytes := r.getFreeBacklogBytes()
-	if w.budgets.isDiskSpaceLow {
+	// A stale replica would discard the batches, and its refill brings the same rows.
+	if w.budgets.isDiskSpaceLow || r.state.IsStale() {
 		freeBytes = 0
 	}
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())

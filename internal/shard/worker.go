@@ -79,6 +79,8 @@ type Worker struct {
 	site        *wire.SiteState
 	remoteNodes []kv.NodeID
 	progress    *wire.SiteProgress
+	// isApplyDue makes the next Flush apply a slice of each standby replica's backlog.
+	isApplyDue bool
 	// isStateConfirmed is set by wire.StateConfirmed.
 	isStateConfirmed bool
 	// isRecordingDeletions is derived from site.
@@ -168,7 +170,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.SiteState:
 		w.setSiteState(message)
 	case *wire.SiteProgress:
-		w.setProgress(message)
+		w.progress, w.isApplyDue = message, true
 	case *wire.Liveness:
 		w.setLiveness(message)
 	case *wire.StateConfirmed:
@@ -244,13 +246,6 @@ func (w *Worker) setSiteState(site *wire.SiteState) {
 	w.followPlacement()
 }
 
-func (w *Worker) setProgress(progress *wire.SiteProgress) {
-	w.progress = progress
-	for _, r := range w.replicas {
-		r.applyUpToCut()
-	}
-}
-
 func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	// A node that has returned may have missed the announcements.
 	returned := slices.DeleteFunc(w.site.ListLocalNodes(), func(node kv.NodeID) bool {
@@ -269,14 +264,13 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 func (w *Worker) Tick() {
 	w.host.Tick()
 	for _, r := range w.replicas {
-		r.applyUpToCut()
 		r.forwardStrayDecisions()
 		if r.leader != nil {
 			r.tickAsLeader()
 		}
 	}
 	w.maybeRequestEpoch()
-	w.reporting.isDue = true
+	w.reporting.isDue, w.isApplyDue = true, true
 	if now := w.env.Now(); now >= w.maintenance {
 		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
 		w.runMaintenance()
@@ -304,6 +298,7 @@ func (w *Worker) runMaintenance() {
 
 // Flush implements actor.Actor.
 func (w *Worker) Flush() {
+	w.applyBacklogs()
 	for _, r := range w.replicas {
 		if r.leader != nil && r.leader.isProposalDue() {
 			r.markDirty()

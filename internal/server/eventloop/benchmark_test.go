@@ -66,6 +66,7 @@ func startEchoNodes(b *testing.B) []*echoActor {
 		}
 		runtime.Start(actors)
 		network.Serve(listener)
+		network.StartDelivery()
 		b.Cleanup(func() { runtime.Stop(); network.Close() })
 		gateways, transports = append(gateways, actors[actor.Gateway].(*echoActor)), append(transports, network)
 		addresses[id] = listener.Addr().String()

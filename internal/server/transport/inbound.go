@@ -33,6 +33,7 @@ type inboundKey struct {
 }
 
 // Serve accepts connections in the background. The Transport takes ownership of listener.
+// Before StartDelivery, it only completes the other site's handshakes, which take three long round trips.
 func (t *Transport) Serve(listener net.Listener) {
 	context.AfterFunc(t.lifetime, func() { listener.Close() })
 	t.startGoroutine(func() {
@@ -56,6 +57,19 @@ func (t *Transport) Serve(listener net.Listener) {
 	})
 }
 
+// StartDelivery lets the accepted connections call the Handler.
+func (t *Transport) StartDelivery() { close(t.deliveryStarted) }
+
+// waitForDelivery returns an error if the Transport closes before StartDelivery is called.
+func (t *Transport) waitForDelivery() error {
+	select {
+	case <-t.deliveryStarted:
+		return nil
+	case <-t.lifetime.Done():
+		return t.lifetime.Err()
+	}
+}
+
 func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings *rate.Sometimes) {
 	defer socket.Close()
 	defer context.AfterFunc(t.lifetime, func() { socket.Close() })()
@@ -72,7 +86,7 @@ func (t *Transport) serveSocket(socket net.Conn, slot *connlimit.Slot, warnings 
 	// A paused node finds abandoned connections in its accept queue. They carry no
 	// frame, and must not replace the live one.
 	reader := bufio.NewReaderSize(stream, readBufferBytes)
-	if _, err := reader.Peek(1); err != nil {
+	if _, err := reader.Peek(1); err != nil || t.waitForDelivery() != nil {
 		return
 	}
 	ended, end := context.WithCancelCause(t.lifetime)
@@ -139,6 +153,11 @@ func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter,
 		// The connection is closed whether or not the peer receives the reason.
 		_ = writeHandshake(stream, helloReply{Refusal: refusal.Error()})
 		return inboundKey{}, nil, refusal
+	}
+	if !request.IsCrossSite {
+		if err := t.waitForDelivery(); err != nil {
+			return inboundKey{}, nil, err
+		}
 	}
 	if err := writeHandshake(stream, helloReply{BinaryVersion: uint32(version.Latest)}); err != nil {
 		return inboundKey{}, nil, err

@@ -54,6 +54,8 @@ type outbound struct {
 	isConnected atomic.Bool
 	// fallbackBytes counts the messages that were sent under a heavy load since the last socket was connected.
 	fallbackBytes atomic.Int64
+	// redialDeadline belongs to the sending goroutine, which until then dials with an empty queue too.
+	redialDeadline time.Time
 
 	mutex sync.Mutex
 	queue frameQueue
@@ -186,6 +188,10 @@ func (c *outbound) run() {
 		case <-time.After(delay):
 		case <-c.peerSeen:
 		case <-lifetime.Done():
+			return
+		}
+		if time.Now().Before(c.redialDeadline) {
+			wakeup.Notify(c.queueFilled)
 		}
 	}
 }
@@ -285,6 +291,7 @@ func (c *outbound) sendFrames(current *session) error {
 	c.isConnected.Store(true)
 	defer c.isConnected.Store(false)
 	defer c.fallbackBytes.Store(0)
+	defer c.scheduleRedials()
 	var frames frameQueue
 	var spacer flush.Spacer
 	for {

@@ -23,6 +23,12 @@ const (
 	// maxFallbackBytes bounds what the first connection carries for one that is being
 	// dialed. Further messages wait for the dial, so a catch-up cannot overflow the first one's queue.
 	maxFallbackBytes = 512 << 10
+	// A larger message always waits for its own connection, whose handshake adds 6% to it. On a
+	// slow link its successors would overtake it by seconds, and a change stream would take it as lost.
+	maxFallbackMessageBytes = 64 << 10
+	// redialDuration is how long a connection that failed under a heavy load is dialed again without
+	// a message to send. A peer that restarts then has its connections when its log has been replayed.
+	redialDuration = 30 * time.Second
 )
 
 // loadMeter tells whether a node's data and bulk traffic with the other site is heavy.
@@ -60,10 +66,28 @@ func (p *peer) selectConnection(lane wire.Lane, message wire.Message) uint8 {
 		return 0
 	}
 	c := p.findShardConnection(lane, message)
-	if c.isConnected.Load() || c.maybeDial() && c.fallbackBytes.Add(int64(message.SizeVT())) > maxFallbackBytes {
+	if c.isConnected.Load() || !c.admitFallback(message.SizeVT()) {
 		return c.index
 	}
 	return 0
+}
+
+// admitFallback reports whether the first connection may carry a message of byteCount bytes
+// for c. After one refusal, all messages wait for the socket of c, and so stay in order.
+func (c *outbound) admitFallback(byteCount int) bool {
+	if byteCount > maxFallbackMessageBytes {
+		c.fallbackBytes.Store(maxFallbackBytes + 1)
+	} else if c.maybeDial() {
+		c.fallbackBytes.Add(int64(byteCount))
+	}
+	return c.fallbackBytes.Load() <= maxFallbackBytes
+}
+
+// scheduleRedials is called by the sending goroutine when a socket has ended.
+func (c *outbound) scheduleRedials() {
+	if c.peer.profile == &crossSiteProfile && c.transport.crossSiteLoad.isHeavy() {
+		c.redialDeadline = time.Now().Add(redialDuration)
+	}
 }
 
 // maybeDial starts a dial and returns true if the load is heavy.

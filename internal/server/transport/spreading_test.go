@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -106,4 +107,32 @@ func TestShardUsesFirstConnectionWhileItsOwnIsDialed(t *testing.T) {
 	for range 3 {
 		exchangeBatches(t, sender, receiver, lightBurstBytes/testShardCount)
 	}
+}
+
+func TestMessagesDoNotOvertakeALargeOne(t *testing.T) {
+	sender := startNode(t, newTestConfig(1))
+	sender.SetPeer(2, listenOnLoopback(t).Addr().String(), true)
+	for shard := range uint32(testShardCount) {
+		for _, byteCount := range []int{maxFallbackMessageBytes, 0} {
+			p, batch := sender.findPeer(2), &wire.ChangeBatch{Shard: shard, Commits: make([]byte, byteCount)}
+			if index, expected := p.selectConnection(wire.DataLane, batch), p.findShardConnection(wire.DataLane, batch).index; index != expected {
+				t.Fatalf("%d bytes of shard %d use connection %d, expected %d", byteCount, shard, index, expected)
+			}
+		}
+	}
+}
+
+func TestNodeThatRestartsUnderHeavyLoadIsConnectedDuringItsRecovery(t *testing.T) {
+	sender, receiver := startPair(t, false, true)
+	spreadShards(t, sender, receiver)
+	sender.crossSiteLoad.heavyUntil.Store(int64(time.Hour))
+	receiver.Close()
+	waitUntil(t, "all data connections have ended", func() bool {
+		return !slices.ContainsFunc(sender.findPeer(2).connections[wire.DataLane], func(c *outbound) bool { return c.isConnected.Load() })
+	})
+	restarted := startRecoveringNode(t, newTestConfig(2))
+	sender.SetPeer(2, restarted.address, true)
+	waitUntil(t, "all data connections are open again", func() bool { return sender.isFullyConnected(2) })
+	restarted.StartDelivery()
+	exchangeBatches(t, sender, restarted, 0)
 }

@@ -66,6 +66,13 @@ func listenOnLoopback(t testing.TB) net.Listener {
 }
 
 func startNode(t testing.TB, settings Config) *testNode {
+	n := startRecoveringNode(t, settings)
+	n.StartDelivery()
+	return n
+}
+
+// startRecoveringNode does not call StartDelivery.
+func startRecoveringNode(t testing.TB, settings Config) *testNode {
 	listener := listenOnLoopback(t)
 	n := &testNode{address: listener.Addr().String(), lost: make(chan kv.NodeID, 64)}
 	for lane := range n.received {

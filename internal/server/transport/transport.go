@@ -107,6 +107,8 @@ type Transport struct {
 	goroutines    sync.WaitGroup
 	stats         [laneCount]Stats
 	crossSiteLoad *loadMeter
+	// deliveryStarted is closed by StartDelivery.
+	deliveryStarted chan struct{}
 
 	// peers is replaced, never modified.
 	peers  atomic.Pointer[map[kv.NodeID]*peer]
@@ -120,11 +122,11 @@ type Transport struct {
 
 const laneCount = wire.BulkLane + 1
 
-// New returns a Transport without peers. It receives nothing until Serve is called.
+// New returns a Transport without peers. It receives nothing until Serve and StartDelivery are called.
 func New(config Config, handler Handler) *Transport {
 	t := &Transport{
 		config: config, handler: handler, inbound: map[inboundKey]net.Conn{}, compatibility: newCompatibility(),
-		crossSiteLoad: newLoadMeter(),
+		crossSiteLoad: newLoadMeter(), deliveryStarted: make(chan struct{}),
 	}
 	t.lifetime, t.cancel = context.WithCancel(context.Background())
 	t.peers.Store(&map[kv.NodeID]*peer{})

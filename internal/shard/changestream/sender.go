@@ -19,8 +19,14 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// maxBatchBytes ends a batch at the next change of timestamp.
-const maxBatchBytes = 256 << 10
+const (
+	// A batch ends at the first change of timestamp after its size limit. That limit doubles with each full batch
+	// of a stream, as a new connection's TCP window does, so that the cut advances from the first round trip on.
+	initialBatchBytes = 16 << 10
+	maxBatchBytes     = 256 << 10
+	// maxBytesPerSecond spreads a window over about one round trip. Building it in one tick would delay the worker's commits.
+	maxBytesPerSecond = 25 << 20
+)
 
 // Source is the primary replica's state.
 type Source interface {
@@ -57,6 +63,8 @@ type Sender struct {
 	sent          kv.Timestamp
 	inflight      []inflightBatch
 	inflightBytes int
+	batchBytes    int
+	lastTick      time.Duration
 }
 
 type inflightBatch struct {
@@ -77,7 +85,7 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	received := kv.Timestamp(ack.Received)
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
-		s.lastSend = s.env.Now()
+		s.lastSend, s.batchBytes = s.env.Now(), initialBatchBytes
 		if ack.WindowBytes == 0 || received >= s.source.ResolvedTimestamp() {
 			// A new leader may get no batch, because its backlog is full or the primary has paused
 			// its close records. It must still learn where to fetch a refill.
@@ -97,8 +105,10 @@ func (s *Sender) GetPosition() (kv.Timestamp, bool) {
 	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < timing.SubscriptionTimeout
 }
 
-// Tick sends the newly resolved commits that fit the window.
+// Tick sends the newly resolved commits that fit the window and the rate.
 func (s *Sender) Tick() {
+	elapsed := min(max(s.env.Now()-s.lastTick, timing.TickInterval), time.Second)
+	s.lastTick = s.env.Now()
 	if s.subscriber == 0 || s.env.Now()-s.lastAck >= timing.StreamAckTimeout {
 		return
 	}
@@ -107,7 +117,8 @@ func (s *Sender) Tick() {
 		s.reportTruncation()
 		return
 	}
-	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < s.window {
+	limitBytes := min(s.window, s.inflightBytes+int(maxBytesPerSecond*elapsed/time.Second))
+	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < limitBytes {
 		batch := s.buildBatch()
 		s.sendBatch(batch)
 		s.sent = kv.Timestamp(batch.UpTo)
@@ -147,8 +158,8 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 	upTo := s.source.ResolvedTimestamp()
 	var previous kv.Timestamp
 	for commit := range s.source.ListCommits(s.sent, upTo) {
-		if len(s.buffer) >= maxBatchBytes && commit.Timestamp > previous {
-			upTo = previous
+		if len(s.buffer) >= s.batchBytes && commit.Timestamp > previous {
+			upTo, s.batchBytes = previous, min(2*s.batchBytes, maxBatchBytes)
 			break
 		}
 		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp

@@ -297,3 +297,19 @@ func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
 		t.Errorf("after the batch {%v} the source is node %d, expected node %d and nothing to log", batch, s.receiver.GetSource(), primaryNode)
 	}
 }
+
+func TestCatchUpStartsWithSmallBatchesAndSpreadsOverTicks(t *testing.T) {
+	const valueBytes = 4 << 10
+	s, random := newStream(1), rand.NewChaCha8([32]byte{})
+	for index := range maxWindowBytes / valueBytes {
+		s.source.resolveNext(1, valueBytes)
+		mutations := s.source.commits[index].Mutations
+		_, _ = random.Read(mutations[len(mutations)-valueBytes:]) // Documented to never fail.
+	}
+	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
+	s.requireBatchEnds(t, 4, 12, 28, 60, 124)
+	s.env.Clock += timing.TickInterval
+	s.requireBatchEnds(t, 188)
+	s.env.Clock += 2 * timing.TickInterval
+	s.requireBatchEnds(t, 252, 316)
+}
