@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExpiringCertificate_Kind int32
+
+const (
+	ExpiringCertificate_NODE ExpiringCertificate_Kind = 0
+	// The authority or an intermediate of the node's certificate.
+	ExpiringCertificate_AUTHORITY ExpiringCertificate_Kind = 1
+	// Of the clients that have connected to the node in the last day, the one whose certificate expires first.
+	ExpiringCertificate_CLIENT ExpiringCertificate_Kind = 2
+)
+
+// Enum value maps for ExpiringCertificate_Kind.
+var (
+	ExpiringCertificate_Kind_name = map[int32]string{
+		0: "NODE",
+		1: "AUTHORITY",
+		2: "CLIENT",
+	}
+	ExpiringCertificate_Kind_value = map[string]int32{
+		"NODE":      0,
+		"AUTHORITY": 1,
+		"CLIENT":    2,
+	}
+)
+
+func (x ExpiringCertificate_Kind) Enum() *ExpiringCertificate_Kind {
+	p := new(ExpiringCertificate_Kind)
+	*p = x
+	return p
+}
+
+func (x ExpiringCertificate_Kind) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ExpiringCertificate_Kind) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_plimsollv1_admin_proto_enumTypes[0].Descriptor()
+}
+
+func (ExpiringCertificate_Kind) Type() protoreflect.EnumType {
+	return &file_api_plimsollv1_admin_proto_enumTypes[0]
+}
+
+func (x ExpiringCertificate_Kind) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ExpiringCertificate_Kind.Descriptor instead.
+func (ExpiringCertificate_Kind) EnumDescriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type GetStatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -411,9 +462,11 @@ type NodeStatus struct {
 	// Absent for a dead node, and for one that runs the first release.
 	Admission *AdmissionStatus `protobuf:"bytes,20,opt,name=admission,proto3" json:"admission,omitempty"`
 	// The age of the node's process when it read its counters. Zero from the first release.
-	UptimeMs      uint64 `protobuf:"varint,21,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UptimeMs uint64 `protobuf:"varint,21,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
+	// The certificates that expire within 30 days, or have expired. Empty for a dead node.
+	ExpiringCertificates []*ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -530,6 +583,82 @@ func (x *NodeStatus) GetUptimeMs() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetExpiringCertificates() []*ExpiringCertificate {
+	if x != nil {
+		return x.ExpiringCertificates
+	}
+	return nil
+}
+
+type ExpiringCertificate struct {
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	Kind         ExpiringCertificate_Kind `protobuf:"varint,1,opt,name=kind,proto3,enum=plimsoll.v1.ExpiringCertificate_Kind" json:"kind,omitempty"`
+	ClientName   string                   `protobuf:"bytes,2,opt,name=client_name,json=clientName,proto3" json:"client_name,omitempty"`
+	ExpiryUnixMs int64                    `protobuf:"varint,3,opt,name=expiry_unix_ms,json=expiryUnixMs,proto3" json:"expiry_unix_ms,omitempty"`
+	// By the node's clock.
+	HasExpired    bool `protobuf:"varint,4,opt,name=has_expired,json=hasExpired,proto3" json:"has_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExpiringCertificate) Reset() {
+	*x = ExpiringCertificate{}
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExpiringCertificate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExpiringCertificate) ProtoMessage() {}
+
+func (x *ExpiringCertificate) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExpiringCertificate.ProtoReflect.Descriptor instead.
+func (*ExpiringCertificate) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ExpiringCertificate) GetKind() ExpiringCertificate_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return ExpiringCertificate_NODE
+}
+
+func (x *ExpiringCertificate) GetClientName() string {
+	if x != nil {
+		return x.ClientName
+	}
+	return ""
+}
+
+func (x *ExpiringCertificate) GetExpiryUnixMs() int64 {
+	if x != nil {
+		return x.ExpiryUnixMs
+	}
+	return 0
+}
+
+func (x *ExpiringCertificate) GetHasExpired() bool {
+	if x != nil {
+		return x.HasExpired
+	}
+	return false
+}
+
 // AdmissionStatus says which requests a node refuses.
 type AdmissionStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -548,7 +677,7 @@ type AdmissionStatus struct {
 
 func (x *AdmissionStatus) Reset() {
 	*x = AdmissionStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +689,7 @@ func (x *AdmissionStatus) String() string {
 func (*AdmissionStatus) ProtoMessage() {}
 
 func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[4]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +702,7 @@ func (x *AdmissionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdmissionStatus.ProtoReflect.Descriptor instead.
 func (*AdmissionStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AdmissionStatus) GetLowDiskSpace() bool {
@@ -630,7 +759,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +771,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +784,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardStatus) GetShard() uint32 {
@@ -741,7 +870,7 @@ type StandbyStatus struct {
 
 func (x *StandbyStatus) Reset() {
 	*x = StandbyStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +882,7 @@ func (x *StandbyStatus) String() string {
 func (*StandbyStatus) ProtoMessage() {}
 
 func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +895,7 @@ func (x *StandbyStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyStatus.ProtoReflect.Descriptor instead.
 func (*StandbyStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StandbyStatus) GetCut() uint64 {
@@ -869,7 +998,7 @@ type RefillStatus struct {
 
 func (x *RefillStatus) Reset() {
 	*x = RefillStatus{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +1010,7 @@ func (x *RefillStatus) String() string {
 func (*RefillStatus) ProtoMessage() {}
 
 func (x *RefillStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +1023,7 @@ func (x *RefillStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillStatus.ProtoReflect.Descriptor instead.
 func (*RefillStatus) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RefillStatus) GetShardCount() uint32 {
@@ -950,7 +1079,7 @@ type ReformGroupsRequest struct {
 
 func (x *ReformGroupsRequest) Reset() {
 	*x = ReformGroupsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1091,7 @@ func (x *ReformGroupsRequest) String() string {
 func (*ReformGroupsRequest) ProtoMessage() {}
 
 func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1104,7 @@ func (x *ReformGroupsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsRequest.ProtoReflect.Descriptor instead.
 func (*ReformGroupsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReformGroupsRequest) GetLostNodes() []uint32 {
@@ -1005,7 +1134,7 @@ type ReformGroupsResponse struct {
 
 func (x *ReformGroupsResponse) Reset() {
 	*x = ReformGroupsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1146,7 @@ func (x *ReformGroupsResponse) String() string {
 func (*ReformGroupsResponse) ProtoMessage() {}
 
 func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1159,7 @@ func (x *ReformGroupsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReformGroupsResponse.ProtoReflect.Descriptor instead.
 func (*ReformGroupsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReformGroupsResponse) GetMinorityShards() []uint32 {
@@ -1064,7 +1193,7 @@ type CollectDigestsRequest struct {
 
 func (x *CollectDigestsRequest) Reset() {
 	*x = CollectDigestsRequest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1205,7 @@ func (x *CollectDigestsRequest) String() string {
 func (*CollectDigestsRequest) ProtoMessage() {}
 
 func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1218,7 @@ func (x *CollectDigestsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsRequest.ProtoReflect.Descriptor instead.
 func (*CollectDigestsRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CollectDigestsRequest) GetTimestamp() uint64 {
@@ -1109,7 +1238,7 @@ type CollectDigestsResponse struct {
 
 func (x *CollectDigestsResponse) Reset() {
 	*x = CollectDigestsResponse{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1250,7 @@ func (x *CollectDigestsResponse) String() string {
 func (*CollectDigestsResponse) ProtoMessage() {}
 
 func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1263,7 @@ func (x *CollectDigestsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CollectDigestsResponse.ProtoReflect.Descriptor instead.
 func (*CollectDigestsResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CollectDigestsResponse) GetDigests() []*ReplicaDigest {
@@ -1158,7 +1287,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1170,7 +1299,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_admin_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1183,7 +1312,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaDigest) GetShard() uint32 {
@@ -1262,7 +1391,7 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x9a\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf1\x03\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
@@ -1278,7 +1407,20 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\flag_limit_ms\x18\f \x01(\x04R\n" +
 	"lagLimitMs\x12:\n" +
 	"\tadmission\x18\x14 \x01(\v2\x1c.plimsoll.v1.AdmissionStatusR\tadmission\x12\x1b\n" +
-	"\tuptime_ms\x18\x15 \x01(\x04R\buptimeMs\"\xd0\x01\n" +
+	"\tuptime_ms\x18\x15 \x01(\x04R\buptimeMs\x12U\n" +
+	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificates\"\xe5\x01\n" +
+	"\x13ExpiringCertificate\x129\n" +
+	"\x04kind\x18\x01 \x01(\x0e2%.plimsoll.v1.ExpiringCertificate.KindR\x04kind\x12\x1f\n" +
+	"\vclient_name\x18\x02 \x01(\tR\n" +
+	"clientName\x12$\n" +
+	"\x0eexpiry_unix_ms\x18\x03 \x01(\x03R\fexpiryUnixMs\x12\x1f\n" +
+	"\vhas_expired\x18\x04 \x01(\bR\n" +
+	"hasExpired\"+\n" +
+	"\x04Kind\x12\b\n" +
+	"\x04NODE\x10\x00\x12\r\n" +
+	"\tAUTHORITY\x10\x01\x12\n" +
+	"\n" +
+	"\x06CLIENT\x10\x02\"\xd0\x01\n" +
 	"\x0fAdmissionStatus\x12$\n" +
 	"\x0elow_disk_space\x18\x01 \x01(\bR\flowDiskSpace\x12 \n" +
 	"\fat_lag_limit\x18\x02 \x01(\bR\n" +
@@ -1365,85 +1507,90 @@ func file_api_plimsollv1_admin_proto_rawDescGZIP() []byte {
 	return file_api_plimsollv1_admin_proto_rawDescData
 }
 
-var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_plimsollv1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_plimsollv1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_plimsollv1_admin_proto_goTypes = []any{
-	(*GetStatusRequest)(nil),                 // 0: plimsoll.v1.GetStatusRequest
-	(*SiteStatus)(nil),                       // 1: plimsoll.v1.SiteStatus
-	(*PeerRefusal)(nil),                      // 2: plimsoll.v1.PeerRefusal
-	(*NodeStatus)(nil),                       // 3: plimsoll.v1.NodeStatus
-	(*AdmissionStatus)(nil),                  // 4: plimsoll.v1.AdmissionStatus
-	(*ShardStatus)(nil),                      // 5: plimsoll.v1.ShardStatus
-	(*StandbyStatus)(nil),                    // 6: plimsoll.v1.StandbyStatus
-	(*RefillStatus)(nil),                     // 7: plimsoll.v1.RefillStatus
-	(*ReformGroupsRequest)(nil),              // 8: plimsoll.v1.ReformGroupsRequest
-	(*ReformGroupsResponse)(nil),             // 9: plimsoll.v1.ReformGroupsResponse
-	(*CollectDigestsRequest)(nil),            // 10: plimsoll.v1.CollectDigestsRequest
-	(*CollectDigestsResponse)(nil),           // 11: plimsoll.v1.CollectDigestsResponse
-	(*ReplicaDigest)(nil),                    // 12: plimsoll.v1.ReplicaDigest
-	(SiteRole)(0),                            // 13: plimsoll.v1.SiteRole
-	(*Procedure)(nil),                        // 14: plimsoll.v1.Procedure
-	(*ProcedureRequest)(nil),                 // 15: plimsoll.v1.ProcedureRequest
-	(*ListSnapshotsRequest)(nil),             // 16: plimsoll.v1.ListSnapshotsRequest
-	(*ReleaseSnapshotsRequest)(nil),          // 17: plimsoll.v1.ReleaseSnapshotsRequest
-	(*ListLostTransactionsRequest)(nil),      // 18: plimsoll.v1.ListLostTransactionsRequest
-	(*SummarizeLostTransactionsRequest)(nil), // 19: plimsoll.v1.SummarizeLostTransactionsRequest
-	(*SettleLostTransactionsRequest)(nil),    // 20: plimsoll.v1.SettleLostTransactionsRequest
-	(*RestoreLostTransactionsRequest)(nil),   // 21: plimsoll.v1.RestoreLostTransactionsRequest
-	(*PurgeLostTransactionsRequest)(nil),     // 22: plimsoll.v1.PurgeLostTransactionsRequest
-	(*ListAuditRecordsRequest)(nil),          // 23: plimsoll.v1.ListAuditRecordsRequest
-	(*RecordCommandRequest)(nil),             // 24: plimsoll.v1.RecordCommandRequest
-	(*ListSnapshotsResponse)(nil),            // 25: plimsoll.v1.ListSnapshotsResponse
-	(*ReleaseSnapshotsResponse)(nil),         // 26: plimsoll.v1.ReleaseSnapshotsResponse
-	(*ListLostTransactionsResponse)(nil),     // 27: plimsoll.v1.ListLostTransactionsResponse
-	(*LostTransactionSummary)(nil),           // 28: plimsoll.v1.LostTransactionSummary
-	(*SettleLostTransactionsResponse)(nil),   // 29: plimsoll.v1.SettleLostTransactionsResponse
-	(*RestoreLostTransactionsResponse)(nil),  // 30: plimsoll.v1.RestoreLostTransactionsResponse
-	(*PurgeLostTransactionsResponse)(nil),    // 31: plimsoll.v1.PurgeLostTransactionsResponse
-	(*ListAuditRecordsResponse)(nil),         // 32: plimsoll.v1.ListAuditRecordsResponse
-	(*RecordCommandResponse)(nil),            // 33: plimsoll.v1.RecordCommandResponse
+	(ExpiringCertificate_Kind)(0),            // 0: plimsoll.v1.ExpiringCertificate.Kind
+	(*GetStatusRequest)(nil),                 // 1: plimsoll.v1.GetStatusRequest
+	(*SiteStatus)(nil),                       // 2: plimsoll.v1.SiteStatus
+	(*PeerRefusal)(nil),                      // 3: plimsoll.v1.PeerRefusal
+	(*NodeStatus)(nil),                       // 4: plimsoll.v1.NodeStatus
+	(*ExpiringCertificate)(nil),              // 5: plimsoll.v1.ExpiringCertificate
+	(*AdmissionStatus)(nil),                  // 6: plimsoll.v1.AdmissionStatus
+	(*ShardStatus)(nil),                      // 7: plimsoll.v1.ShardStatus
+	(*StandbyStatus)(nil),                    // 8: plimsoll.v1.StandbyStatus
+	(*RefillStatus)(nil),                     // 9: plimsoll.v1.RefillStatus
+	(*ReformGroupsRequest)(nil),              // 10: plimsoll.v1.ReformGroupsRequest
+	(*ReformGroupsResponse)(nil),             // 11: plimsoll.v1.ReformGroupsResponse
+	(*CollectDigestsRequest)(nil),            // 12: plimsoll.v1.CollectDigestsRequest
+	(*CollectDigestsResponse)(nil),           // 13: plimsoll.v1.CollectDigestsResponse
+	(*ReplicaDigest)(nil),                    // 14: plimsoll.v1.ReplicaDigest
+	(SiteRole)(0),                            // 15: plimsoll.v1.SiteRole
+	(*Procedure)(nil),                        // 16: plimsoll.v1.Procedure
+	(*ProcedureRequest)(nil),                 // 17: plimsoll.v1.ProcedureRequest
+	(*ListSnapshotsRequest)(nil),             // 18: plimsoll.v1.ListSnapshotsRequest
+	(*ReleaseSnapshotsRequest)(nil),          // 19: plimsoll.v1.ReleaseSnapshotsRequest
+	(*ListLostTransactionsRequest)(nil),      // 20: plimsoll.v1.ListLostTransactionsRequest
+	(*SummarizeLostTransactionsRequest)(nil), // 21: plimsoll.v1.SummarizeLostTransactionsRequest
+	(*SettleLostTransactionsRequest)(nil),    // 22: plimsoll.v1.SettleLostTransactionsRequest
+	(*RestoreLostTransactionsRequest)(nil),   // 23: plimsoll.v1.RestoreLostTransactionsRequest
+	(*PurgeLostTransactionsRequest)(nil),     // 24: plimsoll.v1.PurgeLostTransactionsRequest
+	(*ListAuditRecordsRequest)(nil),          // 25: plimsoll.v1.ListAuditRecordsRequest
+	(*RecordCommandRequest)(nil),             // 26: plimsoll.v1.RecordCommandRequest
+	(*ListSnapshotsResponse)(nil),            // 27: plimsoll.v1.ListSnapshotsResponse
+	(*ReleaseSnapshotsResponse)(nil),         // 28: plimsoll.v1.ReleaseSnapshotsResponse
+	(*ListLostTransactionsResponse)(nil),     // 29: plimsoll.v1.ListLostTransactionsResponse
+	(*LostTransactionSummary)(nil),           // 30: plimsoll.v1.LostTransactionSummary
+	(*SettleLostTransactionsResponse)(nil),   // 31: plimsoll.v1.SettleLostTransactionsResponse
+	(*RestoreLostTransactionsResponse)(nil),  // 32: plimsoll.v1.RestoreLostTransactionsResponse
+	(*PurgeLostTransactionsResponse)(nil),    // 33: plimsoll.v1.PurgeLostTransactionsResponse
+	(*ListAuditRecordsResponse)(nil),         // 34: plimsoll.v1.ListAuditRecordsResponse
+	(*RecordCommandResponse)(nil),            // 35: plimsoll.v1.RecordCommandResponse
 }
 var file_api_plimsollv1_admin_proto_depIdxs = []int32{
-	13, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
-	3,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
-	5,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
-	6,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
-	14, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
-	14, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
-	2,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
-	4,  // 7: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
-	7,  // 8: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
-	12, // 9: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
-	0,  // 10: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
-	15, // 11: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
-	8,  // 12: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
-	10, // 13: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
-	16, // 14: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
-	17, // 15: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
-	18, // 16: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
-	19, // 17: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
-	20, // 18: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
-	21, // 19: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
-	22, // 20: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
-	23, // 21: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
-	24, // 22: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
-	1,  // 23: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
-	14, // 24: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
-	9,  // 25: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
-	11, // 26: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
-	25, // 27: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
-	26, // 28: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
-	27, // 29: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
-	28, // 30: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
-	29, // 31: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
-	30, // 32: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
-	31, // 33: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
-	32, // 34: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
-	33, // 35: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
-	23, // [23:36] is the sub-list for method output_type
-	10, // [10:23] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	15, // 0: plimsoll.v1.SiteStatus.role:type_name -> plimsoll.v1.SiteRole
+	4,  // 1: plimsoll.v1.SiteStatus.nodes:type_name -> plimsoll.v1.NodeStatus
+	7,  // 2: plimsoll.v1.SiteStatus.shards:type_name -> plimsoll.v1.ShardStatus
+	8,  // 3: plimsoll.v1.SiteStatus.standby:type_name -> plimsoll.v1.StandbyStatus
+	16, // 4: plimsoll.v1.SiteStatus.site_procedure:type_name -> plimsoll.v1.Procedure
+	16, // 5: plimsoll.v1.SiteStatus.membership_procedure:type_name -> plimsoll.v1.Procedure
+	3,  // 6: plimsoll.v1.SiteStatus.peer_refusals:type_name -> plimsoll.v1.PeerRefusal
+	6,  // 7: plimsoll.v1.NodeStatus.admission:type_name -> plimsoll.v1.AdmissionStatus
+	5,  // 8: plimsoll.v1.NodeStatus.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	0,  // 9: plimsoll.v1.ExpiringCertificate.kind:type_name -> plimsoll.v1.ExpiringCertificate.Kind
+	9,  // 10: plimsoll.v1.StandbyStatus.refill:type_name -> plimsoll.v1.RefillStatus
+	14, // 11: plimsoll.v1.CollectDigestsResponse.digests:type_name -> plimsoll.v1.ReplicaDigest
+	1,  // 12: plimsoll.v1.Admin.GetStatus:input_type -> plimsoll.v1.GetStatusRequest
+	17, // 13: plimsoll.v1.Admin.RunProcedure:input_type -> plimsoll.v1.ProcedureRequest
+	10, // 14: plimsoll.v1.Admin.ReformGroups:input_type -> plimsoll.v1.ReformGroupsRequest
+	12, // 15: plimsoll.v1.Admin.CollectDigests:input_type -> plimsoll.v1.CollectDigestsRequest
+	18, // 16: plimsoll.v1.Admin.ListSnapshots:input_type -> plimsoll.v1.ListSnapshotsRequest
+	19, // 17: plimsoll.v1.Admin.ReleaseSnapshots:input_type -> plimsoll.v1.ReleaseSnapshotsRequest
+	20, // 18: plimsoll.v1.Admin.ListLostTransactions:input_type -> plimsoll.v1.ListLostTransactionsRequest
+	21, // 19: plimsoll.v1.Admin.SummarizeLostTransactions:input_type -> plimsoll.v1.SummarizeLostTransactionsRequest
+	22, // 20: plimsoll.v1.Admin.SettleLostTransactions:input_type -> plimsoll.v1.SettleLostTransactionsRequest
+	23, // 21: plimsoll.v1.Admin.RestoreLostTransactions:input_type -> plimsoll.v1.RestoreLostTransactionsRequest
+	24, // 22: plimsoll.v1.Admin.PurgeLostTransactions:input_type -> plimsoll.v1.PurgeLostTransactionsRequest
+	25, // 23: plimsoll.v1.Admin.ListAuditRecords:input_type -> plimsoll.v1.ListAuditRecordsRequest
+	26, // 24: plimsoll.v1.Admin.RecordCommand:input_type -> plimsoll.v1.RecordCommandRequest
+	2,  // 25: plimsoll.v1.Admin.GetStatus:output_type -> plimsoll.v1.SiteStatus
+	16, // 26: plimsoll.v1.Admin.RunProcedure:output_type -> plimsoll.v1.Procedure
+	11, // 27: plimsoll.v1.Admin.ReformGroups:output_type -> plimsoll.v1.ReformGroupsResponse
+	13, // 28: plimsoll.v1.Admin.CollectDigests:output_type -> plimsoll.v1.CollectDigestsResponse
+	27, // 29: plimsoll.v1.Admin.ListSnapshots:output_type -> plimsoll.v1.ListSnapshotsResponse
+	28, // 30: plimsoll.v1.Admin.ReleaseSnapshots:output_type -> plimsoll.v1.ReleaseSnapshotsResponse
+	29, // 31: plimsoll.v1.Admin.ListLostTransactions:output_type -> plimsoll.v1.ListLostTransactionsResponse
+	30, // 32: plimsoll.v1.Admin.SummarizeLostTransactions:output_type -> plimsoll.v1.LostTransactionSummary
+	31, // 33: plimsoll.v1.Admin.SettleLostTransactions:output_type -> plimsoll.v1.SettleLostTransactionsResponse
+	32, // 34: plimsoll.v1.Admin.RestoreLostTransactions:output_type -> plimsoll.v1.RestoreLostTransactionsResponse
+	33, // 35: plimsoll.v1.Admin.PurgeLostTransactions:output_type -> plimsoll.v1.PurgeLostTransactionsResponse
+	34, // 36: plimsoll.v1.Admin.ListAuditRecords:output_type -> plimsoll.v1.ListAuditRecordsResponse
+	35, // 37: plimsoll.v1.Admin.RecordCommand:output_type -> plimsoll.v1.RecordCommandResponse
+	25, // [25:38] is the sub-list for method output_type
+	12, // [12:25] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_admin_proto_init() }
@@ -1461,13 +1608,14 @@ func file_api_plimsollv1_admin_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_admin_proto_rawDesc), len(file_api_plimsollv1_admin_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_api_plimsollv1_admin_proto_goTypes,
 		DependencyIndexes: file_api_plimsollv1_admin_proto_depIdxs,
+		EnumInfos:         file_api_plimsollv1_admin_proto_enumTypes,
 		MessageInfos:      file_api_plimsollv1_admin_proto_msgTypes,
 	}.Build()
 	File_api_plimsollv1_admin_proto = out.File

@@ -23,6 +23,7 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	}
 	if s.credentials != nil {
 		sources.GetCertificateExpiry = s.credentials.CertificateExpiry
+		go runPeriodically(s.runtime.Context(), certificateCheckInterval, s.announceExpiringCertificates)
 	}
 	mux.Handle("GET /metrics", s.requireRole(security.RoleMonitor, metrics.NewHandler(sources)))
 

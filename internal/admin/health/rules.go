@@ -13,6 +13,7 @@ type siteRule struct {
 var siteRules = []siteRule{
 	{Kind{"diverged_history", Problem}, checkHistory},
 	{Kind{"fenced", Problem}, checkFence},
+	{Kind{"expired_certificate", Problem}, checkExpiredCertificates},
 	{Kind{"peer_refusal", Problem}, checkPeerRefusals},
 	{Kind{"other_site_conflict", Problem}, checkOtherSiteSettings},
 	{Kind{"low_disk_space", Problem}, checkDiskSpace},
@@ -36,6 +37,9 @@ var siteRules = []siteRule{
 	{Kind{"high_lag", Warning}, checkHighLag},
 	{Kind{"standby_backlog", Warning}, checkBacklogThrottling},
 	{Kind{"overload", Warning}, checkOverload},
+	{Kind{"expiring_authority", Warning}, newExpiryCheck(pb.ExpiringCertificate_AUTHORITY)},
+	{Kind{"expiring_node_certificate", Warning}, newExpiryCheck(pb.ExpiringCertificate_NODE)},
+	{Kind{"expiring_client_certificate", Warning}, newExpiryCheck(pb.ExpiringCertificate_CLIENT)},
 	{Kind{"upgrade_unfinished", Warning}, checkVersions},
 	{Kind{"lag_limits_differ", Warning}, checkLagLimits},
 	{Kind{"ignored_auto_suspension", Warning}, checkAutoSuspension},

@@ -331,9 +331,10 @@ type Heartbeat struct {
 	// The sender drains because that is much longer than its peers'.
 	SlowNetwork bool `protobuf:"varint,53,opt,name=slow_network,json=slowNetwork,proto3" json:"slow_network,omitempty"`
 	// From the control leader: the receiver's process_id, once every shard has accepted its standby's history since that process started.
-	CheckedProcessId uint64 `protobuf:"fixed64,100,opt,name=checked_process_id,json=checkedProcessId,proto3" json:"checked_process_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	CheckedProcessId     uint64                            `protobuf:"fixed64,100,opt,name=checked_process_id,json=checkedProcessId,proto3" json:"checked_process_id,omitempty"`
+	ExpiringCertificates []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Heartbeat) Reset() {
@@ -525,6 +526,13 @@ func (x *Heartbeat) GetCheckedProcessId() uint64 {
 		return x.CheckedProcessId
 	}
 	return 0
+}
+
+func (x *Heartbeat) GetExpiringCertificates() []*plimsollv1.ExpiringCertificate {
+	if x != nil {
+		return x.ExpiringCertificates
+	}
+	return nil
 }
 
 // NodeSettings is what a node's binary and configuration file say about matters that concern all nodes.
@@ -1566,7 +1574,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xb7\a\n" +
+	"\x16ControlSnapshotRequest\"\x8e\b\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1594,7 +1602,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"echoTimeNs\x12\"\n" +
 	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
 	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12,\n" +
-	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessIdJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
+	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessId\x12U\n" +
+	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificatesJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +
 	"\x0ebinary_version\x18\x02 \x01(\rR\rbinaryVersion\x12 \n" +
@@ -1704,35 +1713,36 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_base_wire_control_proto_goTypes = []any{
-	(PartitionRole)(0),                  // 0: plimsoll.wire.PartitionRole
-	(*ControlRecord)(nil),               // 1: plimsoll.wire.ControlRecord
-	(*ControlSnapshot)(nil),             // 2: plimsoll.wire.ControlSnapshot
-	(*ControlSnapshotRequest)(nil),      // 3: plimsoll.wire.ControlSnapshotRequest
-	(*Heartbeat)(nil),                   // 4: plimsoll.wire.Heartbeat
-	(*NodeSettings)(nil),                // 5: plimsoll.wire.NodeSettings
-	(*DiskUsage)(nil),                   // 6: plimsoll.wire.DiskUsage
-	(*NodeReports)(nil),                 // 7: plimsoll.wire.NodeReports
-	(*SiteUpdate)(nil),                  // 8: plimsoll.wire.SiteUpdate
-	(*CrossSiteHeartbeat)(nil),          // 9: plimsoll.wire.CrossSiteHeartbeat
-	(*CrossSiteDetails)(nil),            // 10: plimsoll.wire.CrossSiteDetails
-	(*StandbyOutage)(nil),               // 11: plimsoll.wire.StandbyOutage
-	(*CutPin)(nil),                      // 12: plimsoll.wire.CutPin
-	(*LostSource)(nil),                  // 13: plimsoll.wire.LostSource
-	(*LostSources)(nil),                 // 14: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),               // 15: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                   // 16: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),               // 17: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),              // 18: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                   // 19: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                 // 20: plimsoll.wire.LogPosition
-	(*Member)(nil),                      // 21: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),  // 22: plimsoll.v1.AdmissionStatus
-	(*ShardReport)(nil),                 // 23: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                // 24: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                 // 25: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),        // 26: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil), // 27: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),        // 28: plimsoll.v1.Procedure
+	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
+	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
+	(*ControlSnapshot)(nil),                // 2: plimsoll.wire.ControlSnapshot
+	(*ControlSnapshotRequest)(nil),         // 3: plimsoll.wire.ControlSnapshotRequest
+	(*Heartbeat)(nil),                      // 4: plimsoll.wire.Heartbeat
+	(*NodeSettings)(nil),                   // 5: plimsoll.wire.NodeSettings
+	(*DiskUsage)(nil),                      // 6: plimsoll.wire.DiskUsage
+	(*NodeReports)(nil),                    // 7: plimsoll.wire.NodeReports
+	(*SiteUpdate)(nil),                     // 8: plimsoll.wire.SiteUpdate
+	(*CrossSiteHeartbeat)(nil),             // 9: plimsoll.wire.CrossSiteHeartbeat
+	(*CrossSiteDetails)(nil),               // 10: plimsoll.wire.CrossSiteDetails
+	(*StandbyOutage)(nil),                  // 11: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                         // 12: plimsoll.wire.CutPin
+	(*LostSource)(nil),                     // 13: plimsoll.wire.LostSource
+	(*LostSources)(nil),                    // 14: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),                  // 15: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                      // 16: plimsoll.wire.LostChunk
+	(*ProcedureCall)(nil),                  // 17: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 18: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 19: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                    // 20: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 21: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 22: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 23: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 24: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 25: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 26: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),           // 27: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 28: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 29: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
 	19, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
@@ -1743,27 +1753,28 @@ var file_internal_base_wire_control_proto_depIdxs = []int32{
 	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
 	21, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
 	22, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	23, // 8: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	24, // 9: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	19, // 10: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	25, // 11: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	24, // 12: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
-	10, // 13: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	21, // 14: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	12, // 15: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	13, // 16: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 17: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	13, // 18: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	26, // 19: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	13, // 20: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	26, // 21: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	27, // 22: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	28, // 23: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	23, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	24, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	25, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	19, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	26, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	25, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	10, // 14: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
+	21, // 15: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	12, // 16: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	13, // 17: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 18: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	13, // 19: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	27, // 20: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	13, // 21: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	27, // 22: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	28, // 23: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	29, // 24: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }

@@ -20,6 +20,7 @@ type Credentials struct {
 	authorities  *watchedFile[*x509.CertPool]
 	keyPair      *watchedFile[*tls.Certificate]
 	tokens       *watchedFile[map[string]Identity]
+	clients      clientLog
 }
 
 // LoadCredentials reads node's files from the TLS directory of cfg, which must use TLS.
@@ -64,28 +65,6 @@ func (c *Credentials) verifyOwnCertificate() error {
 		_, err = c.verifyChain(chain, x509.ExtKeyUsageServerAuth)
 	}
 	return err
-}
-
-// CertificateExpiry returns when the node's certificate stops being valid: the earliest
-// expiry in its longest-lived chain, which includes intermediates and the authority.
-func (c *Credentials) CertificateExpiry() time.Time {
-	expiry := time.Unix(0, 0)
-	presented, err := x509.ParseCertificates(slices.Concat(c.keyPair.get().Certificate...))
-	if err != nil {
-		return expiry
-	}
-	options := c.newVerifyOptions(presented, x509.ExtKeyUsageServerAuth)
-	// A chain that has expired is found only as of an earlier time.
-	for _, options.CurrentTime = range []time.Time{time.Now(), presented[0].NotBefore} {
-		chains, _ := presented[0].Verify(options) // A certificate without a chain counts as long expired.
-		for _, chain := range chains {
-			earliest := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
-			if earliest.NotAfter.After(expiry) {
-				expiry = earliest.NotAfter
-			}
-		}
-	}
-	return expiry
 }
 
 func (c *Credentials) newVerifyOptions(chain []*x509.Certificate, usage x509.ExtKeyUsage) x509.VerifyOptions {
@@ -133,7 +112,10 @@ func (c *Credentials) ClientServerConfig() *tls.Config {
 		if len(state.PeerCertificates) == 0 {
 			return nil
 		}
-		_, err := c.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		identity, err := c.verifyChain(state.PeerCertificates, x509.ExtKeyUsageClientAuth)
+		if err == nil && identity.Node == 0 {
+			c.clients.recordHandshake(ClientExpiry{identity.Name, state.PeerCertificates[0].NotAfter}, time.Now())
+		}
 		return err
 	})
 }

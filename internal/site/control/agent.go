@@ -64,7 +64,8 @@ type Agent struct {
 	log    wal.Log
 	config Config
 	// diskUsage is nil before SetDiskUsage.
-	diskUsage *wire.DiskUsage
+	diskUsage            *wire.DiskUsage
+	expiringCertificates []*pb.ExpiringCertificate
 	// settings is what the node announces about itself.
 	settings *wire.NodeSettings
 	host     *multiraft.Host

@@ -106,24 +106,30 @@ func withMessage(procedure *pb.Procedure, message string) *pb.Procedure {
 	return procedure
 }
 
+// SetExpiringCertificates replaces what the node announces about its certificates.
+func (a *Agent) SetExpiringCertificates(certificates []*pb.ExpiringCertificate) {
+	a.expiringCertificates = certificates
+}
+
 func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 	var nodes []*pb.NodeStatus
 	for _, node := range a.localNodes {
 		counters, hasSlowDisk := a.getCounters(), a.detector.disk.isSlow(a.detector.clock)
 		hasSlowNetwork := a.detector.network.isSlow(a.detector.clock)
 		settings, build, uptime := a.settings, a.config.Build, uint64(a.env.Now().Milliseconds())
+		certificates := a.expiringCertificates
 		if p := a.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
 			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), nil}
 			if !a.detector.isDead(node) {
-				counters.Admission = p.last.GetAdmission()
+				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
 			}
 			hasSlowNetwork = p.last.GetSlowNetwork() && !a.detector.isDead(node)
 			hasSlowDisk = p.last.GetSlowDisk() && !a.detector.isDead(node)
 		}
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
-			Admission: counters.Admission, UptimeMs: uptime,
+			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates,
 			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})
