@@ -41,9 +41,13 @@ type DiffRequest struct {
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// From deployment version 2, counts the requests with this sequence from 1. A message that repeats
 	// the number or has no body is a probe: it keeps the transfer open, and asks whether the response was lost.
-	Transmission  uint32 `protobuf:"varint,60,opt,name=transmission,proto3" json:"transmission,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Transmission uint32 `protobuf:"varint,60,opt,name=transmission,proto3" json:"transmission,omitempty"`
+	// Unless it is zero, a much longer response, which has a large row, is sent in fragments of this size. The first release ignores it.
+	FragmentBytes uint32 `protobuf:"varint,110,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
+	// Unless it is zero, asks for the fragment at this offset of the last response, in place of a body.
+	FragmentOffset uint32 `protobuf:"varint,111,opt,name=fragment_offset,json=fragmentOffset,proto3" json:"fragment_offset,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiffRequest) Reset() {
@@ -139,6 +143,20 @@ func (x *DiffRequest) GetTransmission() uint32 {
 	return 0
 }
 
+func (x *DiffRequest) GetFragmentBytes() uint32 {
+	if x != nil {
+		return x.FragmentBytes
+	}
+	return 0
+}
+
+func (x *DiffRequest) GetFragmentOffset() uint32 {
+	if x != nil {
+		return x.FragmentOffset
+	}
+	return 0
+}
+
 type DiffResponse struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	Shard      uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -162,9 +180,11 @@ type DiffResponse struct {
 	// How long the source took to build the body.
 	ServiceUs uint64 `protobuf:"varint,62,opt,name=service_us,json=serviceUs,proto3" json:"service_us,omitempty"`
 	// About how many bytes the source's base stores.
-	BaseBytes     uint64 `protobuf:"varint,63,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BaseBytes uint64 `protobuf:"varint,63,opt,name=base_bytes,json=baseBytes,proto3" json:"base_bytes,omitempty"`
+	// The size of the fragments that follow body.
+	RemainingBytes uint32 `protobuf:"varint,110,opt,name=remaining_bytes,json=remainingBytes,proto3" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *DiffResponse) Reset() {
@@ -281,6 +301,13 @@ func (x *DiffResponse) GetBaseBytes() uint64 {
 	return 0
 }
 
+func (x *DiffResponse) GetRemainingBytes() uint32 {
+	if x != nil {
+		return x.RemainingBytes
+	}
+	return 0
+}
+
 // RefillWallTimes date the rows of a refill, in Unix nanoseconds on the primary's clock.
 type RefillWallTimes struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +375,7 @@ var File_internal_base_wire_rowdiff_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\"\xa1\x02\n" +
+	" internal/base/wire/rowdiff.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\"\xf1\x02\n" +
 	"\vDiffRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -359,7 +386,9 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\tmin_index\x18\x06 \x01(\x04R\bminIndex\x12\x1c\n" +
 	"\ttimestamp\x18\a \x01(\x04R\ttimestamp\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\"\n" +
-	"\ftransmission\x18< \x01(\rR\ftransmission\"\xd1\x03\n" +
+	"\ftransmission\x18< \x01(\rR\ftransmission\x12%\n" +
+	"\x0efragment_bytes\x18n \x01(\rR\rfragmentBytes\x12'\n" +
+	"\x0ffragment_offset\x18o \x01(\rR\x0efragmentOffset\"\xfa\x03\n" +
 	"\fDiffResponse\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1f\n" +
 	"\vtransfer_id\x18\x02 \x01(\x06R\n" +
@@ -377,7 +406,8 @@ const file_internal_base_wire_rowdiff_proto_rawDesc = "" +
 	"\n" +
 	"service_us\x18> \x01(\x04R\tserviceUs\x12\x1d\n" +
 	"\n" +
-	"base_bytes\x18? \x01(\x04R\tbaseBytes\"\x84\x01\n" +
+	"base_bytes\x18? \x01(\x04R\tbaseBytes\x12'\n" +
+	"\x0fremaining_bytes\x18n \x01(\rR\x0eremainingBytes\"\x84\x01\n" +
 	"\x0fRefillWallTimes\x12,\n" +
 	"\x12earliest_wall_time\x18\x01 \x01(\x03R\x10earliestWallTime\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12&\n" +

@@ -42,7 +42,7 @@ type Transfer struct {
 	MayWait func() bool
 	// OnResponse is called for each accepted response.
 	OnResponse func(*wire.DiffResponse)
-	// OnPause, if not nil, is called before each request, which then waits for Fetcher.Resume.
+	// OnPause, if not nil, is called before each request with a body, which then waits for Fetcher.Resume.
 	OnPause func()
 	// OnDone is called once: with nil when Import is complete.
 	OnDone func(error)
@@ -61,8 +61,13 @@ type Fetcher struct {
 
 	id       uint64
 	sequence uint64
-	// request is the body of the next or the unanswered request. It is nil while a job runs, and at the end.
+	// request is the body of the next or the unanswered request. It is nil while a job runs, for a fragment, and at the end.
 	request []byte
+	// fragments holds the start of a response, of which remainingBytes have not arrived.
+	fragments      []byte
+	remainingBytes int
+	// partBytes is the size of the response that the next or the unanswered request asks for.
+	partBytes int
 	// transmissionCount is zero unless request has been sent.
 	transmissionCount uint32
 	firstSend         time.Duration
@@ -101,22 +106,37 @@ func (f *Fetcher) Receive(response *wire.DiffResponse) {
 		}
 		f.transfer.Pacer.completeExchange(&f.flow, len(response.Body), latency, now)
 		f.transfer.OnResponse(response)
-		f.advance(response.Body, latency)
+		f.acceptBody(response, latency)
 	}
+}
+
+// acceptBody stages a complete response, or asks for its next fragment.
+func (f *Fetcher) acceptBody(response *wire.DiffResponse, latency time.Duration) {
+	if f.fragments == nil && response.RemainingBytes == 0 {
+		f.advance(response.Body, latency)
+		return
+	}
+	f.transfer.Pacer.adjustWindow(&f.flow, len(response.Body), latency)
+	f.fragments, f.remainingBytes = append(f.fragments, response.Body...), int(response.RemainingBytes)
+	if f.remainingBytes == 0 {
+		f.advance(f.fragments, 0)
+		return
+	}
+	f.request, f.transmissionCount, f.partBytes = nil, 0, min(f.transfer.Pacer.getPartBytes(), f.remainingBytes)
+	f.sequence++
+	f.Resume()
 }
 
 // advance stages responseBody, if there is one, and prepares the next request.
 func (f *Fetcher) advance(responseBody []byte, latency time.Duration) {
 	sentBytes := len(f.request)
-	f.request, f.transmissionCount = nil, 0
-	f.transfer.Import.ResponseBytes = uint32(min(f.transfer.Pacer.getPartBytes(), f.maxPartBytes))
+	f.request, f.fragments, f.transmissionCount, f.partBytes = nil, nil, 0, min(f.transfer.Pacer.getPartBytes(), f.maxPartBytes)
+	f.transfer.Import.ResponseBytes = uint32(f.partBytes)
 	var requestBody []byte
 	var receivedBytes int
 	var err error
 	f.runJob(func() { requestBody, receivedBytes, err = stageResponse(f.transfer.Import, responseBody) }, func() {
-		if latency > 0 {
-			f.transfer.Pacer.adjustWindow(&f.flow, sentBytes+receivedBytes, latency)
-		}
+		f.transfer.Pacer.adjustWindow(&f.flow, sentBytes+receivedBytes, latency)
 		if err != nil || requestBody == nil {
 			f.finish(err)
 			return
@@ -134,7 +154,7 @@ func (f *Fetcher) advance(responseBody []byte, latency time.Duration) {
 // Resume sends the next request, as soon as the Pacer allows.
 func (f *Fetcher) Resume() {
 	if !f.isStopped {
-		f.transfer.Pacer.enqueue(&f.flow, len(f.request)+int(f.transfer.Import.ResponseBytes), f.sendRequest, f.env.Now())
+		f.transfer.Pacer.enqueue(&f.flow, len(f.request)+f.partBytes, f.sendRequest, f.env.Now())
 	}
 }
 
@@ -145,7 +165,7 @@ func (f *Fetcher) sendRequest() {
 	}
 	f.transmissionCount++
 	request := f.newRequest(f.sequence)
-	if request.Body = f.request; f.transfer.Version >= version.V2 {
+	if f.fillRequest(request); f.transfer.Version >= version.V2 {
 		request.Transmission, f.nextProbe = f.transmissionCount, now+timing.DiffRetransmitTimeout
 	} else {
 		f.nextProbe = now + timing.DiffRetransmitTimeout<<(f.transmissionCount-1)
@@ -173,6 +193,10 @@ func (f *Fetcher) newRequest(sequence uint64) *wire.DiffRequest {
 	return request
 }
 
+func (f *Fetcher) fillRequest(request *wire.DiffRequest) {
+	request.Body, request.FragmentOffset, request.FragmentBytes = f.request, uint32(len(f.fragments)), uint32(f.partBytes)
+}
+
 // Tick sends the requests and probes that are due, and detects a stall.
 func (f *Fetcher) Tick() {
 	now := f.env.Now()
@@ -193,7 +217,7 @@ func (f *Fetcher) sendProbe() {
 	probe := f.newRequest(f.sequence)
 	probe.Transmission, f.nextProbe = cmp.Or(f.transmissionCount, noTransmission), f.env.Now()+timing.DiffRetransmitTimeout
 	if f.transmissionCount > 0 && len(f.request) <= maxProbeBodyBytes {
-		probe.Body = f.request
+		f.fillRequest(probe)
 	}
 	f.env.Send(f.transfer.Source, probe)
 }

@@ -117,21 +117,22 @@ func (p *Pacer) sendWaiting(now time.Duration) {
 
 // completeExchange records a response of compressedBytes that has spent latency in the network.
 func (p *Pacer) completeExchange(f *flow, compressedBytes int, latency, now time.Duration) {
-	// A row is never split, so a large one exceeds the target delay even on an empty path.
-	hasLargeRow := compressedBytes > 2*f.byteCount
 	f.byteCount = 0
 	if p.bytesPerSecond > 0 {
 		p.nextRequest = max(p.nextRequest, now-rateBurstTime) + time.Duration(compressedBytes)*time.Second/time.Duration(p.bytesPerSecond)
 	}
 	// A window below the smallest part allows one part in several round trips.
-	if idleShare := float64(p.profile.minPartBytes)/p.windowBytes - 1; idleShare > 0 && (p.isYielding || !hasLargeRow) {
+	if idleShare := float64(p.profile.minPartBytes)/p.windowBytes - 1; idleShare > 0 {
 		p.nextRequest = max(p.nextRequest, now+min(time.Duration(idleShare*float64(latency)), timing.DiffStallTimeout/10))
 	}
 	p.sendWaiting(now)
 }
 
-// adjustWindow reacts to the latency of the last exchange of f, which has used byteCount bytes of the window.
+// adjustWindow reacts to the latency of the last exchange of f, which has used byteCount bytes of the window. Zero means unknown.
 func (p *Pacer) adjustWindow(f *flow, byteCount int, latency time.Duration) {
+	if latency == 0 {
+		return
+	}
 	if p.baseLatency == 0 || latency < p.baseLatency {
 		p.baseLatency = latency
 	}

@@ -158,8 +158,8 @@ func TestRowsThatExceedTargetDelayFillLinkUnlessYielding(t *testing.T) {
 		for index := range l.pacers {
 			l.pacers[index].GetCrossSite().SetLimits(0, isYielding)
 		}
-		if share := l.finish(t) / float64(l.bytesPerSecond); isYielding && share > 0.6 || !isYielding && share < 0.9 {
-			t.Errorf("with isYielding %t, the transfers used %.0f%% of the link", isYielding, 100*share)
+		if share := l.finish(t) / float64(l.bytesPerSecond); isYielding && share > 0.1 || !isYielding && share < 0.9 || l.maxQueueTime > time.Second {
+			t.Errorf("with isYielding %t, the transfers used %.0f%% of the link with a queue of %v", isYielding, 100*share, l.maxQueueTime)
 		}
 	}
 }

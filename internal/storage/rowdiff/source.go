@@ -56,6 +56,16 @@ type export struct {
 	isFinished    bool
 	// isServing is set while a job uses the snapshot.
 	isServing bool
+	// fragmented is the body whose fragments are being sent, or nil.
+	fragmented []byte
+}
+
+// fillBody gives response the fragment of body that request asks for.
+func (e *export) fillBody(response *wire.DiffResponse, request *wire.DiffRequest, body []byte) {
+	response.Body = body[min(int(request.FragmentOffset), len(body)):]
+	if limit := int(request.FragmentBytes); limit > 0 && len(response.Body) > limit*3/2 {
+		response.Body, response.RemainingBytes, e.fragmented = response.Body[:limit], uint32(len(response.Body)-limit), body
+	}
 }
 
 // NewSource returns a source without transfers. Its jobs compress with clones of scratch.
@@ -69,11 +79,10 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 		s.answerProbe(from, request)
 		return
 	}
-	response, startTime := newResponse(request), s.env.Now()
 	e := s.findOrOpenExport(request, makeOffer)
 	switch {
 	case e == nil && request.Sequence > 0:
-		s.env.Send(from, response)
+		s.env.Send(from, newResponse(request))
 		return
 	case e == nil:
 		return
@@ -84,28 +93,45 @@ func (s *Source) Serve(from kv.NodeID, request *wire.DiffRequest, makeOffer func
 		return
 	case request.Sequence > e.sequence:
 		e.sequence = request.Sequence
+		if request.FragmentOffset == 0 {
+			e.fragmented = nil
+		}
 		e.OnProgress()
 	}
 	e.transmission = request.Transmission
-	e.isServing, response.InitialPosition, response.WallTimes = true, e.InitialPosition, e.WallTimes
+	s.sendResponse(from, e, request)
+}
+
+func (s *Source) sendResponse(to kv.NodeID, e *export, request *wire.DiffRequest) {
+	response, startTime := newResponse(request), s.env.Now()
+	response.InitialPosition, response.WallTimes = e.InitialPosition, e.WallTimes
 	if request.Sequence == 1 {
 		response.History = e.History
 	}
+	body := e.fragmented
 	var err error
-	scratch := s.scratch.Clone()
-	s.runJob(func() {
-		var body []byte
-		if body, err = e.rows.Serve(request.Body); err == nil {
-			response.Body, response.BaseBytes = scratch.Compress(nil, body), uint64(e.rows.EstimateBaseBytes())
-		}
-	}, func() {
+	send := func() {
 		e.isServing, e.lastUse = false, s.env.Now()
 		response.ServiceUs = uint64((e.lastUse - startTime).Microseconds())
-		if err != nil {
-			s.env.Logger().Error("cannot serve a row diff", "shard", request.Shard, "node", from, "error", err)
+		if err == nil {
+			response.BaseBytes = uint64(e.rows.EstimateBaseBytes())
+			e.fillBody(response, request, body)
+		} else {
+			s.env.Logger().Error("cannot serve a row diff", "shard", request.Shard, "node", to, "error", err)
 		}
-		s.env.Send(from, response)
-	})
+		s.env.Send(to, response)
+	}
+	if body != nil {
+		send()
+		return
+	}
+	scratch := s.scratch.Clone()
+	e.isServing = true
+	s.runJob(func() {
+		if body, err = e.rows.Serve(request.Body); err == nil {
+			body = scratch.Compress(nil, body)
+		}
+	}, send)
 }
 
 func newResponse(request *wire.DiffRequest) *wire.DiffResponse {
@@ -115,7 +141,7 @@ func newResponse(request *wire.DiffRequest) *wire.DiffResponse {
 func (s *Source) isProbe(request *wire.DiffRequest) bool {
 	e := s.findExport(request.TransferId)
 	isRepeated := e != nil && request.Sequence == e.sequence && request.Transmission <= e.transmission
-	return request.Transmission != 0 && (isRepeated || len(request.Body) == 0)
+	return request.Transmission != 0 && (isRepeated || len(request.Body) == 0 && request.FragmentOffset == 0)
 }
 
 func (s *Source) answerProbe(from kv.NodeID, probe *wire.DiffRequest) {

@@ -74,8 +74,10 @@ func scanRows(t *testing.T, store *storage.Store) []kv.Row {
 	return rows
 }
 
-func startTransfer(t *testing.T) *testTransfer {
-	x := &testTransfer{env: actortest.NewEnv(1), sourceStore: openStore(t, 50, 100), targetStore: openStore(t, 0, 0)}
+func startTransfer(t *testing.T) *testTransfer { return startTransferOfValues(t, 100) }
+
+func startTransferOfValues(t *testing.T, valueBytes int) *testTransfer {
+	x := &testTransfer{env: actortest.NewEnv(1), sourceStore: openStore(t, 5000/valueBytes, valueBytes), targetStore: openStore(t, 0, 0)}
 	x.countCopies = func() int { return 1 }
 	x.source, x.importer = NewSource(x.env, x.env.Go, &wire.Scratch{Version: version.Latest}), x.targetStore.NewImport(0)
 	x.importer.ResponseBytes = 1000
@@ -137,14 +139,17 @@ func (x *testTransfer) requireResult(t *testing.T, duration time.Duration, expec
 }
 
 func TestTransferSurvivesLostAndDuplicateMessages(t *testing.T) {
-	testLostAndDuplicateMessages(t, version.V1)
-	testLostAndDuplicateMessages(t, version.Latest)
+	// The larger values need fragments.
+	for _, valueBytes := range []int{100, 2500} {
+		testLostAndDuplicateMessages(t, version.V1, valueBytes)
+		testLostAndDuplicateMessages(t, version.Latest, valueBytes)
+	}
 }
 
-func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment) {
+func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment, valueBytes int) {
 	for _, copyCounts := range [][]int{{1}, {2}, {0, 1, 1}, {1, 0, 2, 2, 1}} {
-		t.Run(fmt.Sprint(deployment, copyCounts), func(t *testing.T) {
-			x, messageCount := startTransfer(t), 0
+		t.Run(fmt.Sprint(deployment, copyCounts, valueBytes), func(t *testing.T) {
+			x, messageCount := startTransferOfValues(t, valueBytes), 0
 			x.fetcher.transfer.Version = deployment
 			x.countCopies = func() int {
 				messageCount++
