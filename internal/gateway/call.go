@@ -64,6 +64,8 @@ type Call struct {
 	// pendingCount is the number of requests that await an answer.
 	pendingCount int
 	reservation  readReservation
+	// largeWrite is set once a large commit has started.
+	largeWrite *largeWriteShare
 	// bindingCheck is set for a read at a bound read point, and is not in requests.
 	bindingCheck *bindingCheck
 	// mayHaveCommitted is set once failing with anything but OUTCOME_UNKNOWN would be wrong.
@@ -162,6 +164,10 @@ func (g *Gateway) Submit(call *Call) {
 	}
 	g.overload.addCall(call)
 	g.calls.schedule(&call.timeoutLink, call, g.env.Now())
+	if call.isLargeWrite() {
+		g.largeWrites.waiters.schedule(&call.waitLink, call, g.env.Now())
+		return
+	}
 	call.operation.start(g, call)
 }
 
@@ -187,6 +193,9 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	}
 	g.overload.removeCall(call, err)
 	g.reads.release(&call.reservation)
+	if call.largeWrite != nil {
+		g.largeWrites.release(*call.largeWrite, err == nil, g.env.Now())
+	}
 	g.sendResponse(call, err)
 }
 
@@ -215,7 +224,7 @@ func (g *Gateway) abandonCall(call *Call, err *pb.Error) {
 func (g *Gateway) recordLatency(call *Call, histogram *stagetime.Histogram, indicatesLoad bool) {
 	latency := max(0, g.env.Now()-call.arrivalTime)
 	histogram.Record(latency, 1)
-	if indicatesLoad {
+	if indicatesLoad && call.largeWrite == nil {
 		g.overload.recordLatency(latency)
 	}
 }

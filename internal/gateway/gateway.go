@@ -67,6 +67,7 @@ type Gateway struct {
 	admission   *admissionControl
 	overload    overloadLimiter
 	reads       readBudget
+	largeWrites largeWriteWindow
 
 	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
 	upgradeFetch fetchNumber
@@ -105,6 +106,7 @@ func New(env actor.Env, config Config) *Gateway {
 		router:         &router{env: env, routes: make([]route, config.ShardCount)},
 		overload:       newOverloadLimiter(config),
 		reads:          newReadBudget(config),
+		largeWrites:    newLargeWriteWindow(),
 		calls:          timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
 		pinCalls:       timeoutQueue[Call]{timeout: timing.PinTimeout},
 		digestCalls:    timeoutQueue[Call]{timeout: timing.DigestTimeout},
@@ -182,6 +184,7 @@ func (g *Gateway) Tick() {
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
 	g.followUps.drain(g.Submit)
+	g.startLargeWrites()
 	g.reads.serveWaiters(g.env.Now())
 	if g.epochs.maybeStartFetch(g.overload.callCount) {
 		g.announceBoundReads()

@@ -19,6 +19,10 @@ const (
 	DigestTimeout = 10 * time.Minute
 	// ReadWaitTimeout is well below the age at which a read timestamp expires.
 	ReadWaitTimeout = 2 * time.Second
+	// LargeWriteWaitTimeout is long, because a large commit that is refused must be uploaded again.
+	LargeWriteWaitTimeout = 2 * time.Second
+	// MaxLargeWritePause bounds the effect of one large commit that a failure has delayed.
+	MaxLargeWritePause = 4 * time.Second
 	// LockRenewalAge is the wait for one lock after which the others are renewed, so that the caller has most of their lifetime.
 	LockRenewalAge = 100 * time.Millisecond
 	// TransactionIDLifetime leaves at least 20 s of OutcomeRetention for Resolve (C4).
