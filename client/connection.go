@@ -48,7 +48,8 @@ type connection struct {
 	completer completer
 	health
 	termProbes
-	epoch atomic.Pointer[observedEpoch]
+	relays *relayTable
+	epoch  atomic.Pointer[observedEpoch]
 }
 
 // observedEpoch is the node's newest epoch and when it first reported it.
@@ -194,6 +195,10 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 			conn.epoch.Store(&observedEpoch{value: message.Epoch, time: time.Now()})
 		}
 		for _, response := range message.Responses {
+			if response.Get.GetRelay() != nil {
+				conn.relays.receiveCopy(response)
+				continue
+			}
 			if response.Id != probeID {
 				conn.recordResponse(response)
 				continue

@@ -49,6 +49,7 @@ type pool struct {
 	// lockRetryCount is the number of operations in a backoff after a full lock queue.
 	lockRetryCount atomic.Int64
 	confirmer      readConfirmer
+	relays         *relayTable
 
 	mutex        sync.Mutex
 	nodes        map[string]*node
@@ -66,6 +67,7 @@ func startPool(config Config) *pool {
 	p.deploymentID = config.DeploymentID
 	p.routes.Store(&routingTable{replaced: make(chan struct{})})
 	p.confirmer.waiting = make(map[*connection][]*waitingRead)
+	p.relays = newRelayTable()
 	p.retryBudget.tokenCount = maxRetryTokens
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -101,6 +103,7 @@ func (p *pool) maintainConnection(ctx context.Context, n *node) {
 		conn, err := dial(ctx, n.address, p.config)
 		if err == nil {
 			conn.confirmer = &p.confirmer
+			p.relays.subscribe(conn)
 			p.setConnection(n, conn, nil)
 			err = conn.run(func(response *pb.Response) error {
 				if err := p.recordTopology(n, response); err != nil {

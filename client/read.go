@@ -118,7 +118,7 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 		selected, failure := r.client.pool.selectRoute(ctx, target)
 		if failure == nil {
 			r.startRequest(e, selected, shard, request, point)
-			e.wait()
+			r.client.pool.relays.wait(e, request.Get.GetRelay())
 			var response *pb.Response
 			if response, failure = e.calls[0].getResult(); failure == nil {
 				return response, nil
@@ -153,7 +153,7 @@ func (r *reader) startRequest(e *exchange, selected route, shard int, request *p
 	if get := request.Get; get != nil {
 		get.Direct = get.Direct && r.client.pool.confirmer.probeFollowers(e, selected, shard)
 		if get.LockOwner != 0 {
-			get.MaxLockWaitMs = uint32(computeMaxLockWait(e.ctx).Milliseconds())
+			get.MaxLockWaitMs, get.Relay = uint32(computeMaxLockWait(e.ctx).Milliseconds()), r.client.pool.relays.newAddress()
 		}
 	}
 	e.start(selected.conn, request)

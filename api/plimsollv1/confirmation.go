@@ -15,3 +15,16 @@ func (response *GetResponse) IsConfirmedBy(shard int, reports []*ReplicaTerms) b
 	}
 	return count > len(response.Voters)/2
 }
+
+// IsProvenBy reports whether response, a relayed copy, has committed values. copies are those with its ID, including itself.
+func (response *GetResponse) IsProvenBy(copies []*GetResponse) bool {
+	copyCount := 0
+	for _, voter := range response.Voters {
+		if slices.ContainsFunc(copies, func(other *GetResponse) bool {
+			return other.Relay.Voter == voter && other.Term == response.Term && other.Relay.Index == response.Relay.Index
+		}) {
+			copyCount++
+		}
+	}
+	return 2*copyCount > len(response.Voters)
+}

@@ -124,7 +124,7 @@ func (x Mutation_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Mutation_Kind.Descriptor instead.
 func (Mutation_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{13, 0}
 }
 
 type Condition_Kind int32
@@ -180,7 +180,7 @@ func (x Condition_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition_Kind.Descriptor instead.
 func (Condition_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{14, 0}
 }
 
 // For Commit, every code except OUTCOME_UNKNOWN means that this call wrote
@@ -276,7 +276,7 @@ func (x Error_Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Error_Code.Descriptor instead.
 func (Error_Code) EnumDescriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22, 0}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // ReadPoint selects the snapshot that a read observes. An absent or empty
@@ -595,7 +595,9 @@ type GetRequest struct {
 	// With lock_owner: up to 16 ranges to lock, or with unlock to release, beside keys. They are not read.
 	LockRanges []*KeyRange `protobuf:"bytes,11,rep,name=lock_ranges,json=lockRanges,proto3" json:"lock_ranges,omitempty"`
 	// With lock_owner: the locks do not expire for this long. It counts as at least 500 and at most 5,000.
-	LockHoldMs    uint32 `protobuf:"varint,12,opt,name=lock_hold_ms,json=lockHoldMs,proto3" json:"lock_hold_ms,omitempty"`
+	LockHoldMs uint32 `protobuf:"varint,12,opt,name=lock_hold_ms,json=lockHoldMs,proto3" json:"lock_hold_ms,omitempty"`
+	// With lock_owner and bind_to_leader: permits early copies of the response, which shorten the lock's hand-over.
+	Relay         *RelayAddress `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -714,6 +716,131 @@ func (x *GetRequest) GetLockHoldMs() uint32 {
 	return 0
 }
 
+func (x *GetRequest) GetRelay() *RelayAddress {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+// RelayAddress names the recipient of the copies of a response.
+type RelayAddress struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in BatchRequest.relay_client.
+	Client uint64 `protobuf:"varint,1,opt,name=client,proto3" json:"client,omitempty"`
+	// Unique among the client's requests.
+	Id            uint64 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayAddress) Reset() {
+	*x = RelayAddress{}
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayAddress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayAddress) ProtoMessage() {}
+
+func (x *RelayAddress) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayAddress.ProtoReflect.Descriptor instead.
+func (*RelayAddress) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RelayAddress) GetClient() uint64 {
+	if x != nil {
+		return x.Client
+	}
+	return 0
+}
+
+func (x *RelayAddress) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+// RelayedCopy marks a GetResponse that a replica has sent, in a Response with the id zero. Its values
+// may be uncommitted until a majority of its voters has sent a copy with the same id, term and index.
+type RelayedCopy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in RelayAddress.
+	Id            uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Voter         uint64 `protobuf:"varint,2,opt,name=voter,proto3" json:"voter,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayedCopy) Reset() {
+	*x = RelayedCopy{}
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayedCopy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayedCopy) ProtoMessage() {}
+
+func (x *RelayedCopy) ProtoReflect() protoreflect.Message {
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayedCopy.ProtoReflect.Descriptor instead.
+func (*RelayedCopy) Descriptor() ([]byte, []int) {
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RelayedCopy) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RelayedCopy) GetVoter() uint64 {
+	if x != nil {
+		return x.Voter
+	}
+	return 0
+}
+
+func (x *RelayedCopy) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type Value struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Found bool                   `protobuf:"varint,1,opt,name=found,proto3" json:"found,omitempty"`
@@ -726,7 +853,7 @@ type Value struct {
 
 func (x *Value) Reset() {
 	*x = Value{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -738,7 +865,7 @@ func (x *Value) String() string {
 func (*Value) ProtoMessage() {}
 
 func (x *Value) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[5]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -751,7 +878,7 @@ func (x *Value) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Value.ProtoReflect.Descriptor instead.
 func (*Value) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{5}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Value) GetFound() bool {
@@ -785,16 +912,17 @@ type GetResponse struct {
 	LockPriority uint64 `protobuf:"varint,3,opt,name=lock_priority,json=lockPriority,proto3" json:"lock_priority,omitempty"`
 	// The answer to a direct read is valid once a majority of voters has had no higher term at some time
 	// after the read began. That holds for leader. BatchRequest.term_probe asks the others. Both are replica IDs.
-	Voters        []uint64 `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Leader        uint64   `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
-	Term          uint64   `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Voters        []uint64     `protobuf:"varint,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Leader        uint64       `protobuf:"varint,5,opt,name=leader,proto3" json:"leader,omitempty"`
+	Term          uint64       `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
+	Relay         *RelayedCopy `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -806,7 +934,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[6]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -819,7 +947,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{6}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetResponse) GetValues() []*Value {
@@ -864,6 +992,13 @@ func (x *GetResponse) GetTerm() uint64 {
 	return 0
 }
 
+func (x *GetResponse) GetRelay() *RelayedCopy {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
 // KeyRange is [start, end). An empty end means no upper bound.
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -877,7 +1012,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -889,7 +1024,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[7]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -902,7 +1037,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{7}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *KeyRange) GetStart() []byte {
@@ -939,7 +1074,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -951,7 +1086,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[8]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -964,7 +1099,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{8}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -999,7 +1134,7 @@ type Row struct {
 
 func (x *Row) Reset() {
 	*x = Row{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1011,7 +1146,7 @@ func (x *Row) String() string {
 func (*Row) ProtoMessage() {}
 
 func (x *Row) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[9]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1024,7 +1159,7 @@ func (x *Row) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Row.ProtoReflect.Descriptor instead.
 func (*Row) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{9}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Row) GetKey() []byte {
@@ -1060,7 +1195,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1207,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[10]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1220,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{10}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1125,7 +1260,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1272,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[11]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1285,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{11}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Mutation) GetKind() Mutation_Kind {
@@ -1209,7 +1344,7 @@ type Condition struct {
 
 func (x *Condition) Reset() {
 	*x = Condition{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1221,7 +1356,7 @@ func (x *Condition) String() string {
 func (*Condition) ProtoMessage() {}
 
 func (x *Condition) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[12]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1234,7 +1369,7 @@ func (x *Condition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Condition.ProtoReflect.Descriptor instead.
 func (*Condition) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{12}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Condition) GetKind() Condition_Kind {
@@ -1298,7 +1433,7 @@ type CommitRequest struct {
 
 func (x *CommitRequest) Reset() {
 	*x = CommitRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1445,7 @@ func (x *CommitRequest) String() string {
 func (*CommitRequest) ProtoMessage() {}
 
 func (x *CommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[13]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1458,7 @@ func (x *CommitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitRequest.ProtoReflect.Descriptor instead.
 func (*CommitRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{13}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *CommitRequest) GetTransactionId() []byte {
@@ -1408,7 +1543,7 @@ type CommitResponse struct {
 
 func (x *CommitResponse) Reset() {
 	*x = CommitResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1555,7 @@ func (x *CommitResponse) String() string {
 func (*CommitResponse) ProtoMessage() {}
 
 func (x *CommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[14]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1568,7 @@ func (x *CommitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitResponse.ProtoReflect.Descriptor instead.
 func (*CommitResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{14}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommitResponse) GetCommitTimestamp() uint64 {
@@ -1461,7 +1596,7 @@ type ResolveRequest struct {
 
 func (x *ResolveRequest) Reset() {
 	*x = ResolveRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1608,7 @@ func (x *ResolveRequest) String() string {
 func (*ResolveRequest) ProtoMessage() {}
 
 func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[15]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1621,7 @@ func (x *ResolveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveRequest.ProtoReflect.Descriptor instead.
 func (*ResolveRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{15}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ResolveRequest) GetRequest() *CommitRequest {
@@ -1507,7 +1642,7 @@ type ResolveResponse struct {
 
 func (x *ResolveResponse) Reset() {
 	*x = ResolveResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1654,7 @@ func (x *ResolveResponse) String() string {
 func (*ResolveResponse) ProtoMessage() {}
 
 func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[16]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1667,7 @@ func (x *ResolveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveResponse.ProtoReflect.Descriptor instead.
 func (*ResolveResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{16}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ResolveResponse) GetCommitted() bool {
@@ -1566,7 +1701,7 @@ type PinSnapshotRequest struct {
 
 func (x *PinSnapshotRequest) Reset() {
 	*x = PinSnapshotRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1578,7 +1713,7 @@ func (x *PinSnapshotRequest) String() string {
 func (*PinSnapshotRequest) ProtoMessage() {}
 
 func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[17]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1591,7 +1726,7 @@ func (x *PinSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*PinSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PinSnapshotRequest) GetReadPoint() *ReadPoint {
@@ -1638,7 +1773,7 @@ type PinSnapshotResponse struct {
 
 func (x *PinSnapshotResponse) Reset() {
 	*x = PinSnapshotResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1785,7 @@ func (x *PinSnapshotResponse) String() string {
 func (*PinSnapshotResponse) ProtoMessage() {}
 
 func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[18]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1798,7 @@ func (x *PinSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*PinSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PinSnapshotResponse) GetReadPoint() *ReadPoint {
@@ -1681,7 +1816,7 @@ type GetTopologyRequest struct {
 
 func (x *GetTopologyRequest) Reset() {
 	*x = GetTopologyRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1828,7 @@ func (x *GetTopologyRequest) String() string {
 func (*GetTopologyRequest) ProtoMessage() {}
 
 func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[19]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1841,7 @@ func (x *GetTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyRequest.ProtoReflect.Descriptor instead.
 func (*GetTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 type NodeAddress struct {
@@ -1720,7 +1855,7 @@ type NodeAddress struct {
 
 func (x *NodeAddress) Reset() {
 	*x = NodeAddress{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1867,7 @@ func (x *NodeAddress) String() string {
 func (*NodeAddress) ProtoMessage() {}
 
 func (x *NodeAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[20]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1880,7 @@ func (x *NodeAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeAddress.ProtoReflect.Descriptor instead.
 func (*NodeAddress) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *NodeAddress) GetId() uint32 {
@@ -1790,7 +1925,7 @@ type GetTopologyResponse struct {
 
 func (x *GetTopologyResponse) Reset() {
 	*x = GetTopologyResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1802,7 +1937,7 @@ func (x *GetTopologyResponse) String() string {
 func (*GetTopologyResponse) ProtoMessage() {}
 
 func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[21]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1950,7 @@ func (x *GetTopologyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetTopologyResponse.ProtoReflect.Descriptor instead.
 func (*GetTopologyResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetTopologyResponse) GetDeploymentId() string {
@@ -1901,7 +2036,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2048,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[22]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2061,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Error) GetCode() Error_Code {
@@ -1996,7 +2131,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2008,7 +2143,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[23]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2021,7 +2156,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Request) GetId() uint64 {
@@ -2098,7 +2233,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2245,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[24]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2258,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Response) GetId() uint64 {
@@ -2193,14 +2328,17 @@ type BatchRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
 	// If it is above the stream's earlier ones, a BatchResponse will echo it.
-	TermProbe     uint64 `protobuf:"varint,10,opt,name=term_probe,json=termProbe,proto3" json:"term_probe,omitempty"`
+	TermProbe uint64 `protobuf:"varint,10,opt,name=term_probe,json=termProbe,proto3" json:"term_probe,omitempty"`
+	// Makes this stream the node's destination for the copies of GetRequest.relay. Use a secret
+	// random value, the same for all nodes. Only the first value of a stream counts.
+	RelayClient   uint64 `protobuf:"varint,20,opt,name=relay_client,json=relayClient,proto3" json:"relay_client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2212,7 +2350,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[25]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2225,7 +2363,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *BatchRequest) GetRequests() []*Request {
@@ -2238,6 +2376,13 @@ func (x *BatchRequest) GetRequests() []*Request {
 func (x *BatchRequest) GetTermProbe() uint64 {
 	if x != nil {
 		return x.TermProbe
+	}
+	return 0
+}
+
+func (x *BatchRequest) GetRelayClient() uint64 {
+	if x != nil {
+		return x.RelayClient
 	}
 	return 0
 }
@@ -2263,7 +2408,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2275,7 +2420,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[26]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2288,7 +2433,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *BatchResponse) GetResponses() []*Response {
@@ -2352,7 +2497,7 @@ type ReplicaTerms struct {
 
 func (x *ReplicaTerms) Reset() {
 	*x = ReplicaTerms{}
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2364,7 +2509,7 @@ func (x *ReplicaTerms) String() string {
 func (*ReplicaTerms) ProtoMessage() {}
 
 func (x *ReplicaTerms) ProtoReflect() protoreflect.Message {
-	mi := &file_api_plimsollv1_kv_proto_msgTypes[27]
+	mi := &file_api_plimsollv1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2377,7 +2522,7 @@ func (x *ReplicaTerms) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaTerms.ProtoReflect.Descriptor instead.
 func (*ReplicaTerms) Descriptor() ([]byte, []int) {
-	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_plimsollv1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaTerms) GetReplicaIds() []uint64 {
@@ -2419,7 +2564,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xd2\x03\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\x83\x04\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2438,11 +2583,19 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\vlock_ranges\x18\v \x03(\v2\x15.plimsoll.v1.KeyRangeR\n" +
 	"lockRanges\x12 \n" +
 	"\flock_hold_ms\x18\f \x01(\rR\n" +
-	"lockHoldMs\"M\n" +
+	"lockHoldMs\x12/\n" +
+	"\x05relay\x18\x14 \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\"6\n" +
+	"\fRelayAddress\x12\x16\n" +
+	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x04R\x02id\"I\n" +
+	"\vRelayedCopy\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05voter\x18\x02 \x01(\x04R\x05voter\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"M\n" +
 	"\x05Value\x12\x14\n" +
 	"\x05found\x18\x01 \x01(\bR\x05found\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xd9\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\x89\x02\n" +
 	"\vGetResponse\x12*\n" +
 	"\x06values\x18\x01 \x03(\v2\x12.plimsoll.v1.ValueR\x06values\x125\n" +
 	"\n" +
@@ -2450,7 +2603,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rlock_priority\x18\x03 \x01(\x04R\flockPriority\x12\x16\n" +
 	"\x06voters\x18\x04 \x03(\x04R\x06voters\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\x04R\x06leader\x12\x12\n" +
-	"\x04term\x18\x06 \x01(\x04R\x04term\"W\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\x12.\n" +
+	"\x05relay\x18\x14 \x01(\v2\x18.plimsoll.v1.RelayedCopyR\x05relay\"W\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
@@ -2594,12 +2748,13 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x1c.plimsoll.v1.ResolveResponseR\aresolve\x12C\n" +
 	"\fpin_snapshot\x18\a \x01(\v2 .plimsoll.v1.PinSnapshotResponseR\vpinSnapshot\x12C\n" +
 	"\fget_topology\x18\b \x01(\v2 .plimsoll.v1.GetTopologyResponseR\vgetTopology\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"_\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"\x82\x01\n" +
 	"\fBatchRequest\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"term_probe\x18\n" +
-	" \x01(\x04R\ttermProbe\"\xca\x02\n" +
+	" \x01(\x04R\ttermProbe\x12!\n" +
+	"\frelay_client\x18\x14 \x01(\x04R\vrelayClient\"\xca\x02\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2643,7 +2798,7 @@ func file_api_plimsollv1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_plimsollv1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_plimsollv1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(SiteRole)(0),               // 0: plimsoll.v1.SiteRole
 	(Mutation_Kind)(0),          // 1: plimsoll.v1.Mutation.Kind
@@ -2654,93 +2809,97 @@ var file_api_plimsollv1_kv_proto_goTypes = []any{
 	(*BeginRequest)(nil),        // 6: plimsoll.v1.BeginRequest
 	(*BeginResponse)(nil),       // 7: plimsoll.v1.BeginResponse
 	(*GetRequest)(nil),          // 8: plimsoll.v1.GetRequest
-	(*Value)(nil),               // 9: plimsoll.v1.Value
-	(*GetResponse)(nil),         // 10: plimsoll.v1.GetResponse
-	(*KeyRange)(nil),            // 11: plimsoll.v1.KeyRange
-	(*ScanRequest)(nil),         // 12: plimsoll.v1.ScanRequest
-	(*Row)(nil),                 // 13: plimsoll.v1.Row
-	(*ScanResponse)(nil),        // 14: plimsoll.v1.ScanResponse
-	(*Mutation)(nil),            // 15: plimsoll.v1.Mutation
-	(*Condition)(nil),           // 16: plimsoll.v1.Condition
-	(*CommitRequest)(nil),       // 17: plimsoll.v1.CommitRequest
-	(*CommitResponse)(nil),      // 18: plimsoll.v1.CommitResponse
-	(*ResolveRequest)(nil),      // 19: plimsoll.v1.ResolveRequest
-	(*ResolveResponse)(nil),     // 20: plimsoll.v1.ResolveResponse
-	(*PinSnapshotRequest)(nil),  // 21: plimsoll.v1.PinSnapshotRequest
-	(*PinSnapshotResponse)(nil), // 22: plimsoll.v1.PinSnapshotResponse
-	(*GetTopologyRequest)(nil),  // 23: plimsoll.v1.GetTopologyRequest
-	(*NodeAddress)(nil),         // 24: plimsoll.v1.NodeAddress
-	(*GetTopologyResponse)(nil), // 25: plimsoll.v1.GetTopologyResponse
-	(*Error)(nil),               // 26: plimsoll.v1.Error
-	(*Request)(nil),             // 27: plimsoll.v1.Request
-	(*Response)(nil),            // 28: plimsoll.v1.Response
-	(*BatchRequest)(nil),        // 29: plimsoll.v1.BatchRequest
-	(*BatchResponse)(nil),       // 30: plimsoll.v1.BatchResponse
-	(*ReplicaTerms)(nil),        // 31: plimsoll.v1.ReplicaTerms
+	(*RelayAddress)(nil),        // 9: plimsoll.v1.RelayAddress
+	(*RelayedCopy)(nil),         // 10: plimsoll.v1.RelayedCopy
+	(*Value)(nil),               // 11: plimsoll.v1.Value
+	(*GetResponse)(nil),         // 12: plimsoll.v1.GetResponse
+	(*KeyRange)(nil),            // 13: plimsoll.v1.KeyRange
+	(*ScanRequest)(nil),         // 14: plimsoll.v1.ScanRequest
+	(*Row)(nil),                 // 15: plimsoll.v1.Row
+	(*ScanResponse)(nil),        // 16: plimsoll.v1.ScanResponse
+	(*Mutation)(nil),            // 17: plimsoll.v1.Mutation
+	(*Condition)(nil),           // 18: plimsoll.v1.Condition
+	(*CommitRequest)(nil),       // 19: plimsoll.v1.CommitRequest
+	(*CommitResponse)(nil),      // 20: plimsoll.v1.CommitResponse
+	(*ResolveRequest)(nil),      // 21: plimsoll.v1.ResolveRequest
+	(*ResolveResponse)(nil),     // 22: plimsoll.v1.ResolveResponse
+	(*PinSnapshotRequest)(nil),  // 23: plimsoll.v1.PinSnapshotRequest
+	(*PinSnapshotResponse)(nil), // 24: plimsoll.v1.PinSnapshotResponse
+	(*GetTopologyRequest)(nil),  // 25: plimsoll.v1.GetTopologyRequest
+	(*NodeAddress)(nil),         // 26: plimsoll.v1.NodeAddress
+	(*GetTopologyResponse)(nil), // 27: plimsoll.v1.GetTopologyResponse
+	(*Error)(nil),               // 28: plimsoll.v1.Error
+	(*Request)(nil),             // 29: plimsoll.v1.Request
+	(*Response)(nil),            // 30: plimsoll.v1.Response
+	(*BatchRequest)(nil),        // 31: plimsoll.v1.BatchRequest
+	(*BatchResponse)(nil),       // 32: plimsoll.v1.BatchResponse
+	(*ReplicaTerms)(nil),        // 33: plimsoll.v1.ReplicaTerms
 }
 var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	5,  // 0: plimsoll.v1.ReadPoint.binding:type_name -> plimsoll.v1.LeaderBinding
 	4,  // 1: plimsoll.v1.BeginRequest.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 2: plimsoll.v1.BeginResponse.read_point:type_name -> plimsoll.v1.ReadPoint
 	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
-	9,  // 5: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
-	4,  // 6: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 7: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
-	4,  // 8: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 9: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
-	4,  // 10: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	1,  // 11: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	2,  // 12: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 13: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	11, // 14: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	16, // 15: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	15, // 16: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	17, // 17: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 18: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 19: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 20: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	24, // 21: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 22: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	6,  // 23: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	8,  // 24: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	12, // 25: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	17, // 26: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	19, // 27: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	21, // 28: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	23, // 29: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	7,  // 30: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	10, // 31: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	14, // 32: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	18, // 33: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	20, // 34: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	22, // 35: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	25, // 36: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	26, // 37: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	27, // 38: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	28, // 39: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	31, // 40: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
-	6,  // 41: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 42: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	12, // 43: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	17, // 44: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	19, // 45: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	21, // 46: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	23, // 47: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	29, // 48: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 49: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	10, // 50: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	14, // 51: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	18, // 52: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	20, // 53: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	22, // 54: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	25, // 55: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	30, // 56: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	49, // [49:57] is the sub-list for method output_type
-	41, // [41:49] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	13, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
+	9,  // 5: plimsoll.v1.GetRequest.relay:type_name -> plimsoll.v1.RelayAddress
+	11, // 6: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
+	4,  // 7: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	10, // 8: plimsoll.v1.GetResponse.relay:type_name -> plimsoll.v1.RelayedCopy
+	13, // 9: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
+	4,  // 10: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	15, // 11: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
+	4,  // 12: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	1,  // 13: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
+	2,  // 14: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	4,  // 15: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	13, // 16: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	18, // 17: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	17, // 18: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	19, // 19: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	4,  // 20: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 21: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	0,  // 22: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	26, // 23: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	3,  // 24: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	6,  // 25: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	8,  // 26: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	14, // 27: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	19, // 28: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	21, // 29: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	23, // 30: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	25, // 31: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	7,  // 32: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	12, // 33: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	16, // 34: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	20, // 35: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	22, // 36: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	24, // 37: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	27, // 38: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	28, // 39: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	29, // 40: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	30, // 41: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	33, // 42: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	6,  // 43: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 44: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	14, // 45: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	19, // 46: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	21, // 47: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	23, // 48: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	25, // 49: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	31, // 50: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 51: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	12, // 52: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	16, // 53: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	20, // 54: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	22, // 55: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	24, // 56: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	27, // 57: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	32, // 58: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	51, // [51:59] is the sub-list for method output_type
+	43, // [43:51] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }
@@ -2748,15 +2907,15 @@ func file_api_plimsollv1_kv_proto_init() {
 	if File_api_plimsollv1_kv_proto != nil {
 		return
 	}
-	file_api_plimsollv1_kv_proto_msgTypes[7].OneofWrappers = []any{}
-	file_api_plimsollv1_kv_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_plimsollv1_kv_proto_msgTypes[9].OneofWrappers = []any{}
+	file_api_plimsollv1_kv_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_plimsollv1_kv_proto_rawDesc), len(file_api_plimsollv1_kv_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   28,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

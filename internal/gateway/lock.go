@@ -40,6 +40,7 @@ type lockState struct {
 	phase           lockPhase
 	phaseStart      time.Duration
 	holdMs          uint32
+	relay           *pb.RelayAddress
 	// grantTimestamp is at or above the commits of the previous owners of all granted locks.
 	grantTimestamp kv.Timestamp
 }
@@ -50,7 +51,7 @@ func newLockState(request *pb.GetRequest) lockState {
 	}
 	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, kv.MaxLockWait), kv.MaxLockWait)
 	return lockState{
-		owner: request.LockOwner, priority: request.LockPriority, holdMs: min(request.LockHoldMs, maxLockHoldMs),
+		owner: request.LockOwner, priority: request.LockPriority, holdMs: min(request.LockHoldMs, maxLockHoldMs), relay: request.Relay,
 		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait),
 	}
 }
@@ -104,7 +105,7 @@ func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 			continue
 		}
 		message := lock.newMessage(g, request, keys)
-		message.Read, message.HoldsLocks = read, lock.keyCount > 1
+		message.Read, message.HoldsLocks, message.Relay = read, lock.keyCount > 1, lock.relay
 		g.router.startExchange(&request.exchange, message)
 	}
 }

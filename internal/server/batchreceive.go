@@ -64,6 +64,8 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 			} else if field.Number == batchTermProbeField {
 				b.termProbes.received.Store(field.Varint)
 				b.wakeSender()
+			} else if field.Number == batchRelayClientField {
+				b.frontend.relays.register(field.Varint, b)
 			}
 		}
 		if err := b.submitGroup(group); err != nil {

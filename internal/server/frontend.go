@@ -29,6 +29,7 @@ const (
 type frontend struct {
 	gateway *gateway.Gateway
 	terms   *shard.TermTable
+	relays  *relayStreams
 	runtime *eventloop.Runtime
 	loop    *eventloop.Loop
 

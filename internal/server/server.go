@@ -272,6 +272,7 @@ func (s *server) areCheckpointsUrgent() bool {
 
 func (s *server) startActors() (err error) {
 	s.commitHolder = faults.NewCommitHolder(s.runtime.GetLoop(actor.Gateway))
+	relays := &relayStreams{}
 	s.node, err = node.New(node.Config{
 		Self: s.self.ID, DeploymentID: s.deployment.DeploymentID,
 		InitialState: control.NewInitialState(s.deployment, s.self.Site),
@@ -282,14 +283,14 @@ func (s *server) startActors() (err error) {
 		RefillBytesPerSecond: uint64(s.deployment.RefillRate), AutoSuspendDelay: s.deployment.AutoSuspendDelay.Duration,
 		FeedBytes: int(s.budgets.feedBytes),
 	}, node.Host{
-		GetEnv: s.getEnv,
-		Log:    s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
+		GetEnv: s.getEnv, DeliverRelay: relays.deliver,
+		Log: s.log, Engine: s.engine, RunInParallel: s.runtime.RunInParallel,
 	})
 	if err != nil {
 		return err
 	}
 	s.frontend = newFrontend(s.node.Gateway, s.runtime, s.budgets)
-	s.frontend.terms = &s.node.Terms
+	s.frontend.terms, s.frontend.relays = &s.node.Terms, relays
 	actors := s.node.ListActors()
 	actors[actor.Gateway] = topologyWatcher{Actor: actors[actor.Gateway], frontend: s.frontend}
 	if s.deployment.Debug.FaultControls {

@@ -33,6 +33,10 @@ type advisoryWait struct {
 func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	received := lockRequest{from: from, request: request, deadline: l.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
 	if request.Read != nil {
+		// The owner may have committed after a relayed read, and would never release the lock again.
+		if l.replica.worker.slowReads.isRunning(from, request.Read) {
+			return
+		}
 		received.round = l.requestConfirmation(request.Read)
 	}
 	if wait := l.advisoryWaits[request.Owner]; wait != nil {
@@ -81,7 +85,11 @@ func (l *primaryLeader) acquireAdvisoryLocks(received lockRequest) {
 		return
 	}
 	if request.Read != nil {
-		l.serveRead(received.from, request.Read, received.round)
+		rd := l.replica.newRead(received.from, request.Read, l)
+		if mayRelay(request, l.replica.worker.site) {
+			rd.relayedLock = request
+		}
+		rd.serveAsLeader(received.round)
 		return
 	}
 	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Timestamp: uint64(l.maxTimestamp)})

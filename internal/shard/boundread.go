@@ -55,7 +55,7 @@ func (t *transaction) isDecidedFor(rd *read) bool {
 // a pending write, and it is decided or the request permits those.
 func (rd *read) includePendingWrite(key []byte) bool {
 	writer, found := rd.leader.locks.FindWriter(key, kv.MaxTimestamp)
-	if !found || !rd.request.ReadPendingWrites && !writer.isDecidedFor(rd) {
+	if !found || !rd.request.ReadPendingWrites && rd.relayedLock == nil && !writer.isDecidedFor(rd) {
 		return false
 	}
 	_, isPending := writer.findPendingWrite(key)

@@ -70,6 +70,8 @@ type testCluster struct {
 	memoryLimit int64
 	sequence    uint64
 	inbox       []wire.Message
+	// relayed has the copies that the nodes have sent to clients.
+	relayed []*plimsollv1.GetResponse
 }
 
 // newCluster starts a primary on nodes 1 to 3 and a standby on nodes 4 to 6,
@@ -117,6 +119,7 @@ func (c *testCluster) start(n *testNode) {
 	n.worker, err = shard.NewWorker(n.env, n.log, n.engine, shard.Config{
 		Node: n.id, Actor: actor.FirstWorker, Assignment: actor.Assignment{WorkerCount: 1}, MemoryBytes: c.memoryBytes, Stats: n.stats,
 		GetMemoryLimit: func() int64 { return c.memoryLimit },
+		DeliverRelay:   func(_ uint64, response *plimsollv1.GetResponse) { c.relayed = append(c.relayed, response) },
 	})
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", n.id, err)

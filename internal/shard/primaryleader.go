@@ -54,6 +54,7 @@ type primaryLeader struct {
 
 	confirmations confirmationQueue
 	direct        directReads
+	relayed       relayedReads
 
 	sender         *changestream.Sender
 	incarnation    *wire.Incarnation
@@ -98,7 +99,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 	case *wire.Query:
 		l.receiveQuery(from, request)
 	case *wire.Read:
-		l.serveRead(from, request, l.requestConfirmation(request))
+		l.replica.newRead(from, request, l).serveAsLeader(l.requestConfirmation(request))
 	case *wire.ReadNotice:
 		l.receiveReadNotice(request)
 	case *wire.Lock:

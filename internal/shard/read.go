@@ -6,6 +6,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -32,6 +33,8 @@ type read struct {
 	// isSlow means that the read has been added to Worker.slowReads.
 	isSlow         bool
 	hasMetLargeRow bool
+	// relayedLock is the request for the locks of a relayed read (C8), or nil.
+	relayedLock *wire.Lock
 
 	from      kv.NodeID
 	request   *wire.Read
@@ -44,16 +47,15 @@ func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) 
 	return &read{replica: r, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
 
-// serveRead serves a strictly serializable read. It raises maxTimestamp so that
+// serveAsLeader serves a strictly serializable read. It raises maxTimestamp so that
 // no later vote is at or below the read, and waits for the earlier votes and for
 // round, which confirms that no other leader could have voted below it.
-func (l *primaryLeader) serveRead(from kv.NodeID, request *wire.Read, round uint64) {
-	r := l.replica
+func (rd *read) serveAsLeader(round uint64) {
+	l, request := rd.leader, rd.request
 	if failure := l.checkRead(request); failure != wire.Failure_FAILURE_NONE {
-		r.worker.reject(from, request, failure)
+		rd.fail(failure)
 		return
 	}
-	rd := r.newRead(from, request, l)
 	rd.round, l.maxTimestamp = round, max(l.maxTimestamp, rd.at)
 	switch isBound := request.FetchSequence != 0; {
 	case isBound && request.PendingFetch != 0:
@@ -87,7 +89,9 @@ func (rd *read) isAbandoned() bool {
 }
 
 // markSlow precedes a wait for the disk or for a lock.
-func (rd *read) markSlow() { rd.replica.worker.slowReads.add(rd, rd.replica.worker.env.Now()) }
+func (rd *read) markSlow() {
+	rd.replica.worker.slowReads.add(rd, rd.replica.worker.env.Now()+timing.SlowReadLifetime)
+}
 
 func (rd *read) resume(loaded *storage.Load) {
 	switch {
@@ -200,6 +204,8 @@ func (rd *read) finish() {
 		rd.send()
 	case !l.isCurrent():
 		rd.replica.worker.slowReads.remove(rd)
+	case rd.relayedLock != nil && rd.result.HasPendingWrites:
+		l.holdUntilCommitted(rd)
 	case rd.round <= rd.replica.raft.ConfirmedRound():
 		rd.send()
 	default:
@@ -208,6 +214,11 @@ func (rd *read) finish() {
 }
 
 func (rd *read) send() {
-	rd.replica.worker.slowReads.remove(rd)
+	if w := rd.replica.worker; rd.relayedLock != nil && rd.isSlow {
+		// A repeat of the request may cross the result.
+		w.slowReads.add(rd, w.env.Now()+timing.RequestRetransmitTimeout/2)
+	} else {
+		w.slowReads.remove(rd)
+	}
 	rd.replica.worker.env.Send(rd.from, rd.result)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -30,9 +29,9 @@ type slowRead struct {
 	expiry time.Duration
 }
 
-func (reads slowReads) add(rd *read, now time.Duration) {
+func (reads slowReads) add(rd *read, expiry time.Duration) {
 	rd.isSlow = true
-	reads[slowReadKey{rd.from, rd.request.RequestId}] = slowRead{rd, now + timing.SlowReadLifetime}
+	reads[slowReadKey{rd.from, rd.request.RequestId}] = slowRead{rd, expiry}
 }
 
 func (reads slowReads) remove(rd *read) {

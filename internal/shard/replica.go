@@ -27,6 +27,7 @@ type replica struct {
 	primary        *primaryLeader
 	standby        *standbyLeader
 	strayDecisions strayDecisions
+	relays         relayQueue
 	// isSuccessor marks the follower that would win the election if the leader failed.
 	isSuccessor bool
 	// hasLargeRows describes the rows that the last scans have met.
@@ -135,6 +136,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.FetchChanges:
 		r.serveChanges(from, request)
 		return true
+	case *wire.Relay:
+		r.relays.add(request, r.worker.env.Now())
+		return true
 	case *wire.Pin:
 		r.receivePin(from, request)
 		return true
@@ -179,6 +183,9 @@ func (r *replica) flush() {
 	}
 	if r.leader != nil {
 		r.leader.maybePropose()
+	}
+	if r.primary != nil {
+		r.primary.advanceRelayedReads()
 	}
 }
 

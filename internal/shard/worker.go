@@ -21,6 +21,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
@@ -39,6 +40,8 @@ type Config struct {
 	actor.Assignment
 	// Terms, which may be nil, is shared by the node's workers.
 	Terms *TermTable
+	// DeliverRelay, which may be nil, sends the copy of a relayed read to a client (C8). It must not block.
+	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
 	// Encoder, which may be nil, compresses log entries, change batches and row diffs.
 	Encoder wire.BlockEncoder
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
@@ -300,6 +303,7 @@ func (w *Worker) runMaintenance() {
 func (w *Worker) Flush() {
 	w.applyBacklogs()
 	for _, r := range w.replicas {
+		r.deliverRelays()
 		if r.leader != nil && r.leader.isProposalDue() {
 			r.markDirty()
 		}

@@ -636,7 +636,9 @@ type Lock struct {
 	// The longest wait. Beyond it, the answer is FAILURE_LOCK_QUEUE_FULL.
 	TimeoutMs uint32 `protobuf:"varint,9,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// plimsoll.v1.GetRequest.lock_hold_ms.
-	HoldMs        uint32 `protobuf:"varint,10,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	HoldMs uint32 `protobuf:"varint,10,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	// If set, read may be a relayed one (C8).
+	Relay         *plimsollv1.RelayAddress `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +741,13 @@ func (x *Lock) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
+}
+
+func (x *Lock) GetRelay() *plimsollv1.RelayAddress {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
 }
 
 // Wound tells the gateway that last requested owner's lock on key that an older owner
@@ -1904,7 +1913,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
-	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\x9b\x02\n" +
+	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\xcc\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1919,7 +1928,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\n" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\n" +
-	" \x01(\rR\x06holdMs\"E\n" +
+	" \x01(\rR\x06holdMs\x12/\n" +
+	"\x05relay\x18\v \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\"E\n" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
@@ -2059,30 +2069,31 @@ func file_internal_base_wire_txn_proto_rawDescGZIP() []byte {
 var file_internal_base_wire_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_base_wire_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_base_wire_txn_proto_goTypes = []any{
-	(Failure)(0),                 // 0: plimsoll.wire.Failure
-	(TxnState)(0),                // 1: plimsoll.wire.TxnState
-	(*Read)(nil),                 // 2: plimsoll.wire.Read
-	(*ReadNotice)(nil),           // 3: plimsoll.wire.ReadNotice
-	(*FetchResult)(nil),          // 4: plimsoll.wire.FetchResult
-	(*ReadResult)(nil),           // 5: plimsoll.wire.ReadResult
-	(*Lock)(nil),                 // 6: plimsoll.wire.Lock
-	(*Wound)(nil),                // 7: plimsoll.wire.Wound
-	(*Pin)(nil),                  // 8: plimsoll.wire.Pin
-	(*Digest)(nil),               // 9: plimsoll.wire.Digest
-	(*DigestResult)(nil),         // 10: plimsoll.wire.DigestResult
-	(*Prepare)(nil),              // 11: plimsoll.wire.Prepare
-	(*Query)(nil),                // 12: plimsoll.wire.Query
-	(*Vote)(nil),                 // 13: plimsoll.wire.Vote
-	(*Decide)(nil),               // 14: plimsoll.wire.Decide
-	(*InDoubt)(nil),              // 15: plimsoll.wire.InDoubt
-	(*Leaders)(nil),              // 16: plimsoll.wire.Leaders
-	(*FreshEpochRequest)(nil),    // 17: plimsoll.wire.FreshEpochRequest
-	(*FreshEpoch)(nil),           // 18: plimsoll.wire.FreshEpoch
-	(*plimsollv1.KeyRange)(nil),  // 19: plimsoll.v1.KeyRange
-	(*plimsollv1.Value)(nil),     // 20: plimsoll.v1.Value
-	(*plimsollv1.Row)(nil),       // 21: plimsoll.v1.Row
-	(*PinHolder)(nil),            // 22: plimsoll.wire.PinHolder
-	(*plimsollv1.Condition)(nil), // 23: plimsoll.v1.Condition
+	(Failure)(0),                    // 0: plimsoll.wire.Failure
+	(TxnState)(0),                   // 1: plimsoll.wire.TxnState
+	(*Read)(nil),                    // 2: plimsoll.wire.Read
+	(*ReadNotice)(nil),              // 3: plimsoll.wire.ReadNotice
+	(*FetchResult)(nil),             // 4: plimsoll.wire.FetchResult
+	(*ReadResult)(nil),              // 5: plimsoll.wire.ReadResult
+	(*Lock)(nil),                    // 6: plimsoll.wire.Lock
+	(*Wound)(nil),                   // 7: plimsoll.wire.Wound
+	(*Pin)(nil),                     // 8: plimsoll.wire.Pin
+	(*Digest)(nil),                  // 9: plimsoll.wire.Digest
+	(*DigestResult)(nil),            // 10: plimsoll.wire.DigestResult
+	(*Prepare)(nil),                 // 11: plimsoll.wire.Prepare
+	(*Query)(nil),                   // 12: plimsoll.wire.Query
+	(*Vote)(nil),                    // 13: plimsoll.wire.Vote
+	(*Decide)(nil),                  // 14: plimsoll.wire.Decide
+	(*InDoubt)(nil),                 // 15: plimsoll.wire.InDoubt
+	(*Leaders)(nil),                 // 16: plimsoll.wire.Leaders
+	(*FreshEpochRequest)(nil),       // 17: plimsoll.wire.FreshEpochRequest
+	(*FreshEpoch)(nil),              // 18: plimsoll.wire.FreshEpoch
+	(*plimsollv1.KeyRange)(nil),     // 19: plimsoll.v1.KeyRange
+	(*plimsollv1.Value)(nil),        // 20: plimsoll.v1.Value
+	(*plimsollv1.Row)(nil),          // 21: plimsoll.v1.Row
+	(*plimsollv1.RelayAddress)(nil), // 22: plimsoll.v1.RelayAddress
+	(*PinHolder)(nil),               // 23: plimsoll.wire.PinHolder
+	(*plimsollv1.Condition)(nil),    // 24: plimsoll.v1.Condition
 }
 var file_internal_base_wire_txn_proto_depIdxs = []int32{
 	19, // 0: plimsoll.wire.Read.range:type_name -> plimsoll.v1.KeyRange
@@ -2090,19 +2101,20 @@ var file_internal_base_wire_txn_proto_depIdxs = []int32{
 	20, // 2: plimsoll.wire.ReadResult.values:type_name -> plimsoll.v1.Value
 	21, // 3: plimsoll.wire.ReadResult.rows:type_name -> plimsoll.v1.Row
 	2,  // 4: plimsoll.wire.Lock.read:type_name -> plimsoll.wire.Read
-	22, // 5: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
-	0,  // 6: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
-	19, // 7: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
-	23, // 8: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
-	1,  // 9: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
-	0,  // 10: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
-	0,  // 11: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
-	0,  // 12: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	22, // 5: plimsoll.wire.Lock.relay:type_name -> plimsoll.v1.RelayAddress
+	23, // 6: plimsoll.wire.Pin.holder:type_name -> plimsoll.wire.PinHolder
+	0,  // 7: plimsoll.wire.DigestResult.failure:type_name -> plimsoll.wire.Failure
+	19, // 8: plimsoll.wire.Prepare.read_ranges:type_name -> plimsoll.v1.KeyRange
+	24, // 9: plimsoll.wire.Prepare.conditions:type_name -> plimsoll.v1.Condition
+	1,  // 10: plimsoll.wire.Vote.state:type_name -> plimsoll.wire.TxnState
+	0,  // 11: plimsoll.wire.Vote.failure:type_name -> plimsoll.wire.Failure
+	0,  // 12: plimsoll.wire.Leaders.write_failure:type_name -> plimsoll.wire.Failure
+	0,  // 13: plimsoll.wire.Leaders.validation_failure:type_name -> plimsoll.wire.Failure
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_txn_proto_init() }

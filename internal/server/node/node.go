@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -60,8 +61,9 @@ type Host struct {
 	GetEnv func(id actor.ID) actor.Env
 	Log    wal.Log
 	Engine storage.Engine
-	// Encoder is that of shard.Config.
-	Encoder wire.BlockEncoder
+	// Encoder and DeliverRelay are those of shard.Config.
+	Encoder      wire.BlockEncoder
+	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
 	// RunInParallel, which may be nil, runs the actors' constructors, which block
 	// on the disk, and joins their errors.
 	RunInParallel func(constructors []func() error) error
@@ -132,7 +134,7 @@ func (n *Node) createAgent(config Config, host Host) (err error) {
 func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	id := actor.FirstWorker + actor.ID(index)
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
-		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder,
+		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
 		RowCacheBytes: config.RowCacheBytes,
 	})

@@ -44,6 +44,8 @@ type outbound struct {
 	start     sync.Once
 	// queueFilled is notified when the queue stops being empty.
 	queueFilled chan struct{}
+	// urgentFrame ends the wait for the flush interval.
+	urgentFrame chan struct{}
 	// peerSeen is notified when the peer connects to this node.
 	peerSeen chan struct{}
 	// shared is the peer's latest socket, if this node may send on it instead of dialing.
@@ -96,7 +98,7 @@ func (q *frameQueue) addFrame(frame []byte) {
 func newOutbound(t *Transport, p *peer, lane wire.Lane, index uint8) *outbound {
 	return &outbound{
 		transport: t, peer: p, lane: lane, index: index, stats: &t.stats[lane],
-		queueFilled: make(chan struct{}, 1), peerSeen: make(chan struct{}, 1),
+		queueFilled: make(chan struct{}, 1), urgentFrame: make(chan struct{}, 1), peerSeen: make(chan struct{}, 1),
 	}
 }
 
@@ -312,7 +314,7 @@ func (c *outbound) sendFrames(current *session) error {
 			return context.Cause(current.ended)
 		}
 		if getIntervals := c.transport.config.GetFlushIntervals; getIntervals != nil && c.lane == wire.DataLane {
-			spacer.Wait(getIntervals().Write, nil)
+			spacer.Wait(getIntervals().Write, c.urgentFrame)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
 const (
@@ -35,7 +36,8 @@ type peerFrames struct {
 type openFrame struct {
 	connection *outbound
 	// buffer is nil unless the frame is in Outbox.open.
-	buffer []byte
+	buffer   []byte
+	isUrgent bool
 }
 
 // NewOutbox returns an empty Outbox.
@@ -58,7 +60,7 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 		frame.buffer = startFrame(o.takeBuffer())
 		o.open = append(o.open, frame)
 	}
-	frame.buffer = wire.AppendMessage(frame.buffer, message)
+	frame.buffer, frame.isUrgent = wire.AppendMessage(frame.buffer, message), frame.isUrgent || wire.IsUrgent(message)
 	if len(frame.buffer) >= targetFrameBytes {
 		frame.connection.enqueue(frame.buffer)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
@@ -71,10 +73,13 @@ func (o *Outbox) Flush() {
 		if len(frame.buffer) > frameHeaderBytes {
 			frame.connection.enqueue(frame.buffer)
 		}
+		if frame.isUrgent {
+			wakeup.Notify(frame.connection.urgentFrame)
+		}
 		if cap(frame.buffer) <= maxRetainedBufferBytes {
 			o.spareBuffers = append(o.spareBuffers, frame.buffer[:0])
 		}
-		frame.buffer = nil
+		frame.buffer, frame.isUrgent = nil, false
 	}
 	o.open = o.open[:0]
 }

@@ -46,6 +46,21 @@ var mutants = []mutant{
 		replacement: `count > 0`,
 	},
 	{
+		name: "C8 one copy proves a relayed read", test: "TestRelayedReadNeedsSyncedEntryOnMajority",
+		original:    `2*copyCount > len(response.Voters)`,
+		replacement: `copyCount > 0`,
+	},
+	{
+		name: "C8 a voter relays without the entry", test: "TestRelayedReadNeedsSyncedEntryOnMajority",
+		original:    `err == nil && entryTerm == term &&`,
+		replacement: `(err != nil || entryTerm == term) &&`,
+	},
+	{
+		name: "C8 the leader answers before the commit", test: "TestRelayedReadNeedsSyncedEntryOnMajority",
+		original:    `q.proposed[0].entryIndex <= applied`,
+		replacement: `applied > 0`,
+	},
+	{
 		name: "T6 writes pass the barrier of a direct read", test: "TestWriteVotesAboveEpochOfDirectReadAndIsNotStarved",
 		original:    `if len(barriers) == 0 {`,
 		replacement: `if true {`,

@@ -80,6 +80,9 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 			s.recordResponse(call, response)
 			reply(response)
 		}
+		if request.Get.GetLockOwner() != 0 {
+			request, deliver = s.acceptRelays(request, deliver)
+		}
 		if request.Get.GetDirect() {
 			deliver = s.probeTerms(m, request.Get, deliver)
 		}

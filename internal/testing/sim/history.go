@@ -11,6 +11,7 @@ import (
 // history records every call at its gateway. That interval lies inside the
 // client's, so the real-time checks are stricter, and lost replies are checked too.
 type history struct {
+	relayedCalls map[uint64]*relayedCall
 	transactions map[*pb.CommitRequest]*transaction
 	// originals maps the copies of a request that differ in vote_shards to that request.
 	originals map[*pb.CommitRequest]*pb.CommitRequest
@@ -78,7 +79,7 @@ type transaction struct {
 func newHistory() history {
 	return history{
 		transactions: map[*pb.CommitRequest]*transaction{}, originals: map[*pb.CommitRequest]*pb.CommitRequest{},
-		requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{},
+		requestCounts: map[kv.TxnID]int{}, boundReads: map[*pb.ReadPoint]*call{}, relayedCalls: map[uint64]*relayedCall{},
 	}
 }
 

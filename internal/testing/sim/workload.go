@@ -26,7 +26,7 @@ const (
 // clientOperations is drawn from uniformly, so repeats are weights.
 var clientOperations = []func(*client){
 	(*client).appendToLists, (*client).appendToLists, (*client).appendToLists,
-	(*client).appendToHotList,
+	(*client).appendToHotList, (*client).queueForHotList,
 	(*client).transferAmount, (*client).transferAmount, (*client).transferAmount,
 	(*client).updateFlag, (*client).updateFlag,
 	(*client).updateRange,

@@ -1,0 +1,12 @@
+package wire
+
+func init() { register[Relay](ToReplica, DataLane) }
+
+// Kind implements Message.
+func (*Relay) Kind() Kind { return 181 }
+
+// IsUrgent reports whether message must not wait for the flush interval, because the whole queue of a lock would.
+func IsUrgent(message Message) bool {
+	_, isRelay := message.(*Relay)
+	return isRelay
+}

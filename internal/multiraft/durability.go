@@ -1,0 +1,11 @@
+package multiraft
+
+// LastIndex returns the index of the newest entry, which may not be durable yet.
+func (r *Replica) LastIndex() uint64 { return r.last.Index }
+
+// HasAcceptedEntry reports whether the replica is in term, and has synced that term's entry
+// at index. An entry for which this has held on a majority of the voters is committed.
+func (r *Replica) HasAcceptedEntry(term, index uint64) bool {
+	entryTerm, err := r.log.Term(index)
+	return err == nil && entryTerm == term && r.Term() == term && r.MayAnswer()
+}
