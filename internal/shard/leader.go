@@ -70,8 +70,8 @@ func (l *leader) maybeProposeMode() {
 	if w := l.replica.worker; isPromotion && w.site.FindMember(uint32(w.config.Node)) != nil && l.replica.raft.RaiseTerm(mode.Version) {
 		return
 	}
-	l.mode = mode
-	l.appendRecords().AddMode(mode)
+	l.mode = l.replica.worker.site.GetModeAfter(l.mode.Timeline)
+	l.appendRecords().AddMode(l.mode)
 }
 
 // isInRole reports whether both the applied and the newest Mode have role.

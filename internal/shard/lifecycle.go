@@ -198,7 +198,7 @@ func (w *Worker) recoverLostQuorums() {
 		if isStandby {
 			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
 			entry.AddRefill(0)
-			entry.AddMode(w.site.Mode)
+			entry.AddMode(w.site.GetModeAfter(r.state.Mode().Timeline))
 		} else {
 			recovered := r.newIncarnation()
 			recovered.FollowsRecovery = true

@@ -24,6 +24,16 @@ func FindLowestFork(descendants []*Timeline) kv.Timestamp {
 	return lowest
 }
 
+// GetModeAfter returns the site's Mode for a shard that is on timeline. A standby shard
+// from an old disk may have missed several forks, and must fork at the lowest of them.
+func (state *SiteState) GetModeAfter(timeline uint64) *Mode {
+	mode := state.Mode.CloneVT()
+	if descendants, isAncestor := ListDescendants(state.Timelines, timeline); isAncestor && mode.Role.IsStandby() {
+		mode.ForkTimestamp = min(mode.ForkTimestamp, uint64(FindLowestFork(descendants)))
+	}
+	return mode
+}
+
 // FindTimelineAt returns the ID of the timeline of history on which timestamp was issued.
 func FindTimelineAt(history []*Timeline, timestamp kv.Timestamp) (id uint64) {
 	for _, timeline := range history {
