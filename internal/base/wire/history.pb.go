@@ -97,7 +97,7 @@ type Incarnation struct {
 	// It began with `node recover`, whose operator has accepted the loss of the commits above start.
 	FollowsRecovery bool `protobuf:"varint,4,opt,name=follows_recovery,json=followsRecovery,proto3" json:"follows_recovery,omitempty"`
 	// Ascending hashes of the transactions above start that were already in the log and have not aborted.
-	// Only the newest incarnations have them, and change batches omit them.
+	// Only the newest incarnations have them. A change batch names those that it contains.
 	InheritedCommits []uint64 `protobuf:"fixed64,5,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
 	// The leader's site. A site that lacks one of its own incarnations has been restored.
 	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
@@ -324,9 +324,11 @@ type Rollback struct {
 	// The timeline on which the commits were made.
 	Timeline uint64 `protobuf:"fixed64,4,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The commits up to this timestamp are shared too.
-	SharedUpTo    uint64 `protobuf:"varint,5,opt,name=shared_up_to,json=sharedUpTo,proto3" json:"shared_up_to,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SharedUpTo uint64 `protobuf:"varint,5,opt,name=shared_up_to,json=sharedUpTo,proto3" json:"shared_up_to,omitempty"`
+	// Ascending hashes. The commits among them up to unknown_up_to are shared too.
+	InheritedCommits []uint64 `protobuf:"fixed64,6,rep,packed,name=inherited_commits,json=inheritedCommits,proto3" json:"inherited_commits,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rollback) Reset() {
@@ -394,6 +396,13 @@ func (x *Rollback) GetSharedUpTo() uint64 {
 	return 0
 }
 
+func (x *Rollback) GetInheritedCommits() []uint64 {
+	if x != nil {
+		return x.InheritedCommits
+	}
+	return nil
+}
+
 var File_internal_base_wire_history_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_history_proto_rawDesc = "" +
@@ -414,14 +423,15 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\x0fHistoryMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x120\n" +
-	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xbe\x01\n" +
+	"\ahistory\x18\x03 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xeb\x01\n" +
 	"\bRollback\x12)\n" +
 	"\x10common_timestamp\x18\x01 \x01(\x04R\x0fcommonTimestamp\x12\"\n" +
 	"\runknown_up_to\x18\x02 \x01(\x04R\vunknownUpTo\x12%\n" +
 	"\x0eshared_commits\x18\x03 \x03(\x06R\rsharedCommits\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
-	"sharedUpTo*\x92\x01\n" +
+	"sharedUpTo\x12+\n" +
+	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits*\x92\x01\n" +
 	"\fHistoryCheck\x12\x13\n" +
 	"\x0fHISTORY_ASSUMED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +

@@ -106,6 +106,11 @@ func (m *Rollback) CloneVT() *Rollback {
 		copy(tmpContainer, rhs)
 		r.SharedCommits = tmpContainer
 	}
+	if rhs := m.InheritedCommits; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.InheritedCommits = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -341,6 +346,15 @@ func (m *Rollback) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.InheritedCommits) > 0 {
+		for iNdEx := len(m.InheritedCommits) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.InheritedCommits[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InheritedCommits)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if m.SharedUpTo != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SharedUpTo))
 		i--
@@ -468,6 +482,9 @@ func (m *Rollback) SizeVT() (n int) {
 	}
 	if m.SharedUpTo != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SharedUpTo))
+	}
+	if len(m.InheritedCommits) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.InheritedCommits)*8)) + len(m.InheritedCommits)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1082,6 +1099,58 @@ func (m *Rollback) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.InheritedCommits = append(m.InheritedCommits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.InheritedCommits) == 0 {
+					m.InheritedCommits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.InheritedCommits = append(m.InheritedCommits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedCommits", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -1718,6 +1787,58 @@ func (m *Rollback) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.InheritedCommits = append(m.InheritedCommits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.InheritedCommits) == 0 {
+					m.InheritedCommits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.InheritedCommits = append(m.InheritedCommits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedCommits", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -128,7 +128,7 @@ type Log interface {
 	// ResolvedTimestamp returns the received timestamp.
 	ResolvedTimestamp() kv.Timestamp
 	// DescribeHistory is as in Source.
-	DescribeHistory(first, last kv.Timestamp) *wire.History
+	DescribeHistory(first, last kv.Timestamp, commitHashes ...uint64) *wire.History
 }
 
 // Tick acknowledges the batches in log. freeBytes is what remains of the backlog's budget.

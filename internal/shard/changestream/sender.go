@@ -17,6 +17,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 )
 
 const (
@@ -38,8 +39,8 @@ type Source interface {
 	GetEarliestWallTime(timestamp kv.Timestamp) int64
 	// CheckpointTimestamp returns the timestamp above which commits are retained.
 	CheckpointTimestamp() kv.Timestamp
-	// DescribeHistory returns the proof for the timestamps from first to last.
-	DescribeHistory(first, last kv.Timestamp) *wire.History
+	// DescribeHistory returns the proof for the timestamps from first to last, with the inherited commits among commitHashes.
+	DescribeHistory(first, last kv.Timestamp, commitHashes ...uint64) *wire.History
 	// ListCommits returns the retained commits in (after, upTo] in commit order.
 	ListCommits(after, upTo kv.Timestamp) iter.Seq[kv.Commit]
 }
@@ -52,6 +53,8 @@ type Sender struct {
 	source   Source
 	scratch  *wire.Scratch
 	buffer   []byte
+	// commitHashes describes the commits in buffer.
+	commitHashes []uint64
 
 	subscriber        kv.NodeID
 	streamID          uint64
@@ -163,14 +166,15 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 			break
 		}
 		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp
+		s.commitHashes = append(s.commitHashes, incarnation.HashCommit(commit))
 	}
 	batch := &wire.ChangeBatch{
 		After: uint64(s.sent), UpTo: uint64(upTo),
-		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo),
+		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
 	if len(s.buffer) > 0 {
 		batch.Commits = s.scratch.Compress(nil, s.buffer)
 	}
-	s.buffer = wire.ReuseBuffer(s.buffer)
+	s.buffer, s.commitHashes = wire.ReuseBuffer(s.buffer), s.commitHashes[:0]
 	return batch
 }

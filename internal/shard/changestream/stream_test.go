@@ -31,7 +31,7 @@ func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint
 func (*fakeSource) GetWallTime(kv.Timestamp) int64         { return 0 }
 func (*fakeSource) GetEarliestWallTime(kv.Timestamp) int64 { return 0 }
 
-func (s *fakeSource) DescribeHistory(_, last kv.Timestamp) *wire.History {
+func (s *fakeSource) DescribeHistory(_, last kv.Timestamp, _ ...uint64) *wire.History {
 	return &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}}, End: uint64(min(last, s.resolved))}
 }
 

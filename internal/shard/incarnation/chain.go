@@ -54,11 +54,18 @@ func (chain Chain) IsSkippedByRecovery(timestamp kv.Timestamp) bool {
 // Truncate returns the incarnations that cover the timestamps up to end.
 func (chain Chain) Truncate(end kv.Timestamp) Chain { return chain[:chain.countBelow(end)] }
 
-// Describe returns the proof for the timestamps from first to end, without inherited commits.
-func (chain Chain) Describe(first, end kv.Timestamp) *wire.History {
+// Describe returns the proof for the timestamps from first to end. It names only the inherited commits among commitHashes.
+func (chain Chain) Describe(first, end kv.Timestamp, commitHashes ...uint64) *wire.History {
 	covering := slices.Clone(chain[max(chain.countBelow(min(first, end))-1, 0):chain.countBelow(end)])
 	for index, element := range covering {
-		covering[index] = replaceInherited(element, nil)
+		var named []uint64
+		for _, hash := range commitHashes {
+			if _, isInherited := slices.BinarySearch(element.InheritedCommits, hash); isInherited {
+				named = append(named, hash)
+			}
+		}
+		slices.Sort(named)
+		covering[index] = replaceInherited(element, named)
 	}
 	return &wire.History{Incarnations: covering, End: uint64(end)}
 }
@@ -83,11 +90,31 @@ func (chain Chain) Extend(end kv.Timestamp, source *wire.History) Chain {
 	firstNew := received.countBelow(end)
 	if len(chain) == 0 || received.find(end+1) == nil {
 		chain, firstNew = nil, max(firstNew-1, 0)
+	} else if firstNew > 0 {
+		chain = chain.addInherited(received[firstNew-1])
 	}
 	for _, element := range received[firstNew:] {
 		chain = chain.Append(element.CloneVT())
 	}
 	return chain
+}
+
+// addInherited returns the chain with the inherited commits of received, if that is its newest incarnation.
+func (chain Chain) addInherited(received *wire.Incarnation) Chain {
+	older, newest := chain[:len(chain)-1], chain[len(chain)-1]
+	if newest.Id != received.Id || len(received.InheritedCommits) == 0 {
+		return chain
+	}
+	return older.Append(replaceInherited(newest, Chain{newest, received}.listInherited()))
+}
+
+// listInherited returns the ascending hashes of the commits that any incarnation has inherited.
+func (chain Chain) listInherited() (hashes []uint64) {
+	for _, element := range chain {
+		hashes = append(hashes, element.InheritedCommits...)
+	}
+	slices.Sort(hashes)
+	return slices.Compact(hashes)
 }
 
 // RemoveInherited returns the chain without an inherited transaction that has aborted.
@@ -105,14 +132,14 @@ func (chain Chain) RemoveInherited(aborted kv.Commit) Chain {
 	return result
 }
 
-// replaceInherited returns element with subset as its inherited commits.
-func replaceInherited(element *wire.Incarnation, subset []uint64) *wire.Incarnation {
-	if len(subset) == len(element.InheritedCommits) {
+// replaceInherited returns element with hashes, a subset or a superset of its inherited commits.
+func replaceInherited(element *wire.Incarnation, hashes []uint64) *wire.Incarnation {
+	if len(hashes) == len(element.InheritedCommits) {
 		return element
 	}
 	return &wire.Incarnation{
 		Id: element.Id, Start: element.Start, Site: element.Site, InheritedUpTo: element.InheritedUpTo, CheckpointTimestamp: element.CheckpointTimestamp,
-		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: subset,
+		IsAlwaysRecorded: element.IsAlwaysRecorded, FollowsRecovery: element.FollowsRecovery, InheritedCommits: hashes,
 	}
 }
 

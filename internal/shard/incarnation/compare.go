@@ -84,6 +84,10 @@ func PlanRollback(standbySite string, standby, primary *wire.History) *wire.Roll
 	if restored.start > common {
 		// The disks had log entries that the other branch has dropped. Only what it has inherited is certainly in both.
 		rollback.SharedUpTo, rollback.UnknownUpTo = min(original.first.GetInheritedUpTo(), uint64(restored.start)), uint64(restored.start)
+		// An inherited prepare can commit above InheritedUpTo.
+		if rollback.InheritedCommits = original.first.GetInheritedCommits(); original == primaryBranch {
+			rollback.InheritedCommits = Chain(primary.Incarnations).listInherited()
+		}
 	} else if checkpoint := restored.first.GetCheckpointTimestamp(); checkpoint > uint64(common) {
 		// A row diff has copied these commits from the other branch, without the log that follows it.
 		rollback.SharedUpTo = checkpoint

@@ -15,9 +15,9 @@ func (s *State) GetHistory() *wire.History {
 	return &wire.History{Incarnations: s.incarnations, End: uint64(s.getHistoryEnd())}
 }
 
-// DescribeHistory returns the part of GetHistory for the timestamps from first to last, without inherited commits.
-func (s *State) DescribeHistory(first, last kv.Timestamp) *wire.History {
-	return s.incarnations.Describe(first, min(last, s.getHistoryEnd()))
+// DescribeHistory returns the part of GetHistory for the timestamps from first to last, with the inherited commits among commitHashes.
+func (s *State) DescribeHistory(first, last kv.Timestamp, commitHashes ...uint64) *wire.History {
+	return s.incarnations.Describe(first, min(last, s.getHistoryEnd()), commitHashes...)
 }
 
 func (s *State) getHistoryEnd() kv.Timestamp {
@@ -67,7 +67,8 @@ func (s *State) applyRollback(rollback *wire.Rollback) error {
 		return err
 	}
 	lost := slices.DeleteFunc(s.removeCommitsAbove(common), func(commit kv.Commit) bool {
-		return incarnation.ContainsCommit(rollback.SharedCommits, commit) || uint64(commit.Timestamp) <= rollback.SharedUpTo
+		isInherited := uint64(commit.Timestamp) <= rollback.UnknownUpTo && incarnation.ContainsCommit(rollback.InheritedCommits, commit)
+		return incarnation.ContainsCommit(rollback.SharedCommits, commit) || isInherited || uint64(commit.Timestamp) <= rollback.SharedUpTo
 	})
 	unknownCount := sort.Search(len(lost), func(index int) bool { return uint64(lost[index].Timestamp) > rollback.UnknownUpTo })
 	s.saveCommits(lost[:unknownCount], loss{timeline: rollback.Timeline, forkTimestamp: common, isDiverged: true, isOutcomeUnknown: true})

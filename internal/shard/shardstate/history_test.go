@@ -108,6 +108,11 @@ func TestRollbackOmitsCommitsOfACheckpointWithoutItsLog(t *testing.T) {
 		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 20})
 		b.AddRollback(incarnation.PlanRollback("west", standby.GetHistory(), restored.GetHistory()))
 	})
+	requireExported(t, standby, 13)
+}
+
+func requireExported(t *testing.T, standby *shardstate.State, expected ...kv.Timestamp) {
+	t.Helper()
 	var exported []kv.Timestamp
 	for _, lost := range standby.LostBatches() {
 		commits, err := lost.Batch.DecodeCommits()
@@ -118,7 +123,27 @@ func TestRollbackOmitsCommitsOfACheckpointWithoutItsLog(t *testing.T) {
 			exported = append(exported, commit.Timestamp)
 		}
 	}
-	if expected := []kv.Timestamp{13}; !slices.Equal(exported, expected) {
+	if !slices.Equal(exported, expected) {
 		t.Errorf("the exported commits are %d, expected %d", exported, expected)
 	}
+}
+
+func TestRollbackOmitsAPrepareThatBothHistoriesCommitted(t *testing.T) {
+	// The restored disk has a decision and a close record that the original history's next leader has dropped.
+	restored := openPrimary(t)
+	apply(t, restored, func(b *shardstate.EntryBuilder) {
+		b.AddIncarnation(&wire.Incarnation{Id: 1}, nil)
+		b.AddPrepare(newCommitAt(11), &locks.Claim{})
+		b.AddDecision(newCommitAt(11).ID, 15)
+		b.AddCommit(newCommitAt(16))
+		b.AddClose(20, 0, 0)
+		b.AddMode(&wire.Mode{Version: 2, Role: wire.Role_ROLE_STANDBY, Timeline: 2, ForkTimestamp: 20})
+	})
+	hash := incarnation.HashCommit(newCommitAt(11))
+	original := incarnation.Chain{{Id: 1}, {Id: 2, Site: "east", Start: 10, InheritedUpTo: 11, InheritedCommits: []uint64{hash}}}
+	shipped := incarnation.Chain{}.Extend(0, original.Describe(0, 12)).Extend(12, original.Describe(12, 30, hash))
+	apply(t, restored, func(b *shardstate.EntryBuilder) {
+		b.AddRollback(incarnation.PlanRollback("east", restored.GetHistory(), &wire.History{Incarnations: shipped, End: 30}))
+	})
+	requireExported(t, restored, 16)
 }
