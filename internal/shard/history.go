@@ -62,6 +62,30 @@ func (r *replica) isSiteUnchecked() bool {
 	return progress == nil || progress.AwaitsHistoryCheck
 }
 
+// AppendBarrier implements changestream.BarrierLog, with a record that changes nothing.
+func (r *replica) AppendBarrier() (index uint64) {
+	if !r.leader.isForking() {
+		r.leader.appendRecords().AddGCThreshold(0)
+	}
+	return r.raft.AppliedPosition().Index + uint64(r.raft.UnappliedCount()) + 1
+}
+
+// HasApplied implements changestream.BarrierLog.
+func (r *replica) HasApplied(index uint64) bool { return r.raft.AppliedPosition().Index >= index }
+
+// tickStream answers the site's history challenge, and ships the newly resolved commits.
+func (l *primaryLeader) tickStream() {
+	r := l.replica
+	l.fencingTokens.SetChallenge(r.getProgress().GetHistoryChallenge())
+	tokens, areUsable := l.fencingTokens.GetTokens()
+	if !areUsable || r.state.IsStale() {
+		return
+	}
+	if l.sender.SetTokens(tokens); !r.isShippingHeld() {
+		l.sender.Tick()
+	}
+}
+
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
 func (l *primaryLeader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
 	r := l.replica
@@ -74,6 +98,7 @@ func (l *primaryLeader) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamA
 	}
 	switch verdict := l.historyChecker.CheckAck(ack, primary); {
 	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
+		l.fencingTokens.ReceiveToken(ack.FencingToken)
 		l.sender.ReceiveAck(subscriber, ack)
 	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && r.worker.site.Allows(version.V2):
 		l.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})

@@ -59,6 +59,7 @@ type primaryLeader struct {
 	sender         *changestream.Sender
 	incarnation    *wire.Incarnation
 	historyChecker *changestream.HistoryChecker
+	fencingTokens  *changestream.TokenHolder
 }
 
 func newPrimaryLeader(r *replica) *primaryLeader {
@@ -73,6 +74,7 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 		advisoryWaits:  map[uint64]*advisoryWait{},
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
 		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.ResolvedTimestamp()),
+		fencingTokens:  changestream.NewTokenHolder(r, w.env.Random),
 	}
 }
 
@@ -114,9 +116,7 @@ func (l *primaryLeader) tick() {
 	l.advisory.Expire(l.env.Now())
 	l.expireAdvisoryWaits()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)
-	if r := l.replica; !r.state.IsStale() && !r.isShippingHeld() {
-		l.sender.Tick()
-	}
+	l.tickStream()
 }
 
 // acceptsToken reports whether a snapshot that is bound to token, or to none, is valid under l.

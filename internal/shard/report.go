@@ -64,14 +64,15 @@ func (w *Worker) announceLeaders(nodes []kv.NodeID) {
 
 // roleProgress has the fields of a wire.ShardReport that depend on the leader's role.
 type roleProgress struct {
-	inDoubtCount uint32
-	historyCheck wire.HistoryCheck
-	refill       wire.Refill
+	inDoubtCount     uint32
+	historyCheck     wire.HistoryCheck
+	historyChallenge uint64
+	refill           wire.Refill
 }
 
 func (r *replica) getRoleProgress() roleProgress {
 	if l := r.primary; l != nil {
-		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.historyChecker.GetVerdict()}
+		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.historyChecker.GetVerdict(), historyChallenge: l.fencingTokens.GetAnsweredChallenge()}
 	}
 	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress()}
 }
@@ -81,7 +82,7 @@ func (r *replica) isReportDue() bool {
 	return last == nil || l.env.Now() >= l.nextReport ||
 		last.ResolvedTimestamp != uint64(state.ResolvedTimestamp()) || last.AppliedTimestamp != uint64(state.Applied()) ||
 		last.BaseStale != state.IsStale() || last.Refill != role.refill || last.HistoryCheck != role.historyCheck ||
-		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount
+		last.ModeVersion != state.Mode().Version || last.InDoubtCount != role.inDoubtCount || last.HistoryChallenge != role.historyChallenge
 }
 
 func (r *replica) buildReport() *wire.ShardReport {
@@ -93,7 +94,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		AppliedWallTime: state.GetWallTime(state.Applied()), LastCommitTimestamp: uint64(state.LastCommit()),
 		InDoubtCount: role.inDoubtCount, BacklogBytes: uint64(state.BacklogBytes()),
 		LostBatchCount: uint32(l.countLostBatches()), ClosingPaused: r.primary != nil && r.primary.closing.isPaused(), HistoryCheck: role.historyCheck,
-		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()),
+		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()), HistoryChallenge: role.historyChallenge,
 	}
 	if r.standby != nil {
 		r.standby.describeRefill(report)

@@ -374,17 +374,3 @@ func TestLeaderPastForkHandsOverToReplicaWithWholeTransactions(t *testing.T) {
 		t.Fatalf("the lost batches have %d keys, expected %d", keyCount, rowCount)
 	}
 }
-
-// Another shard may yet find that the standby has a different history (H3).
-func TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby(t *testing.T) {
-	c := newCluster(t, 1)
-	c.primary.progress.AwaitsHistoryCheck = true
-	c.advance(100 * time.Millisecond)
-	timestamp := c.commit(newPut("key", "1"))
-	isShipped := func() bool { return kv.Timestamp(c.standby.progress.Cut) >= timestamp }
-	if c.advance(time.Second); isShipped() {
-		t.Fatal("the commit has reached the standby before the history check")
-	}
-	c.primary.progress.AwaitsHistoryCheck = false
-	c.waitUntil("the commit to reach the standby", time.Second, isShipped)
-}

@@ -17,7 +17,7 @@ type standbyLeader struct {
 func newStandbyLeader(r *replica) *standbyLeader {
 	l := &standbyLeader{leader: newLeader(r)}
 	if l.mode.Role.IsStandby() {
-		l.receiver = changestream.NewReceiver(l.env, r.shard, l.mode.Timeline, r.state.ResolvedTimestamp(), r.describeHistoryEnd())
+		l.receiver = changestream.NewReceiver(l.env, r.raft, r.shard, l.mode.Timeline, r.state.ResolvedTimestamp(), r.describeHistoryEnd())
 	}
 	return l
 }

@@ -1357,6 +1357,8 @@ type SiteProgress struct {
 	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
 	// Within a primary's node: not every shard has accepted that history since the process started, so the node does not ship.
 	IsProcessUnchecked bool `protobuf:"varint,102,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
+	// On a primary: a nonce that some shard has yet to answer with a new check of that history, or zero.
+	HistoryChallenge uint64 `protobuf:"fixed64,103,opt,name=history_challenge,json=historyChallenge,proto3" json:"history_challenge,omitempty"`
 	// On a standby, while shards fetch row diffs.
 	RefillPacing *RefillPacing `protobuf:"bytes,60,opt,name=refill_pacing,json=refillPacing,proto3" json:"refill_pacing,omitempty"`
 	// On a primary whose lag is high: why, and at which node.
@@ -1470,6 +1472,13 @@ func (x *SiteProgress) GetIsProcessUnchecked() bool {
 		return x.IsProcessUnchecked
 	}
 	return false
+}
+
+func (x *SiteProgress) GetHistoryChallenge() uint64 {
+	if x != nil {
+		return x.HistoryChallenge
+	}
+	return 0
 }
 
 func (x *SiteProgress) GetRefillPacing() *RefillPacing {
@@ -2009,6 +2018,8 @@ type ShardReport struct {
 	FloorTimestamp uint64 `protobuf:"varint,32,opt,name=floor_timestamp,json=floorTimestamp,proto3" json:"floor_timestamp,omitempty"`
 	// On a primary.
 	HistoryCheck HistoryCheck `protobuf:"varint,100,opt,name=history_check,json=historyCheck,proto3,enum=plimsoll.wire.HistoryCheck" json:"history_check,omitempty"`
+	// The SiteProgress.history_challenge since which the leader has committed an entry and accepted its standby's history.
+	HistoryChallenge uint64 `protobuf:"fixed64,101,opt,name=history_challenge,json=historyChallenge,proto3" json:"history_challenge,omitempty"`
 	// With REFILL_FETCHING. The expected size is the difference of the bases' sizes.
 	RefillReceivedBytes uint64 `protobuf:"varint,60,opt,name=refill_received_bytes,json=refillReceivedBytes,proto3" json:"refill_received_bytes,omitempty"`
 	RefillExpectedBytes uint64 `protobuf:"varint,61,opt,name=refill_expected_bytes,json=refillExpectedBytes,proto3" json:"refill_expected_bytes,omitempty"`
@@ -2193,6 +2204,13 @@ func (x *ShardReport) GetHistoryCheck() HistoryCheck {
 		return x.HistoryCheck
 	}
 	return HistoryCheck_HISTORY_ASSUMED
+}
+
+func (x *ShardReport) GetHistoryChallenge() uint64 {
+	if x != nil {
+		return x.HistoryChallenge
+	}
+	return 0
 }
 
 func (x *ShardReport) GetRefillReceivedBytes() uint64 {
@@ -2430,7 +2448,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
-	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\x9e\x04\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xcb\x04\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2443,7 +2461,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x10refill_timestamp\x18\x1f \x01(\x04R\x0frefillTimestamp\x120\n" +
 	"\x14awaits_history_check\x18d \x01(\bR\x12awaitsHistoryCheck\x12'\n" +
 	"\x0fdiverged_shards\x18e \x03(\rR\x0edivergedShards\x120\n" +
-	"\x14is_process_unchecked\x18f \x01(\bR\x12isProcessUnchecked\x12@\n" +
+	"\x14is_process_unchecked\x18f \x01(\bR\x12isProcessUnchecked\x12+\n" +
+	"\x11history_challenge\x18g \x01(\x06R\x10historyChallenge\x12@\n" +
 	"\rrefill_pacing\x18< \x01(\v2\x1b.plimsoll.wire.RefillPacingR\frefillPacing\x12\x1b\n" +
 	"\tlag_cause\x18= \x01(\tR\blagCause\"\x82\x01\n" +
 	"\fRefillPacing\x12(\n" +
@@ -2477,7 +2496,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xc6\a\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf3\a\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2501,7 +2520,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"base_stale\x18\x1f \x01(\bR\tbaseStale\x12'\n" +
 	"\x0ffloor_timestamp\x18  \x01(\x04R\x0efloorTimestamp\x12@\n" +
-	"\rhistory_check\x18d \x01(\x0e2\x1b.plimsoll.wire.HistoryCheckR\fhistoryCheck\x122\n" +
+	"\rhistory_check\x18d \x01(\x0e2\x1b.plimsoll.wire.HistoryCheckR\fhistoryCheck\x12+\n" +
+	"\x11history_challenge\x18e \x01(\x06R\x10historyChallenge\x122\n" +
 	"\x15refill_received_bytes\x18< \x01(\x04R\x13refillReceivedBytes\x122\n" +
 	"\x15refill_expected_bytes\x18= \x01(\x04R\x13refillExpectedBytes\x12!\n" +
 	"\fis_streaming\x18> \x01(\bR\visStreaming\"D\n" +

@@ -353,6 +353,7 @@ func (m *SiteProgress) CloneVT() *SiteProgress {
 	r.RefillTimestamp = m.RefillTimestamp
 	r.AwaitsHistoryCheck = m.AwaitsHistoryCheck
 	r.IsProcessUnchecked = m.IsProcessUnchecked
+	r.HistoryChallenge = m.HistoryChallenge
 	r.RefillPacing = m.RefillPacing.CloneVT()
 	r.LagCause = m.LagCause
 	if rhs := m.Backlogs; rhs != nil {
@@ -563,6 +564,7 @@ func (m *ShardReport) CloneVT() *ShardReport {
 	r.BaseStale = m.BaseStale
 	r.FloorTimestamp = m.FloorTimestamp
 	r.HistoryCheck = m.HistoryCheck
+	r.HistoryChallenge = m.HistoryChallenge
 	r.RefillReceivedBytes = m.RefillReceivedBytes
 	r.RefillExpectedBytes = m.RefillExpectedBytes
 	r.IsStreaming = m.IsStreaming
@@ -1679,6 +1681,14 @@ func (m *SiteProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryChallenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryChallenge))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb9
+	}
 	if m.IsProcessUnchecked {
 		i--
 		if m.IsProcessUnchecked {
@@ -2277,6 +2287,14 @@ func (m *ShardReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryChallenge != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryChallenge))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xa9
 	}
 	if m.HistoryCheck != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryCheck))
@@ -2986,6 +3004,9 @@ func (m *SiteProgress) SizeVT() (n int) {
 	if m.IsProcessUnchecked {
 		n += 3
 	}
+	if m.HistoryChallenge != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3233,6 +3254,9 @@ func (m *ShardReport) SizeVT() (n int) {
 	}
 	if m.HistoryCheck != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryCheck))
+	}
+	if m.HistoryChallenge != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6269,6 +6293,16 @@ func (m *SiteProgress) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsProcessUnchecked = bool(v != 0)
+		case 103:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryChallenge", wireType)
+			}
+			m.HistoryChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7902,6 +7936,16 @@ func (m *ShardReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryChallenge", wireType)
+			}
+			m.HistoryChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11056,6 +11100,16 @@ func (m *SiteProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsProcessUnchecked = bool(v != 0)
+		case 103:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryChallenge", wireType)
+			}
+			m.HistoryChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12689,6 +12743,16 @@ func (m *ShardReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 101:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryChallenge", wireType)
+			}
+			m.HistoryChallenge = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryChallenge = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

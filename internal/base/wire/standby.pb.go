@@ -39,9 +39,12 @@ type ChangeBatch struct {
 	// Covers after too. The first release does not send it.
 	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
 	// Derived from StreamAck.stream_id, and never zero. The first release does not send it.
-	StreamTag     uint32 `protobuf:"varint,15,opt,name=stream_tag,json=streamTag,proto3" json:"stream_tag,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StreamTag uint32 `protobuf:"varint,15,opt,name=stream_tag,json=streamTag,proto3" json:"stream_tag,omitempty"`
+	// The receiver's token, and its replacement or zero. The first release sends neither. See package changestream.
+	FencingToken     uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
+	NextFencingToken uint64 `protobuf:"fixed64,102,opt,name=next_fencing_token,json=nextFencingToken,proto3" json:"next_fencing_token,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -144,6 +147,20 @@ func (x *ChangeBatch) GetStreamTag() uint32 {
 	return 0
 }
 
+func (x *ChangeBatch) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
+}
+
+func (x *ChangeBatch) GetNextFencingToken() uint64 {
+	if x != nil {
+		return x.NextFencingToken
+	}
+	return 0
+}
+
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
 // the sender to the shard's change batches and grants a window.
 type StreamAck struct {
@@ -160,7 +177,9 @@ type StreamAck struct {
 	// If not zero, the primary's replicas pin this timestamp for a row diff.
 	RefillTimestamp uint64 `protobuf:"varint,20,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
 	// With its newest incarnation only. The first release does not send it.
-	History       *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	History *History `protobuf:"bytes,100,opt,name=history,proto3" json:"history,omitempty"`
+	// The token that batches must have. The first release does not send it.
+	FencingToken  uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -249,6 +268,13 @@ func (x *StreamAck) GetHistory() *History {
 		return x.History
 	}
 	return nil
+}
+
+func (x *StreamAck) GetFencingToken() uint64 {
+	if x != nil {
+		return x.FencingToken
+	}
+	return 0
 }
 
 // LostBatch holds commits that a fork moved out of a shard's live state.
@@ -504,7 +530,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xbe\x02\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\x91\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -516,7 +542,9 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\ttruncated\x18\a \x01(\bR\ttruncated\x120\n" +
 	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12\x1d\n" +
 	"\n" +
-	"stream_tag\x18\x0f \x01(\rR\tstreamTag\"\x96\x02\n" +
+	"stream_tag\x18\x0f \x01(\rR\tstreamTag\x12#\n" +
+	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x12,\n" +
+	"\x12next_fencing_token\x18f \x01(\x06R\x10nextFencingToken\"\xbb\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +
@@ -527,7 +555,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"subscriber\x18\x06 \x01(\rR\n" +
 	"subscriber\x12)\n" +
 	"\x10refill_timestamp\x18\x14 \x01(\x04R\x0frefillTimestamp\x120\n" +
-	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\"\xc5\x01\n" +
+	"\ahistory\x18d \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12#\n" +
+	"\rfencing_token\x18e \x01(\x06R\ffencingToken\"\xc5\x01\n" +
 	"\tLostBatch\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12%\n" +
 	"\x0efork_timestamp\x18\x02 \x01(\x04R\rforkTimestamp\x120\n" +

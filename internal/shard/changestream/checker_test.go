@@ -52,7 +52,7 @@ func TestDeposedLeaderReportsNoLoss(t *testing.T) {
 }
 
 func TestReceiverRejectsOverlappingBatchOfOtherHistory(t *testing.T) {
-	receiver := NewReceiver(actortest.NewEnv(1), 0, testTimeline, 10, newHistory(1, 10))
+	receiver := NewReceiver(actortest.NewEnv(1), &fakeLeadership{1}, 0, testTimeline, 10, newHistory(1, 10))
 	for expectedCount, id := range []uint64{2, 1} {
 		batch := &wire.ChangeBatch{Timeline: testTimeline, After: 5, UpTo: 20, History: newHistory(id, 20)}
 		if accepted := receiver.Accept(primaryNode, batch); len(accepted) != expectedCount {

@@ -28,6 +28,7 @@ type Receiver struct {
 	isTruncated bool
 	source      kv.NodeID
 	streamID    uint64
+	token       tokenRegister
 
 	// early holds the batches that arrived before their predecessors, up to about one window.
 	early      []*wire.ChangeBatch
@@ -42,8 +43,9 @@ type Receiver struct {
 }
 
 // NewReceiver returns a receiver that continues history after received.
-func NewReceiver(env actor.Env, shard kv.ShardID, timeline uint64, received kv.Timestamp, history *wire.History) *Receiver {
+func NewReceiver(env actor.Env, leadership Leadership, shard kv.ShardID, timeline uint64, received kv.Timestamp, history *wire.History) *Receiver {
 	r := &Receiver{env: env, shard: shard, timeline: timeline, accepted: received, history: history, streamID: env.Random()}
+	r.token = newTokenRegister(leadership, env.Random()|1)
 	r.restart()
 	return r
 }
@@ -60,12 +62,15 @@ func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*
 		return nil
 	}
 	r.source, r.lastBatch = from, r.env.Now()
+	if r.token.maybeSwap(batch, r.accepted); !r.token.isHeldBy(batch) {
+		return nil
+	}
 	if !r.hasPredecessor(batch) {
 		r.holdBatch(batch)
 		return nil
 	}
 	for {
-		if r.advance(batch) {
+		if r.token.isHeldBy(batch) && r.advance(batch) {
 			accepted, r.gapSince = append(accepted, batch), r.env.Now()
 		}
 		index := slices.IndexFunc(r.early, r.hasPredecessor)
@@ -127,6 +132,8 @@ func (r *Receiver) GetSource() kv.NodeID { return r.source }
 type Log interface {
 	// ResolvedTimestamp returns the received timestamp.
 	ResolvedTimestamp() kv.Timestamp
+	// IsStale reports whether accepted batches are dropped, because the shard awaits a refill.
+	IsStale() bool
 	// DescribeHistory is as in Source.
 	DescribeHistory(first, last kv.Timestamp, commitHashes ...uint64) *wire.History
 }
@@ -138,12 +145,12 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	if isSilent || len(r.early) > 0 && now-r.gapSince >= timing.StreamGapTimeout {
 		r.restart()
 	}
-	if now < r.nextAck {
+	if hasNewToken := r.token.updateAnnounced(log); now < r.nextAck && !hasNewToken {
 		return
 	}
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
-		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp),
+		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
 	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {

@@ -60,6 +60,9 @@ type Sender struct {
 	streamID          uint64
 	lastAck, lastSend time.Duration
 	window            int
+	tokens            Tokens
+	// isNextTokenSent is reset by every acknowledgment.
+	isNextTokenSent bool
 	// isTruncationReported is reset by every acknowledgment.
 	isTruncationReported bool
 	// sent is the end of the last batch sent.
@@ -96,7 +99,7 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 		}
 	}
 	s.lastAck, s.window, s.sent = s.env.Now(), int(ack.WindowBytes), max(s.sent, received)
-	s.isTruncationReported = false
+	s.isTruncationReported, s.isNextTokenSent = false, false
 	for len(s.inflight) > 0 && s.inflight[0].upTo <= received {
 		s.inflightBytes -= s.inflight[0].byteCount
 		s.inflight = s.inflight[1:]
@@ -106,6 +109,14 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 // GetPosition returns the end of the last batch sent, or false without a live subscriber.
 func (s *Sender) GetPosition() (kv.Timestamp, bool) {
 	return s.sent, s.subscriber != 0 && s.env.Now()-s.lastAck < timing.SubscriptionTimeout
+}
+
+// SetTokens sets the fencing tokens of all later batches. It sends a replacement even if Tick is not called.
+func (s *Sender) SetTokens(tokens Tokens) {
+	if s.tokens = tokens; tokens.Next != 0 && s.subscriber != 0 && !s.isNextTokenSent {
+		s.isNextTokenSent = true
+		s.sendEmptyBatch()
+	}
 }
 
 // Tick sends the newly resolved commits that fit the window and the rate.
@@ -132,6 +143,7 @@ func (s *Sender) Tick() {
 
 func (s *Sender) sendBatch(batch *wire.ChangeBatch) {
 	batch.Shard, batch.Timeline, batch.StreamTag, s.lastSend = uint32(s.shard), s.timeline, getStreamTag(s.streamID), s.env.Now()
+	batch.FencingToken, batch.NextFencingToken = s.tokens.Current, s.tokens.Next
 	s.env.Send(s.subscriber, batch)
 }
 

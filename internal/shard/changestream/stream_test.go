@@ -28,6 +28,7 @@ type fakeSource struct {
 
 func (s *fakeSource) ResolvedTimestamp() kv.Timestamp      { return s.resolved }
 func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint }
+func (*fakeSource) IsStale() bool                          { return false }
 func (*fakeSource) GetWallTime(kv.Timestamp) int64         { return 0 }
 func (*fakeSource) GetEarliestWallTime(kv.Timestamp) int64 { return 0 }
 
@@ -62,7 +63,7 @@ type stream struct {
 func newStream(seed uint64) *stream {
 	s := &stream{env: actortest.NewEnv(seed), source: &fakeSource{}}
 	s.replaceSender()
-	s.receiver = NewReceiver(s.env, 0, testTimeline, 0, nil)
+	s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, 0, nil)
 	return s
 }
 
@@ -113,7 +114,7 @@ func (s *stream) injectFaults(random *rand.Rand) {
 	case 0:
 		s.replaceSender()
 	case 1:
-		s.receiver = NewReceiver(s.env, 0, testTimeline, s.receiver.GetAccepted(), nil)
+		s.receiver = NewReceiver(s.env, &fakeLeadership{1}, 0, testTimeline, s.receiver.GetAccepted(), nil)
 	}
 }
 

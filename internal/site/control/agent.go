@@ -299,7 +299,8 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 	}
 	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
-		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
+		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
+		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
 		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked != a.isProcessChecked {
 		return false
 	}
@@ -307,7 +308,7 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
-		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: !a.isProcessChecked,
+		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: !a.isProcessChecked, HistoryChallenge: update.HistoryChallenge,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

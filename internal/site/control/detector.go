@@ -57,8 +57,6 @@ type peer struct {
 	// last is nil before the first heartbeat.
 	last  *wire.Heartbeat
 	timer roundTripTimer
-	// processSeenAt is the actor's time at the first heartbeat of the peer's current process.
-	processSeenAt time.Duration
 	// partitionRole is this node's verdict on the peer. connectedAt is when the peer
 	// last reached all nodes that this one reaches.
 	partitionRole wire.PartitionRole
@@ -149,9 +147,6 @@ func (d *detector) tick() bool {
 func (d *detector) recordHeartbeat(p *peer, heartbeat *wire.Heartbeat) bool {
 	wasSilent := d.clock >= p.heardUntil
 	p.timer.recordHeartbeat(heartbeat, d.env.Now())
-	if heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
-		p.processSeenAt = d.env.Now()
-	}
 	p.last, p.heardUntil = heartbeat, d.clock+timing.NodeSilenceTimeout+time.Duration(heartbeat.ExtraIntervalMs)*time.Millisecond
 	if heartbeat.HearsReceiver {
 		p.aliveUntil = p.heardUntil
@@ -223,6 +218,9 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	if p == nil {
 		a.requestState(from, heartbeat.StateVersion)
 		return
+	}
+	if a.leader != nil && heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
+		a.leader.renewHistoryChallenge()
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
 	if a.detector.recordHeartbeat(p, heartbeat) {

@@ -1,9 +1,6 @@
 package control
 
 import (
-	"slices"
-	"time"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -25,22 +22,29 @@ func getMinStateVersion(current, next *wire.SiteState) uint64 {
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
 func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
 	checks := &l.shards.Histories
-	progress.AwaitsHistoryCheck = l.progress.Cut == 0 && !checks.IsCommon()
+	progress.AwaitsHistoryCheck, progress.HistoryChallenge = l.progress.Cut == 0 && !checks.IsCommon(), l.table.getChallenge()
 	if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
 		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
 		progress.Backlogs = remote.Backlogs
 	}
 }
 
-// hasCommonHistorySince reports whether, after start, the standby was reachable and every shard has accepted its history.
-func (l *leader) hasCommonHistorySince(start time.Duration) bool {
-	isUnchecked := func(entry shardEntry) bool { return entry.acceptedAt <= start }
-	return l.link.heardAt > start && len(l.shards.Histories.DivergedShards) == 0 && !slices.ContainsFunc(l.table, isUnchecked)
+// renewHistoryChallenge asks every shard for a new check of its standby's history (H3). It is called
+// for each process that this leader has not seen before, because its disk may have been rolled back.
+func (l *leader) renewHistoryChallenge() {
+	l.challengedAt = l.env.Now()
+	l.table.setChallenge(l.env.Random() | 1)
+	l.aggregateShards()
+}
+
+// hasCommonHistory reports whether, since the last challenge, the standby was reachable and every shard has accepted its history.
+func (l *leader) hasCommonHistory() bool {
+	return l.link.heardAt > l.challengedAt && l.shards.Histories.IsCommon()
 }
 
 // getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
 func (a *Agent) getCheckedProcessID(p *peer) uint64 {
-	if a.leader == nil || !a.leader.hasCommonHistorySince(p.processSeenAt) {
+	if a.leader == nil || !a.leader.hasCommonHistory() {
 		return 0
 	}
 	return p.last.GetSettings().GetProcessId()
@@ -53,7 +57,7 @@ func (a *Agent) updateProcessCheck() {
 	case a.isProcessChecked || isStandby(a.state):
 		a.isProcessChecked = true
 	case a.leader != nil:
-		a.isProcessChecked = a.leader.hasCommonHistorySince(0)
+		a.isProcessChecked = a.leader.hasCommonHistory()
 	default:
 		// The first release sends no settings, and checks nothing.
 		p := a.detector.findPeer(a.view.leader)

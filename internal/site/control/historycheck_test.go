@@ -5,20 +5,35 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
-func TestHistoryCheckOfLeaderThatCommitsNothingIsIgnored(t *testing.T) {
-	table := make(shardTable, 1)
-	table.record(1, &wire.ShardReport{Term: 5, ResolvedTimestamp: 10, HistoryCheck: wire.HistoryCheck_HISTORY_PENDING}, time.Second)
-	// Node 3 led the lost history, and has been paused since.
-	for _, now := range []time.Duration{2 * time.Second, 3 * time.Second} {
-		table.record(3, &wire.ShardReport{Term: 9, ResolvedTimestamp: 20, HistoryCheck: wire.HistoryCheck_HISTORY_PROVEN}, now)
+// A paused leader of a lost history repeats its verdict, and may even commit what it had replicated before the pause.
+func TestStartedNodeShipsOnlyAfterAllShardsHaveAnsweredANewChallenge(t *testing.T) {
+	s := newSite(t, config.Primary, 3)
+	started, resolved := s.nodes[1], uint64(0)
+	requireChecked := func(answer uint64, expected bool) {
+		t.Helper()
+		for range 5 {
+			resolved++
+			s.route(100, s.getLeader().id, &wire.CrossSiteHeartbeat{Site: "remote", Summary: &wire.SiteSummary{
+				Version: 1, Role: wire.Role_ROLE_STANDBY, Timelines: s.initial.Timelines,
+			}})
+			s.report(resolved, resolved, func(shards []*wire.ShardReport) {
+				for _, shard := range shards {
+					shard.HistoryCheck, shard.HistoryChallenge = wire.HistoryCheck_HISTORY_PROVEN, started.agent.progress.HistoryChallenge
+				}
+				shards[0].HistoryChallenge, shards[0].ClosingPaused = answer, true
+			})
+		}
+		if isChecked := !started.agent.progress.IsProcessUnchecked; isChecked != expected {
+			t.Fatalf("after the answer %d, the node has the progress {%v}, expected a check: %t", answer, started.agent.progress, expected)
+		}
 	}
-	if table[0].acceptedAt != 0 {
-		t.Errorf("acceptedAt is %v after outdated reports, expected 0", table[0].acceptedAt)
-	}
-	table.record(3, &wire.ShardReport{Term: 9, ResolvedTimestamp: 21, HistoryCheck: wire.HistoryCheck_HISTORY_PROVEN}, 4*time.Second)
-	if table[0].acceptedAt != 4*time.Second {
-		t.Errorf("acceptedAt is %v after a commit, expected 4s", table[0].acceptedAt)
-	}
+	outdated := started.agent.progress.HistoryChallenge
+	requireChecked(outdated, true)
+	s.restart(started)
+	s.advance(time.Second)
+	requireChecked(outdated, false)
+	requireChecked(started.agent.progress.HistoryChallenge, true)
 }

@@ -38,6 +38,8 @@ type leader struct {
 	lag          lagProbe
 	lagCause     string
 	standbyStall stallTimer
+	// challengedAt is the time of the last history challenge.
+	challengedAt time.Duration
 
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
@@ -67,7 +69,7 @@ func newLeader(a *Agent) *leader {
 	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
 	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
 	l.lag.timeline, l.nodes = a.state.Mode.Timeline, a.surveyNodes()
-	l.aggregateShards()
+	l.renewHistoryChallenge()
 	l.announceState()
 	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
 	return l

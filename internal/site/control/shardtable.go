@@ -21,8 +21,8 @@ type shardEntry struct {
 	// localReport.ShardReport is nil before the first report.
 	localReport
 	leader kv.NodeID
-	// acceptedAt is when a report last accepted the standby's history.
-	acceptedAt time.Duration
+	// challenge is the history challenge that the shard has yet to answer, or zero.
+	challenge uint64
 }
 
 func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now time.Duration) {
@@ -37,13 +37,34 @@ func (table shardTable) record(from kv.NodeID, report *wire.ShardReport, now tim
 		cmp.Compare(report.AppliedTimestamp, entry.GetAppliedTimestamp()))
 	isNewlyStale := report.BaseStale && report.Term == entry.GetTerm() && report.ModeVersion == entry.GetModeVersion()
 	if order >= 0 || isNewlyStale || now-entry.receivedAt >= timing.ReportReorderWindow {
-		// A deposed leader may repeat its verdict on a lost history, but cannot raise its resolved timestamp.
-		isLeading := report.ClosingPaused || report.Term == entry.GetTerm() && report.ResolvedTimestamp > entry.GetResolvedTimestamp()
 		entry.ShardReport, entry.receivedAt, entry.leader = report, now, from
-		if check := report.HistoryCheck; check == wire.HistoryCheck_HISTORY_PROVEN && isLeading || check == wire.HistoryCheck_HISTORY_ASSUMED {
-			entry.acceptedAt = now
-		}
 	}
+	// The first release answers no challenge, and its verdict has no proof to renew.
+	if report.HistoryChallenge == entry.challenge || report.HistoryCheck == wire.HistoryCheck_HISTORY_ASSUMED {
+		entry.challenge = 0
+	}
+}
+
+// setChallenge voids every proof of a common history until its shard has answered nonce.
+func (table shardTable) setChallenge(nonce uint64) {
+	for index := range table {
+		table[index].challenge = nonce
+	}
+}
+
+// getChallenge returns zero once every shard has answered.
+func (table shardTable) getChallenge() (nonce uint64) {
+	for index := range table {
+		nonce = max(nonce, table[index].challenge)
+	}
+	return nonce
+}
+
+func (entry *shardEntry) getHistoryVerdict() wire.HistoryCheck {
+	if entry.challenge != 0 && entry.HistoryCheck == wire.HistoryCheck_HISTORY_PROVEN {
+		return wire.HistoryCheck_HISTORY_PENDING
+	}
+	return entry.HistoryCheck
 }
 
 // getLeader returns zero unless the shard has recently reported from a live node.
@@ -77,7 +98,7 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 			shards.Histories.PendingCount++
 			continue
 		}
-		shards.Histories.AddVerdict(entry.Shard, entry.HistoryCheck)
+		shards.Histories.AddVerdict(entry.Shard, entry.getHistoryVerdict())
 		shards.HasStaleBase = shards.HasStaleBase || entry.BaseStale
 		shards.InDoubtCount += int(entry.InDoubtCount)
 		shards.LastCommit = max(shards.LastCommit, kv.Timestamp(entry.LastCommitTimestamp))

@@ -106,9 +106,44 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
-		name: "H3 a starting primary ships at once", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
-		original:    `r.isSiteUnchecked() || r.getProgress().IsProcessUnchecked || r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
-		replacement: `r.getProgress() == nil`,
+		name: "H3 an unchecked site ships", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
+		original:    `return r.isSiteUnchecked() ||`,
+		replacement: `return r.getProgress() == nil ||`,
+	},
+	{
+		name: "H3 a started node ships at once", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
+		original:    `|| r.getProgress().IsProcessUnchecked`,
+		replacement: ``,
+	},
+	{
+		name: "H3 a site ships after it has lost history", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
+		original:    `|| r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
+		replacement: ``,
+	},
+	{
+		name: "H3 an outdated check counts", test: "TestStartedNodeShipsOnlyAfterAllShardsHaveAnsweredANewChallenge",
+		original:    `report.HistoryChallenge == entry.challenge`,
+		replacement: `report.HistoryChallenge != 0`,
+	},
+	{
+		name: "H3 a started node causes no challenge", test: "TestStartedNodeShipsOnlyAfterAllShardsHaveAnsweredANewChallenge",
+		original:    `a.leader.renewHistoryChallenge()`,
+		replacement: ``,
+	},
+	{
+		name: "H3 a leader uses a token without a commit", test: "TestLeaderOfALostHistoryNeitherAnswersAChallengeNorShips",
+		original:    `return r.raft.AppliedPosition().Index >= index`,
+		replacement: `return true`,
+	},
+	{
+		name: "H3 a standby accepts any token", test: "TestReceiverRejectsTheTokenThatItHasReplaced",
+		original:    `|| batch.FencingToken == 0`,
+		replacement: `|| true`,
+	},
+	{
+		name: "H3 a deposed standby leader answers a challenge", test: "TestTokenIsAnnouncedByAConfirmedLeaderWithAllEarlierBatches",
+		original:    `|| t.round > t.leadership.ConfirmedRound()`,
+		replacement: ``,
 	},
 	{
 		name: "H4 a row diff trusts timestamps", test: "TestDiffReplacesRowsAboveLimitedCommonTimestamp",

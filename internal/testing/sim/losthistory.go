@@ -175,12 +175,13 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 }
 
 // maybeStopLastStream may leave one standby shard with a prefix of both histories.
+// Empty batches pass, because no shard ships after a restart until all have answered the history challenge.
 func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
 	isStopped := s.drawChance(0.4)
 	defer p.sleep(pollInterval)
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
 		batch, isBatch := message.(*wire.ChangeBatch)
-		return isStopped && isBatch && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+		return isStopped && isBatch && batch.UpTo > batch.After && int(batch.Shard) == s.scenario.deployment.ShardCount-1
 	}})
 }
 
