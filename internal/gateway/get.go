@@ -163,6 +163,7 @@ func (get *getOperation) resume(g *Gateway, call *Call) {
 		get.startBoundRead(g, call)
 		return
 	}
+	call.timestamp = max(call.timestamp, get.lock.grantTimestamp)
 	g.startBindingCheck(call)
 	if len(get.partOfKey) == 0 {
 		get.collectValues(g, call)
@@ -183,7 +184,7 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.handleDirectFailure(g, call, result.Failure)
 		return
 	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
-		get.handleGrant(g, call, kv.Timestamp(result.Timestamp))
+		get.handleGrant(g, call, result)
 		return
 	case result.LeaderToken != 0:
 		get.lock.setPhase(g, call, lockPhaseDone)

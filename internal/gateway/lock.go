@@ -115,29 +115,38 @@ func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]by
 	remaining := request.call.arrivalTime + lock.timeout - g.env.Now()
 	return &wire.Lock{
 		Shard: uint32(request.shard), RequestId: request.id, Owner: lock.owner, Priority: lock.priority,
-		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs,
+		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs, Timeline: g.getTimeline(),
 	}
 }
 
 // handleGrant continues after a Lock without a read has succeeded.
-func (get *getOperation) handleGrant(g *Gateway, call *Call, leaderTimestamp kv.Timestamp) {
+func (get *getOperation) handleGrant(g *Gateway, call *Call, grant *wire.ReadResult) {
 	lock := &get.lock
+	if grant.HasPendingWrites && !get.isBound {
+		// An epoch from after that vote is almost certainly above the other shards' votes too.
+		call.fetch = g.epochs.requestFetch()
+	}
 	// A leader of the first release reports none.
-	lock.grantTimestamp = max(lock.grantTimestamp, cmp.Or(leaderTimestamp, kv.MaxTimestamp))
+	lock.grantTimestamp = max(lock.grantTimestamp, cmp.Or(kv.Timestamp(grant.Timestamp), kv.MaxTimestamp))
 	switch {
 	case call.pendingCount > 0:
 	case lock.phase == lockPhaseQueued:
 		get.requestLocks(g, call, lockPhaseRequesting)
 	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > timing.LockRenewalAge:
 		get.requestLocks(g, call, lockPhaseRenewing)
-	case call.readPoint.GetTimestamp() == 0 && g.epochs.isServed(call.fetch) && lock.grantTimestamp.Epoch() <= g.epochs.newest:
-		// The fetch that ran during the wait satisfies T1 and T4, so the rows are locked for one round trip less.
+	case call.readPoint.GetTimestamp() != 0 || lock.grantTimestamp == kv.MaxTimestamp:
 		lock.setPhase(g, call, lockPhaseDone)
-		call.timestamp = max(lock.grantTimestamp, g.epochs.newest.Timestamp())
-		get.resume(g, call)
-	default:
-		lock.setPhase(g, call, lockPhaseDone)
+		lock.grantTimestamp = 0
 		g.acquireTimestamp(call)
+	default:
+		// The fetch that began during the wait satisfies T1, and a leader's timestamp has an issued epoch (T4).
+		lock.setPhase(g, call, lockPhaseDone)
+		if g.epochs.newest = max(g.epochs.newest, lock.grantTimestamp.Epoch()); !g.epochs.isServed(call.fetch) {
+			g.epochWaiters.pushBack(&call.waitLink, call)
+			return
+		}
+		call.timestamp = g.epochs.newest.Timestamp()
+		get.resume(g, call)
 	}
 }
 

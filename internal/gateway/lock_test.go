@@ -63,6 +63,19 @@ func TestGetReadsAtOrAboveTimestampsOfAllGrants(t *testing.T) {
 	}
 }
 
+func TestGrantBeforeDecisionIsFollowedByFreshEpoch(t *testing.T) {
+	h := newHarness(t)
+	h.submitLockSet()
+	locks := h.requireLocks("request 1, request 3")
+	h.answerEpochFetch()
+	for _, lock := range locks {
+		h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Timestamp: 1, HasPendingWrites: true})
+	}
+	takeMessages[*wire.Read](h, 0)
+	h.advance(20 * time.Millisecond)
+	requireEqual(t, "the read is above the first epoch", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp > uint64(kv.Epoch(102).Timestamp()), true)
+}
+
 func TestGetYieldsItsLocksWhileQueuedAndKeepsItsAgeAndDeadline(t *testing.T) {
 	h := newHarness(t)
 	h.submit(&pb.Request{Begin: &pb.BeginRequest{}})

@@ -92,7 +92,24 @@ func (l *primaryLeader) acquireAdvisoryLocks(received lockRequest) {
 		rd.serveAsLeader(received.round)
 		return
 	}
-	l.env.Send(received.from, &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, Timestamp: uint64(l.maxTimestamp)})
+	grant := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, HasPendingWrites: slices.ContainsFunc(request.Keys, l.hasUndecidedWriter)}
+	if request.Timeline == l.timeline {
+		grant.Timestamp = uint64(l.maxTimestamp)
+	}
+	l.env.Send(received.from, grant)
+}
+
+func (l *primaryLeader) hasUndecidedWriter(key []byte) bool {
+	writer, found := l.locks.FindWriter(key, kv.MaxTimestamp)
+	return found && writer.commitTimestamp == 0
+}
+
+// releaseAtVote passes on the advisory locks of a cross-shard transaction before its decision, so that
+// the next owner gets its other locks and its timestamp meanwhile. Its read then waits for that decision.
+func (l *primaryLeader) releaseAtVote(t *transaction) {
+	if owner := t.request.LockOwner; owner != 0 && l.advisory.MayReleaseEarly(owner) {
+		l.resumeLater(func() { l.advisory.Release(owner, l.env.Now()) })
+	}
 }
 
 // waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.

@@ -162,3 +162,14 @@ func TestOnlyAwaitedOwnerSkipsWaitForEntryInFlight(t *testing.T) {
 		}
 	}
 }
+
+func TestCrossShardOwnerPassesLockOnAtItsVote(t *testing.T) {
+	c, leader := startWithQueue(t, 2)
+	write := c.newCrossShardPrepare(newPut("key", "1"))
+	write.LockOwner = 1
+	c.dropReplication()
+	c.send(leader, write)
+	if grant := take[*wire.ReadResult](c); grant.GetRequestId() != 2 || !grant.HasPendingWrites {
+		t.Fatalf("the answer is {%v}, expected a grant with has_pending_writes for owner 2", grant)
+	}
+}

@@ -149,6 +149,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(commit, &t.claim)
+		l.releaseAtVote(t)
 		return
 	}
 	l.appendRecords().AddCommit(commit)

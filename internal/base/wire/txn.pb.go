@@ -617,7 +617,8 @@ func (x *ReadResult) GetHasPin() bool {
 }
 
 // Lock queues for the advisory locks on keys, or releases them. The leader
-// answers on the grant, with its highest timestamp, or after a bounded wait.
+// answers on the grant, with its highest timestamp, or after a bounded wait. With
+// has_pending_writes, a previous owner may still commit above that timestamp.
 // A result of kv.EncodeRangeLock among the keys stands for a range.
 type Lock struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +639,9 @@ type Lock struct {
 	// plimsoll.v1.GetRequest.lock_hold_ms.
 	HoldMs uint32 `protobuf:"varint,10,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
 	// If set, read may be a relayed one (C8).
-	Relay         *plimsollv1.RelayAddress `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay *plimsollv1.RelayAddress `protobuf:"bytes,11,opt,name=relay,proto3" json:"relay,omitempty"`
+	// A leader of another timeline reports no timestamp.
+	Timeline      uint64 `protobuf:"fixed64,12,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +751,13 @@ func (x *Lock) GetRelay() *plimsollv1.RelayAddress {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *Lock) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
 }
 
 // Wound tells the gateway that last requested owner's lock on key that an older owner
@@ -1913,7 +1923,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x04term\x18! \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"next_bytes\x18\v \x01(\rR\tnextBytes\x12\x17\n" +
-	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\xcc\x02\n" +
+	"\ahas_pin\x18( \x01(\bR\x06hasPin\"\xe8\x02\n" +
 	"\x04Lock\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1d\n" +
 	"\n" +
@@ -1929,7 +1939,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"timeout_ms\x18\t \x01(\rR\ttimeoutMs\x12\x17\n" +
 	"\ahold_ms\x18\n" +
 	" \x01(\rR\x06holdMs\x12/\n" +
-	"\x05relay\x18\v \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\"E\n" +
+	"\x05relay\x18\v \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\x12\x1a\n" +
+	"\btimeline\x18\f \x01(\x06R\btimeline\"E\n" +
 	"\x05Wound\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\x06R\x05owner\x12\x10\n" +
