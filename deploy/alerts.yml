@@ -70,3 +70,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} will be full within 4 hours."
+
+      # This rule also fires for a week after the process has disappeared.
+      - alert: PlimsollBackupBehind
+        expr: time() - max(max_over_time(plimsoll_backup_restorable_timestamp_seconds[7d])) > 60
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The continuous backup cannot restore the last {{ $value | humanizeDuration }}."
+
+      - alert: PlimsollBackupBaseOverdue
+        expr: time() - max(plimsoll_backup_base_due_timestamp_seconds > 0) > 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The next base of the continuous backup is a day late, so nothing expires."

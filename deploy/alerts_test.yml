@@ -64,3 +64,14 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, site: east, kind: dead_nodes, next_step: start it}
             exp_annotations: {summary: "Site east: dead_nodes. Next: start it."}
+  - name: a continuous backup stops after 5 minutes
+    interval: 1m
+    input_series:
+      - {series: plimsoll_backup_restorable_timestamp_seconds, values: 0+60x5}
+    alert_rule_test:
+      - {eval_time: 5m, alertname: PlimsollBackupBehind}
+      - eval_time: 20m
+        alertname: PlimsollBackupBehind
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The continuous backup cannot restore the last 15m 0s."}

@@ -2,80 +2,111 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/common/model"
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
-	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/continuous"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
-	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
+const locationHelp = `
+
+LOCATION is a directory or s3://BUCKET/PREFIX, optionally with ?endpoint=URL&region=NAME.`
+
+// runWithStore returns the RunE of a command whose argument is a LOCATION.
+func runWithStore(action func(*cobra.Command, objectstore.Store) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		store, err := objectstore.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		return action(command, store)
+	}
+}
+
 func newBackupCommand(a *app) *cobra.Command {
-	var options client.SnapshotOptions
+	var isContinuous bool
+	var metricsAddress string
+	options := continuous.Options{Retention: 7 * 24 * time.Hour, BaseInterval: 24 * time.Hour, SegmentInterval: 3 * time.Second}
+	continuousFlags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	continuousFlags.Var((*model.Duration)(&options.Retention), "retention", "how far back a restore must be able to go")
+	continuousFlags.Var((*model.Duration)(&options.BaseInterval), "base-interval", "time between full copies")
+	continuousFlags.Var((*model.Duration)(&options.SegmentInterval), "segment-interval", "longest time between writes to the log")
+	continuousFlags.StringVar(&metricsAddress, "metrics-address", "", "`host:port` at which to serve /metrics")
 	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
-		Short: "Write a consistent backup of all shards",
-		Long:  "Write a consistent, compressed and checksummed backup to a new or empty directory. Writes continue meanwhile.",
-		Args:  cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
-				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (backup.Summary, error) {
-					return backup.Create(ctx, db, arguments[0], options, progress)
-				})
-			})
-		},
-	}
-	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site")
-	return command
-}
-
-func newRestoreCommand(a *app) *cobra.Command {
-	var dryRun bool
-	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
-		Short: "Load a backup into an empty deployment",
-		Long: `Verify a backup, then load it into a running, empty deployment. Keep applications
-away until it has finished. It succeeds only once both sites have every row. After
-an interruption or a failover, run it again: it resumes.`,
+		Use:   "backup LOCATION",
+		Short: "Write a consistent backup of all shards, once or continuously",
+		Long: `Write a consistent, compressed and checksummed backup to a new or empty location. Writes
+continue meanwhile. With --continuous, keep running and store every commit too, for
+"restore --to" and "undo". After a restart, it continues where it stopped.` + locationHelp,
 		Args: cobra.ExactArgs(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if dryRun {
-				return a.runBackupTransfer("verified", func(progress *bulk.Progress) (backup.Summary, error) {
-					return backup.Verify(command.Context(), arguments[0], progress)
-				})
+		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+			if isContinuous {
+				options.Standby = options.Standby || !command.Flags().Changed("standby")
+				return a.backUpContinuously(command.Context(), store, options, metricsAddress)
 			}
-			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
-				return a.runBackupTransfer("restored", func(progress *bulk.Progress) (backup.Summary, error) {
-					return backup.Restore(ctx, target, a.writeLogRows, arguments[0], progress)
+			if name := findChangedFlag(continuousFlags); name != "" {
+				return fmt.Errorf("--%s needs --continuous", name)
+			}
+			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
+					result.Summary, err = backup.Create(ctx, db, store, client.SnapshotOptions{Standby: options.Standby}, progress)
+					return result, err
 				})
 			})
-		},
+		}),
 	}
-	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify the backup; needs no deployment")
+	command.Flags().BoolVar(&isContinuous, "continuous", false, "keep the backup current until interrupted")
+	command.Flags().BoolVar(&options.Standby, "standby", false, "read from the standby site (the default with --continuous, which falls back to the primary)")
+	command.Flags().AddFlagSet(continuousFlags)
 	return command
 }
 
-// writeLogRows implements backup.LogWriter.
-func (a *app) writeLogRows(ctx context.Context, rows []*pb.Row) error {
-	return a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
-		_, err := connection.RestoreLostTransactions(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows})
-		return err
-	})
+func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, options continuous.Options, metricsAddress string) error {
+	options.Logger = a.newLogger(slog.LevelInfo)
+	if metricsAddress != "" {
+		listener, err := net.Listen("tcp", metricsAddress)
+		if err != nil {
+			return fmt.Errorf("--metrics-address: %w", err)
+		}
+		registry := prometheus.NewRegistry()
+		options.Metrics = registry
+		server := &http.Server{Handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}), ReadTimeout: time.Minute, WriteTimeout: time.Minute}
+		go func() { _ = server.Serve(listener) }() // A failure shows as a missing metric.
+		defer server.Close()
+	}
+	err := a.withClient(ctx, func(ctx context.Context, db *client.Client) error { return continuous.Run(ctx, db, store, options) })
+	if ctx.Err() != nil {
+		// A signal is the normal end.
+		return nil
+	}
+	return err
 }
 
-func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (backup.Summary, error)) error {
-	var summary backup.Summary
+func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (backup.Result, error)) error {
+	var result backup.Result
 	_, err := a.trackProgress(verb, func(progress *bulk.Progress) (err error) {
-		summary, err = transfer(progress)
+		result, err = transfer(progress)
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return a.printLine(summary, "%s %s as of %s (timestamp %d); %.1f MB compressed", verb, formatCounts(summary.Counts),
-		summary.SnapshotTime.Format(time.RFC3339), summary.Timestamp, float64(summary.CompressedBytes)/1e6)
+	contents := fmt.Sprintf("%s, %.1f MB compressed,", formatCounts(result.Counts), float64(result.CompressedBytes)/1e6)
+	if result.LogSegmentCount > 0 {
+		contents += fmt.Sprintf(" and %d log segments,", result.LogSegmentCount)
+	}
+	return a.printLine(result, "%s %s as of %s (timestamp %d)", verb, contents, result.SnapshotTime.Format(time.RFC3339Nano), result.Timestamp)
 }

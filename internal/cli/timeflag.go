@@ -2,8 +2,12 @@ package cli
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 )
 
 // timeFlag is a flag whose value is an instant. The zero Time means that it is not set.
@@ -25,19 +29,43 @@ func (f timeFlag) Set(text string) error {
 		*f.target = time.Now().Add(-age.Abs())
 		return nil
 	}
-	for _, layout := range []string{time.RFC3339, "2006-01-02T15:04Z07:00", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05 Z07:00", "2006-01-02T15:04:05 Z0700", "2006-01-02T15:04:05 UTC"} {
-		if instant, err := time.Parse(layout, normalizeTime(text)); err == nil {
-			*f.target = instant
-			return nil
-		}
+	instant, isValid := parseAbsoluteTime(text)
+	if !isValid {
+		return errors.New(expectedTimeMessage + ", or a duration before now, such as 10m")
 	}
-	return errors.New("expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T17:30:00+08:00, or a duration before now, such as 10m")
+	*f.target = instant
+	return nil
 }
 
-// normalizeTime returns text in upper case, with a T between its date and its time.
-func normalizeTime(text string) string {
-	if date, rest, isFound := strings.Cut(text, " "); isFound && len(date) == len(time.DateOnly) {
-		text = date + "T" + rest
+const expectedTimeMessage = "expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T17:30:00+08:00"
+
+// parseAbsoluteTime accepts RFC 3339, also in lower case, with spaces or without seconds.
+func parseAbsoluteTime(text string) (time.Time, bool) {
+	compact := strings.NewReplacer("UTC", "Z", "T", "", " ", "").Replace(strings.ToUpper(text))
+	for _, clock := range []string{"15:04:05", "15:04"} {
+		for _, zone := range []string{"Z07:00", "Z0700", "Z07"} {
+			if instant, err := time.Parse(time.DateOnly+clock+zone, compact); err == nil {
+				return instant, !instant.IsZero()
+			}
+		}
 	}
-	return strings.ToUpper(text)
+	return time.Time{}, false
+}
+
+// pointFlag is a flag whose value is a point of a continuous backup. It refuses a duration
+// before now, with which a repeated or resumed command would mean another point.
+type pointFlag struct{ *changelog.Point }
+
+func (pointFlag) Type() string { return "time" }
+
+func (f pointFlag) Set(text string) error {
+	digits, isTimestamp := strings.CutPrefix(strings.ToLower(strings.TrimSpace(text)), changelog.TimestampPrefix)
+	if timestamp, err := strconv.ParseUint(digits, 10, 64); isTimestamp && err == nil && timestamp > 1 {
+		*f.Point = changelog.Point{Timestamp: client.Timestamp(timestamp)}
+	} else if instant, isValid := parseAbsoluteTime(text); isValid {
+		*f.Point = changelog.Point{Time: instant}
+	} else {
+		return errors.New(expectedTimeMessage + ", or a commit timestamp as timestamp:N")
+	}
+	return nil
 }

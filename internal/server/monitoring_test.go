@@ -29,7 +29,8 @@ func listMetricNames(text string) []string {
 func readMetricNames(t *testing.T, path string) []string {
 	text, err := os.ReadFile(path)
 	requireSuccess(t, err)
-	return listMetricNames(string(text))
+	// The continuous backup is another process, and has a test for its own metrics.
+	return slices.DeleteFunc(listMetricNames(string(text)), func(name string) bool { return strings.HasPrefix(name, "plimsoll_backup_") })
 }
 
 func TestMonitoring(t *testing.T) {

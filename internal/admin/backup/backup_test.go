@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -37,6 +39,18 @@ func requireErrorContaining(t *testing.T, err error, expected string) {
 	if err == nil || !strings.Contains(err.Error(), expected) {
 		t.Fatalf("got error %v, expected one that contains %q", err, expected)
 	}
+}
+
+func openLocation(t *testing.T, location string) objectstore.Store {
+	t.Helper()
+	store, err := objectstore.Open(location)
+	requireNoError(t, err)
+	return store
+}
+
+func verifyLocation(t *testing.T, location string) error {
+	_, err := Verify(t.Context(), openLocation(t, location), changelog.Point{}, new(bulk.Progress))
+	return err
 }
 
 func startEmptyCluster(t *testing.T) *localcluster.Cluster {
@@ -80,7 +94,7 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 	for _, standby := range []bool{false, true} {
 		time.Sleep(time.Second)
 		directory := t.TempDir()
-		summaries[directory], err = Create(t.Context(), db, directory, client.SnapshotOptions{Standby: standby}, new(bulk.Progress))
+		summaries[directory], err = Create(t.Context(), db, openLocation(t, directory), client.SnapshotOptions{Standby: standby}, new(bulk.Progress))
 		requireNoError(t, err)
 	}
 	time.Sleep(time.Second)
@@ -89,7 +103,7 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 
 	for directory, summary := range summaries {
 		target := startEmptyCluster(t)
-		_, err := Restore(t.Context(), openTarget(t, target), nil, directory, new(bulk.Progress))
+		_, err := Restore(t.Context(), openTarget(t, target), openLocation(t, directory), RestoreOptions{}, new(bulk.Progress))
 		requireNoError(t, err)
 		store.Store = openStore(t, target)
 		fork := workload.CommitPoint{Timeline: summary.Timeline, Timestamp: summary.Timestamp}
@@ -107,7 +121,7 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	// The first release leaves this key after an interruption.
 	db, restoreMarkerKey := target.DB, []byte("\x00plimsoll/restore-in-progress")
 	restore := func(ctx context.Context, directory string) error {
-		_, err := Restore(ctx, target, nil, directory, new(bulk.Progress))
+		_, err := Restore(ctx, target, openLocation(t, directory), RestoreOptions{}, new(bulk.Progress))
 		return err
 	}
 	requireNoError(t, db.Put(t.Context(), []byte("existing"), nil))
@@ -115,23 +129,23 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	requireNoError(t, db.Delete(t.Context(), []byte("existing")))
 
 	damaged := copyVersion1(t)
-	requireNoError(t, os.Truncate(getShardPath(damaged, 1), 5))
+	requireNoError(t, os.Truncate(filepath.Join(damaged, "shard-0001.zst"), 5))
 	requireErrorContaining(t, restore(t.Context(), damaged), "is damaged")
 	requireRows(t, db, nil)
 
 	requireNoError(t, db.Put(t.Context(), restoreMarkerKey, []byte("another backup")))
 	requireErrorContaining(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
-	_, err := Create(t.Context(), db, t.TempDir(), client.SnapshotOptions{}, new(bulk.Progress))
+	_, err := Create(t.Context(), db, openLocation(t, t.TempDir()), client.SnapshotOptions{}, new(bulk.Progress))
 	requireErrorContaining(t, err, "unfinished restore")
 
 	// This is the state after an interruption.
-	m, err := readManifest(version1Directory)
+	state, err := findState(t.Context(), openLocation(t, version1Directory), changelog.Point{}, "")
 	requireNoError(t, err)
-	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(m.defineJob().Description)), db.Put(t.Context(), []byte("empty"), nil)))
+	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(state.describe())), db.Put(t.Context(), []byte("empty"), nil)))
 	requireNoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 
-	_, err = Create(t.Context(), db, damaged, client.SnapshotOptions{}, new(bulk.Progress))
+	_, err = Create(t.Context(), db, openLocation(t, damaged), client.SnapshotOptions{}, new(bulk.Progress))
 	requireErrorContaining(t, err, "not empty")
 }
 
@@ -156,7 +170,7 @@ func copyVersion1(t *testing.T) string {
 
 func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 	directory := copyVersion1(t)
-	path := getShardPath(directory, 0)
+	path := filepath.Join(directory, "shard-0000.zst")
 	original, err := os.ReadFile(path)
 	requireNoError(t, err)
 	variants := [][]byte{append(slices.Clone(original), 0)}
@@ -166,23 +180,20 @@ func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 		variants = append(variants, flipped, original[:index])
 	}
 	for _, variant := range variants {
-		requireNoError(t, os.WriteFile(path, variant, fileMode))
-		_, err := Verify(t.Context(), directory, new(bulk.Progress))
-		requireErrorContaining(t, err, "shard-0000.zst is damaged")
+		requireNoError(t, os.WriteFile(path, variant, 0o600))
+		requireErrorContaining(t, verifyLocation(t, directory), "shard-0000.zst is damaged")
 	}
 }
 
 func TestInvalidManifestIsRefused(t *testing.T) {
 	for contents, expectedMessage := range map[string]string{
-		`{"timeline": {}, "format_version": 3}`:   "format version 3",
+		`{"timeline": {}, "format_version": 4}`:   "format version 4",
 		`{"format_version": 1, "shard_count": 2}`: "is damaged",
 		`{"format_version": 1,`:                   "is damaged",
 	} {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(contents), fileMode))
-		_, err := Verify(t.Context(), directory, new(bulk.Progress))
-		requireErrorContaining(t, err, expectedMessage)
+		requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(contents), 0o600))
+		requireErrorContaining(t, verifyLocation(t, directory), expectedMessage)
 	}
-	_, err := Verify(t.Context(), t.TempDir(), new(bulk.Progress))
-	requireErrorContaining(t, err, "not a complete backup")
+	requireErrorContaining(t, verifyLocation(t, t.TempDir()), "not a complete backup")
 }

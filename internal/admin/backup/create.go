@@ -1,83 +1,118 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
-	"os"
+	"iter"
+	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
-// Create writes a backup of one snapshot to directory, which must be empty or
-// absent. After an error the directory has no manifest, and Restore refuses it.
-func Create(ctx context.Context, db *client.Client, directory string, options client.SnapshotOptions, progress *bulk.Progress) (Summary, error) {
-	if err := prepareDirectory(directory); err != nil {
-		return Summary{}, err
+// fileBytes is the size of the keys and values at which a file ends.
+const fileBytes = 64 << 20
+
+// Create writes a backup of one snapshot to store, which must be empty.
+// After an error it has no manifest, and Restore refuses it.
+func Create(ctx context.Context, db *client.Client, store objectstore.Store, options client.SnapshotOptions, progress *bulk.Progress) (Summary, error) {
+	for entry, err := range store.List(ctx, "") {
+		return Summary{}, cmp.Or(err, fmt.Errorf("the backup directory %s is not empty: it holds %s", store, entry.Name))
 	}
 	startTime := time.Now()
 	options.Label = "backup"
-	snapshot, err := db.OpenSnapshot(ctx, options)
+	source, err := db.OpenSnapshot(ctx, options)
 	if err != nil {
 		return Summary{}, fmt.Errorf("pin a snapshot: %w", err)
 	}
-	defer snapshot.Close()
-	readKeys := func(keys [][]byte) ([]client.Value, error) { return snapshot.GetMany(ctx, keys) }
-	if restore, err := job.Find(readKeys, restoreJobName); err != nil {
-		return Summary{}, err
-	} else if restore != nil {
-		return Summary{}, fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)
-	}
+	defer source.Close()
+	snapshot := &Snapshot{store: store}
+	snapshot.SnapshotTime = startTime.Add(-source.ReadPoint().Age).UTC().Truncate(time.Millisecond)
+	err = snapshot.write(ctx, db, source, progress)
+	return snapshot.Summary, err
+}
 
-	point := snapshot.ReadPoint()
-	m := &manifest{Files: make([]shardFile, db.ShardCount()), Summary: Summary{
-		FormatVersion: formatVersion,
-		DeploymentID:  db.DeploymentID(),
-		Timeline:      point.Timeline,
-		Timestamp:     point.Timestamp,
-		SnapshotTime:  startTime.Add(-point.Age).UTC().Truncate(time.Millisecond),
-		ShardCount:    db.ShardCount(),
-	}}
-	err = forEachShard(ctx, m.ShardCount, func(ctx context.Context, shard int) (err error) {
-		m.Files[shard], err = writeShardFile(getShardPath(directory, shard), snapshot.Scan(ctx, client.Range{}.InShard(shard)), progress)
+// write stores the rows of source, and completes the manifest.
+func (s *Snapshot) write(ctx context.Context, db *client.Client, source *client.Snapshot, progress *bulk.Progress) error {
+	readKeys := func(keys [][]byte) ([]client.Value, error) { return source.GetMany(ctx, keys) }
+	if restore, err := job.Find(readKeys, restoreJobName); err != nil {
+		return err
+	} else if restore != nil {
+		return fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)
+	}
+	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, db.DeploymentID(), db.ShardCount()
+	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
+	filesByShard := make([][]dataFile, s.ShardCount)
+	err := runConcurrently(ctx, s.ShardCount, concurrentFileCount, func(ctx context.Context, shard int) (err error) {
+		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("shard-%04d", shard), shard: shard}
+		filesByShard[shard], err = series.writeRows(ctx, source.Scan(ctx, client.Range{}.InShard(shard)), progress)
 		return err
 	})
 	if err != nil {
-		return Summary{}, err
-	}
-	if m.ReconciliationLog, err = writeLogFile(ctx, snapshot, directory); err != nil {
-		return Summary{}, fmt.Errorf("back up the reconciliation log: %w", err)
-	}
-	m.Counts, m.CompressedBytes = m.sumFiles()
-	return m.Summary, writeManifest(directory, m)
-}
-
-func prepareDirectory(directory string) error {
-	if err := os.MkdirAll(directory, directoryMode); err != nil {
 		return err
 	}
-	entries, err := os.ReadDir(directory)
-	if err == nil && len(entries) > 0 {
-		return fmt.Errorf("the backup directory %s is not empty: it holds %s", directory, entries[0].Name())
+	keys, series := reconcile.KeyRange(), fileSeries{store: s.store, namePrefix: "reconciliation"}
+	if s.ReconciliationFiles, err = series.writeRows(ctx, source.Scan(ctx, client.Range{Start: keys.Start, End: keys.End}), new(bulk.Progress)); err != nil {
+		return fmt.Errorf("back up the reconciliation log: %w", err)
 	}
-	return err
+	s.Files = slices.Concat(filesByShard...)
+	s.Counts, s.CompressedBytes = s.sumFiles()
+	if err := s.checkFileSizes(ctx); err != nil {
+		return err
+	}
+	return s.writeManifest(ctx)
 }
 
-// forEachShard runs process concurrently, and stops at the first error.
-func forEachShard(ctx context.Context, shardCount int, process func(ctx context.Context, shard int) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentFileCount)
-	for shard := range shardCount {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
+// fileSeries divides rows among files.
+type fileSeries struct {
+	store      objectstore.Store
+	namePrefix string
+	shard      int
+
+	writer recordfile.Writer
+	open   dataFile
+	closed []dataFile
+}
+
+func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, error], progress *bulk.Progress) ([]dataFile, error) {
+	for row, err := range rows {
+		if err != nil {
+			return nil, err
+		}
+		if f.open.RowCount == 0 {
+			f.open.FirstKey = slices.Clone(row.Key)
+		}
+		f.writer.Add(newRowRecord(row.Key, row.Value))
+		counts := bulk.CountRow(row.Key, row.Value)
+		f.open.LastKey, f.open.Counts = append(f.open.LastKey[:0], row.Key...), f.open.Add(counts)
+		progress.Add(counts)
+		if f.open.ByteCount >= fileBytes {
+			if err := f.closeFile(ctx); err != nil {
+				return nil, err
 			}
-			return process(ctx, shard)
-		})
+		}
 	}
-	return group.Wait()
+	err := f.closeFile(ctx)
+	return f.closed, err
+}
+
+func (f *fileSeries) closeFile(ctx context.Context) error {
+	if f.open.RowCount == 0 {
+		return nil
+	}
+	contents, checksum, err := f.writer.Finish(nil)
+	if err != nil {
+		return err
+	}
+	file := f.open
+	file.Name, file.Shard = fmt.Sprintf("%s-%06d", f.namePrefix, len(f.closed)), f.shard
+	file.SHA256, file.CompressedBytes = checksum, int64(len(contents))
+	f.open, f.closed = dataFile{}, append(f.closed, file)
+	return f.store.Create(ctx, file.Name, contents)
 }

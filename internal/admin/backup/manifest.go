@@ -1,37 +1,33 @@
-// Package backup copies one snapshot of a deployment to a directory, and loads
-// it into an empty deployment. It uses only the public API.
+// Package backup copies a deployment to an object store, and loads it into an empty
+// deployment. It uses only the public API.
 //
-// A backup is one compressed file per shard, one for the reconciliation log, and a
-// manifest with their checksums.
-// The manifest is written last, after the files are durable, so a directory with
-// a manifest is complete. A restore checks every file before it writes anything.
+// A Snapshot is the rows at one timestamp: record files for each shard and for the
+// reconciliation log, and a manifest with their checksums. The manifest is written last, after
+// the files are durable, so a directory with a manifest is complete. An Archive is a continuous
+// backup: snapshots, called bases, and the log of all commits since the oldest. A State is
+// what either holds at one position. A restore checks every row before it writes it.
 package backup
 
 import (
+	"cmp"
+	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
+	"io"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
-
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
-	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	manifestName  = "manifest.json"
-
-	directoryMode = 0o700
-	fileMode      = 0o600
-	// concurrentFileCount bounds the shard files that are open at once.
-	concurrentFileCount = 8
 )
 
 // Summary describes a backup as a whole.
@@ -40,32 +36,46 @@ type Summary struct {
 	DeploymentID  string            `json:"deployment_id"`
 	Timeline      client.TimelineID `json:"timeline,string"`
 	Timestamp     client.Timestamp  `json:"timestamp,string"`
-	// SnapshotTime is the approximate wall-clock time of Timestamp.
+	// SnapshotTime is the approximate wall-clock time of Timestamp. For a base, it is an upper bound on the log's times.
 	SnapshotTime time.Time `json:"snapshot_time"`
 	ShardCount   int       `json:"shard_count"`
 	bulk.Counts
 	CompressedBytes int64 `json:"compressed_bytes"`
 }
 
+func (s Summary) getPosition() changelog.Position {
+	return changelog.Position{Timeline: s.Timeline, Timestamp: s.Timestamp, Time: s.SnapshotTime}
+}
+
+// LogStart says where an archive's log continues a base.
+type LogStart struct {
+	Chain uint64 `json:"chain"`
+	// No segment below Sequence has a commit that the base lacks.
+	Sequence uint64 `json:"sequence"`
+}
+
 // manifest is the contents of manifest.json.
 type manifest struct {
 	Summary
-	// Files has one element per shard.
-	Files []shardFile `json:"files"`
-	// ReconciliationLog is nil in format version 1.
-	ReconciliationLog *shardFile `json:"reconciliation_log"`
+	LogStart LogStart `json:"log_start,omitzero"`
+	// Files is ordered by shard and key. An empty shard may have none.
+	Files               []dataFile `json:"files"`
+	ReconciliationFiles []dataFile `json:"reconciliation_files,omitempty"`
+	// ReconciliationLog exists only in format version 2.
+	ReconciliationLog *dataFile `json:"reconciliation_log,omitempty"`
+	// SHA256 covers the compact encoding of the other fields, since format version 3.
+	SHA256 string `json:"sha256,omitempty"`
 }
 
-// shardFile describes the file of one shard.
-type shardFile struct {
+// dataFile describes a file with rows of one shard, or of the reconciliation log.
+type dataFile struct {
+	Name  string `json:"name"`
+	Shard int    `json:"shard"`
+	recordfile.Bounds
 	bulk.Counts
 	CompressedBytes int64 `json:"compressed_bytes"`
-	// SHA256 is the hexadecimal checksum of the compressed file.
+	// SHA256 is the Checksum of a record file, or that of all of a stream file.
 	SHA256 string `json:"sha256"`
-}
-
-func getShardPath(directory string, shard int) string {
-	return filepath.Join(directory, fmt.Sprintf("shard-%04d.zst", shard))
 }
 
 func (m *manifest) sumFiles() (counts bulk.Counts, compressedBytes int64) {
@@ -76,43 +86,50 @@ func (m *manifest) sumFiles() (counts bulk.Counts, compressedBytes int64) {
 	return counts, compressedBytes
 }
 
-func writeManifest(directory string, m *manifest) error {
-	data, err := json.MarshalIndent(m, "", "  ")
+func (m manifest) computeChecksum() string {
+	m.SHA256 = ""
+	data, _ := json.Marshal(m) // Every field has an encoding.
+	return fmt.Sprintf("%x", sha256.Sum256(data))
+}
+
+func (s *Snapshot) writeManifest(ctx context.Context) error {
+	s.SHA256 = s.computeChecksum()
+	data, err := json.MarshalIndent(s.manifest, "", "  ")
 	if err != nil {
 		return err
 	}
-	// The first sync makes the shard files' names durable before the manifest's.
-	if err := fsutil.SyncDirectory(vfs.Default, directory); err != nil {
-		return err
-	}
-	if err := renameio.WriteFile(filepath.Join(directory, manifestName), append(data, '\n'), fileMode); err != nil {
-		return err
-	}
-	return errors.Join(fsutil.SyncDirectory(vfs.Default, directory), fsutil.SyncDirectory(vfs.Default, filepath.Dir(filepath.Clean(directory))))
+	return s.store.Create(ctx, manifestName, append(data, '\n'))
 }
 
-func readManifest(directory string) (*manifest, error) {
-	path := filepath.Join(directory, manifestName)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("%s is not a complete backup: it has no %s", directory, manifestName)
-	} else if err != nil {
+// openSnapshot reads a manifest. The error matches fs.ErrNotExist if store has none.
+func openSnapshot(ctx context.Context, store objectstore.Store) (*Snapshot, error) {
+	data, err := io.ReadAll(objectstore.NewReader(ctx, store, manifestName))
+	if err != nil {
 		return nil, err
 	}
 	// A newer format may give the other fields other types, so its version is checked first.
-	var m manifest
-	err = json.Unmarshal(data, &m)
-	if m.FormatVersion > formatVersion {
-		return nil, fmt.Errorf("%s has format version %d, but this binary reads only up to version %d", path, m.FormatVersion, formatVersion)
+	s, path := &Snapshot{store: store}, store.Join(manifestName)
+	err = json.Unmarshal(data, &s.manifest)
+	if s.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("%s has format version %d, but this binary reads only up to version %d", path, s.FormatVersion, formatVersion)
 	}
-	if err != nil {
+	if err = cmp.Or(err, s.validate()); err != nil {
 		return nil, fmt.Errorf("%s is damaged: %w", path, err)
 	}
-	if counts, _ := m.sumFiles(); m.FormatVersion < 1 || m.ShardCount < 1 || len(m.Files) != m.ShardCount || counts != m.Counts {
-		return nil, fmt.Errorf("%s is damaged: format_version, shard_count or the totals do not match its %d files", path, len(m.Files))
+	if s.hasStreamFiles() {
+		s.nameStreamFiles()
 	}
-	if m.FormatVersion > 1 && m.ReconciliationLog == nil {
-		return nil, fmt.Errorf("%s is damaged: reconciliation_log is missing", path)
+	return s, nil
+}
+
+func (m *manifest) validate() error {
+	switch counts, _ := m.sumFiles(); {
+	case m.FormatVersion < 1 || m.ShardCount < 1 || m.hasStreamFiles() && len(m.Files) != m.ShardCount || counts != m.Counts:
+		return fmt.Errorf("format_version, shard_count or the totals do not match its %d files", len(m.Files))
+	case m.FormatVersion == 2 && m.ReconciliationLog == nil:
+		return errors.New("reconciliation_log is missing")
+	case !m.hasStreamFiles() && m.SHA256 != m.computeChecksum():
+		return errors.New("sha256 does not match the other fields")
 	}
-	return &m, nil
+	return nil
 }

@@ -3,61 +3,79 @@ package backup
 import (
 	"bytes"
 	"context"
-	"path/filepath"
+	"maps"
 	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
-const (
-	// logFileName holds the rows of the reconciliation log, in the format of a shard file.
-	logFileName = "reconciliation.zst"
-	// logBatchBytes is the size of keys and values at which a batch of log rows is written.
-	logBatchBytes = 1 << 20
-)
+// reconciliationBatchBytes is the size of keys and values at which a batch of rows is written.
+const reconciliationBatchBytes = 1 << 20
 
-// LogWriter stores rows of the reconciliation log, which the client cannot write.
-type LogWriter func(ctx context.Context, rows []*pb.Row) error
+// ReconciliationWriter stores rows of the reconciliation log, which the client cannot write.
+type ReconciliationWriter func(ctx context.Context, rows []*pb.Row) error
 
-func writeLogFile(ctx context.Context, snapshot *client.Snapshot, directory string) (*shardFile, error) {
-	keys := reconcile.KeyRange()
-	file, err := writeShardFile(filepath.Join(directory, logFileName), snapshot.Scan(ctx, client.Range{Start: keys.Start, End: keys.End}), new(bulk.Progress))
-	return &file, err
-}
-
-// readLogFile passes each row of the reconciliation log to consume. Format version 1 has none.
-func readLogFile(directory string, m *manifest, consume func(key, value []byte) error) error {
-	if m.ReconciliationLog == nil {
-		return nil
-	}
-	return readShardFile(filepath.Join(directory, logFileName), *m.ReconciliationLog, consume)
-}
-
-func loadLogFile(ctx context.Context, writeLog LogWriter, directory string, m *manifest) error {
-	var rows []*pb.Row
-	byteCount := 0
-	err := readLogFile(directory, m, func(key, value []byte) error {
-		rows = append(rows, &pb.Row{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		if byteCount += len(key) + len(value); byteCount < logBatchBytes {
-			return nil
-		}
-		batch := rows
-		rows, byteCount = nil, 0
-		return writeLog(ctx, batch)
+// readReconciliationLog passes the rows of the reconciliation log to write, in batches.
+func (s *State) readReconciliationLog(ctx context.Context, write ReconciliationWriter) error {
+	changes := make(map[string]kv.Mutation)
+	err := s.log.Read(ctx, s.Span, recordfile.KeyRange(reconcile.KeyRange()), func(record recordfile.Record) {
+		changes[string(record.Key)] = kv.Mutation{Kind: record.Kind, Payload: bytes.Clone(record.Payload)}
 	})
-	if err != nil || len(rows) == 0 {
+	if err != nil {
 		return err
 	}
-	return writeLog(ctx, rows)
+	batch := rowBatch{write: write}
+	for _, file := range s.Base.ReconciliationFiles {
+		err := s.Base.readFile(ctx, file, recordfile.KeyRange{}, func(record recordfile.Record) error {
+			if _, isChanged := changes[string(record.Key)]; isChanged {
+				return nil
+			}
+			return batch.add(ctx, bytes.Clone(record.Key), bytes.Clone(record.Payload))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(changes)) {
+		if change := changes[key]; change.Kind == kv.Put {
+			if err := batch.add(ctx, []byte(key), change.Payload); err != nil {
+				return err
+			}
+		}
+	}
+	return batch.flush(ctx)
 }
 
-// checkRestoredLog looks up every row of the log file, because a LogWriter moves no cursor.
-func checkRestoredLog(ctx context.Context, db *client.Client, directory string, m *manifest) error {
-	return loadLogFile(ctx, func(ctx context.Context, rows []*pb.Row) error {
+type rowBatch struct {
+	write     ReconciliationWriter
+	rows      []*pb.Row
+	byteCount int
+}
+
+func (b *rowBatch) add(ctx context.Context, key, value []byte) error {
+	b.rows = append(b.rows, &pb.Row{Key: key, Value: value})
+	if b.byteCount += len(key) + len(value); b.byteCount < reconciliationBatchBytes {
+		return nil
+	}
+	return b.flush(ctx)
+}
+
+func (b *rowBatch) flush(ctx context.Context) error {
+	rows := b.rows
+	if b.rows, b.byteCount = nil, 0; len(rows) == 0 {
+		return nil
+	}
+	return b.write(ctx, rows)
+}
+
+// checkReconciliationLog looks up every row, because a ReconciliationWriter moves no cursor.
+func (s *State) checkReconciliationLog(ctx context.Context, db *client.Client) error {
+	return s.readReconciliationLog(ctx, func(ctx context.Context, rows []*pb.Row) error {
 		keys := make([][]byte, len(rows))
 		for index, row := range rows {
 			keys[index] = row.Key
@@ -67,5 +85,5 @@ func checkRestoredLog(ctx context.Context, db *client.Client, directory string, 
 			return job.ErrProgressLost
 		}
 		return err
-	}, directory, m)
+	})
 }

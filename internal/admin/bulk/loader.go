@@ -95,13 +95,12 @@ func (l *Loader) Put(key, value []byte) error {
 		if shard.rowCount == shard.skipCount && !bytes.Equal(shard.encodePosition(), shard.cursor.Position()) {
 			return ErrInputChanged
 		}
-		l.progress.Add(CountRow(key, value))
-		l.progress.skippedRowCount.Add(1)
+		l.progress.AddSkipped(CountRow(key, value))
 		return context.Cause(l.ctx)
 	}
 	shard.filling.Put(key, value)
 	shard.counts = shard.counts.Add(CountRow(key, value))
-	if shard.counts.ByteCount+shard.counts.RowCount*rowOverheadBytes >= l.batchBytes {
+	if shard.counts.fills(l.batchBytes) {
 		l.commitBatch(shard)
 	}
 	return context.Cause(l.ctx)
@@ -132,14 +131,24 @@ func (l *Loader) commitBatch(shard *shardBuffer) {
 			return err
 		}
 		l.progress.Add(counts)
-		if counts.ByteCount > 2*l.batchBytes {
-			// Otherwise every shard would retain the memory of its largest value.
-			*batch = client.OneShot{}
-		}
-		batch.Reset()
+		recycleBatch(batch, counts, l.batchBytes)
 		close(done)
 		return nil
 	})
+}
+
+// fills reports whether a batch with counts has reached batchBytes.
+func (counts Counts) fills(batchBytes int64) bool {
+	return counts.ByteCount+counts.RowCount*rowOverheadBytes >= batchBytes
+}
+
+// recycleBatch empties a committed batch, which had counts.
+func recycleBatch(batch *client.OneShot, counts Counts, batchBytes int64) {
+	if counts.ByteCount > 2*batchBytes {
+		// Otherwise every shard would retain the memory of its largest value.
+		*batch = client.OneShot{}
+	}
+	batch.Reset()
 }
 
 // Flush commits the remaining rows and returns the first error.

@@ -18,6 +18,12 @@ func (p *Progress) Add(counts Counts) {
 	p.byteCount.Add(counts.ByteCount)
 }
 
+// AddSkipped is Add for rows that an interrupted run had loaded.
+func (p *Progress) AddSkipped(counts Counts) {
+	p.Add(counts)
+	p.skippedRowCount.Add(counts.RowCount)
+}
+
 // GetCounts returns the totals so far.
 func (p *Progress) GetCounts() Counts {
 	return Counts{RowCount: p.rowCount.Load(), ByteCount: p.byteCount.Load()}

@@ -1,0 +1,83 @@
+package changelog
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+)
+
+// Header describes a segment, which has the commits from the End of its predecessor in the chain to its own.
+type Header struct {
+	DeploymentID string `json:"deployment_id"`
+	Sequence     uint64 `json:"sequence"`
+	// Chain is the Sequence of the first segment after the last gap.
+	Chain uint64   `json:"chain"`
+	End   Position `json:"end"`
+	// Token resumes the change feed at End.
+	Token []byte `json:"token"`
+	// TimeIndex has the first commit with each wall time.
+	TimeIndex []timeIndexEntry `json:"time_index,omitempty"`
+}
+
+type timeIndexEntry struct {
+	Timestamp client.Timestamp `json:"timestamp"`
+	UnixNanos int64            `json:"unix_ns"`
+}
+
+// resolve returns the position that point selects, which must be within the segment.
+func (h Header) resolve(point Point) Position {
+	position := h.End
+	for _, entry := range h.TimeIndex {
+		if commit := (Position{h.End.Timeline, entry.Timestamp, time.Unix(0, entry.UnixNanos).UTC()}); point.Compare(commit) < 0 {
+			position = commit
+			position.Timestamp--
+			break
+		}
+	}
+	if point.Time.IsZero() {
+		position.Timestamp = point.Timestamp
+	} else {
+		position.Time = point.Time.UTC()
+	}
+	return position
+}
+
+// Segment is a segment in memory.
+type Segment struct {
+	Header
+	// records holds encoded records in commit order.
+	records     []byte
+	recordCount int
+}
+
+// Encode returns the contents of the segment's file.
+func (s *Segment) Encode() ([]byte, error) {
+	type reference struct {
+		key    []byte
+		offset int
+	}
+	references := make([]reference, 0, s.recordCount)
+	for rest := s.records; len(rest) > 0; {
+		record, next, _ := recordfile.CutRecord(rest)
+		references, rest = append(references, reference{record.Key, len(s.records) - len(rest)}), next
+	}
+	slices.SortFunc(references, func(left, right reference) int {
+		return cmp.Or(bytes.Compare(left.key, right.key), left.offset-right.offset)
+	})
+	var writer recordfile.Writer
+	for _, reference := range references {
+		record, _, _ := recordfile.CutRecord(s.records[reference.offset:])
+		writer.Add(record)
+	}
+	metadata, err := json.Marshal(s.Header)
+	if err != nil {
+		return nil, err
+	}
+	contents, _, err := writer.Finish(metadata)
+	return contents, err
+}

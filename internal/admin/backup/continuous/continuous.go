@@ -1,0 +1,93 @@
+// Package continuous keeps a backup.Archive current. One loop appends the change
+// feed to the log. Another adds a base when one is due, and removes what has expired.
+//
+// Invariants:
+//   - The archive is the only state, so the process can restart on any machine.
+//   - If the feed cannot resume at the end of the log, a new chain starts, and gets its own base.
+//   - A base is written only once the log has passed its timestamp on its timeline.
+//     So the log continues it, even if a failover has lost commits meanwhile.
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+)
+
+const (
+	retryInterval = time.Second
+	// maxBaseRetryInterval is where the delay between failed bases stops doubling.
+	maxBaseRetryInterval = 5 * time.Minute
+)
+
+// Options configures Run. The durations must be positive.
+type Options struct {
+	// Standby reads from the standby site while that can serve, and otherwise from the primary.
+	Standby bool
+	// Retention is how far back a restore must be able to go.
+	Retention    time.Duration
+	BaseInterval time.Duration
+	// SegmentInterval is the longest time for which commits are collected before they are stored.
+	SegmentInterval time.Duration
+	Logger          *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+}
+
+// Run backs up db to store until ctx ends. It retries after every error that can pass.
+func Run(ctx context.Context, db *client.Client, store objectstore.Store, options Options) error {
+	if min(options.Retention, options.BaseInterval, options.SegmentInterval) <= 0 {
+		return fmt.Errorf("the retention (%s), the base interval (%s) and the segment interval (%s) must be positive",
+			options.Retention, options.BaseInterval, options.SegmentInterval)
+	}
+	archive, err := backup.OpenArchive(ctx, store)
+	if err != nil {
+		return err
+	}
+	if err := archive.CheckDeployment(db); err != nil {
+		return err
+	}
+	status, err := loadStatus(ctx, archive, options)
+	if err != nil {
+		return err
+	}
+	log := &logWriter{db: db, log: archive.Log, options: options, status: status, previous: archive.Last, queue: make(chan *encodedSegment, queuedSegmentCount)}
+	log.previous.DeploymentID = db.DeploymentID()
+	bases := &baseWriter{db: db, archive: archive, options: options, status: status}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, loop := range []func(context.Context) error{log.followFeed, log.storeSegments, bases.maintainBases} {
+		group.Go(func() error { return loop(ctx) })
+	}
+	return group.Wait()
+}
+
+// waitToRetry returns err if it ends the backup. Otherwise it reports err, and returns after delay.
+func (s *status) waitToRetry(ctx context.Context, operation string, err error, delay time.Duration) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if errors.Is(err, changelog.ErrOtherWriter) || errors.Is(err, client.ErrPermissionDenied) {
+		return err
+	}
+	s.metrics.errors.Inc()
+	s.logger.Warn("failed to "+operation, "error", err, "retry_in", delay)
+	return sleep(ctx, delay)
+}
+
+func sleep(ctx context.Context, delay time.Duration) error {
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,407 @@
+package continuous
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/undo"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
+	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
+	"github.com/jinhai-freight/plimsoll/internal/testing/s3test"
+)
+
+var poller = poll.Poller{Timeout: 2 * time.Minute, Interval: 50 * time.Millisecond}
+
+var errInjected = errors.New("injected failure")
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireErrorContaining(t *testing.T, err error, expected string) {
+	t.Helper()
+	if !strings.Contains(fmt.Sprint(err), expected) {
+		t.Fatalf("got error %v, expected one that contains %q", err, expected)
+	}
+}
+
+// faultyStore fails the reads of one object and, after they have taken effect, some writes.
+type faultyStore struct {
+	objectstore.Store
+	unreadableName string
+	// failingCreateCount is the number of writes that will still fail.
+	failingCreateCount *atomic.Int32
+}
+
+func (s faultyStore) Join(name string) objectstore.Store {
+	s.Store = s.Store.Join(name)
+	return s
+}
+
+func (s faultyStore) Create(ctx context.Context, name string, data []byte) error {
+	if err := s.Store.Create(ctx, name, data); err != nil || s.failingCreateCount.Add(-1) < 0 {
+		return err
+	}
+	return errInjected
+}
+
+func (s faultyStore) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
+	if name == s.unreadableName && offset > 0 {
+		return nil, errInjected
+	}
+	return s.Store.Read(ctx, name, offset, length)
+}
+
+// fixture is a deployment and the location of a continuous backup.
+type fixture struct {
+	job.Target
+	t       *testing.T
+	cluster *localcluster.Cluster
+	store   faultyStore
+	options Options
+}
+
+func startFixture(t *testing.T, location string, options localcluster.Options) *fixture {
+	options.PrimaryNodeCount, options.ShardCount = 1, max(options.ShardCount, 3)
+	f := &fixture{t: t, cluster: localclustertest.Start(t, options)}
+	store, openErr := objectstore.Open(location)
+	config, configErr := f.cluster.LoadClientConfig()
+	requireNoError(t, errors.Join(openErr, configErr))
+	f.Target, f.store = job.Target{DB: localclustertest.OpenClient(t, f.cluster), Config: config}, faultyStore{store, "", new(atomic.Int32)}
+	f.options = Options{
+		Retention: time.Hour, BaseInterval: time.Hour, SegmentInterval: 100 * time.Millisecond,
+		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	return f
+}
+
+var withoutStandby = localcluster.Options{OmitStandby: true}
+
+// startBackup returns once the backup is current.
+func (f *fixture) startBackup() (stop func()) {
+	ctx, cancel := context.WithCancel(f.t.Context())
+	result := make(chan error)
+	go func(store objectstore.Store, options Options) { result <- Run(ctx, f.DB, store, options) }(f.store, f.options)
+	stop = sync.OnceFunc(func() {
+		cancel()
+		if err := <-result; !errors.Is(err, context.Canceled) {
+			f.t.Errorf("the backup ended with %v", err)
+		}
+	})
+	f.t.Cleanup(stop)
+	f.waitForBackup()
+	return stop
+}
+
+func (f *fixture) openArchive() *backup.Archive {
+	archive, err := backup.OpenArchive(f.t.Context(), f.store)
+	requireNoError(f.t, err)
+	return archive
+}
+
+// waitForBackup returns a restorable point between the earlier and the later commits of the test.
+func (f *fixture) waitForBackup() (point changelog.Point) {
+	f.t.Helper()
+	startTime := time.Now()
+	minimum := f.commit(func(transaction *client.OneShot) { transaction.Delete([]byte("absent")) })
+	poller.WaitForSuccess(f.t, "the backup is current", func() error {
+		state, err := f.openArchive().FindState(f.t.Context(), changelog.Point{})
+		if err != nil || state.Position.Timestamp < minimum || state.Position.Time.Before(startTime) {
+			return errors.Join(errors.New("the backup is behind"), err)
+		}
+		point.Time = state.Position.Time
+		return nil
+	})
+	return point
+}
+
+func (f *fixture) commit(build func(*client.OneShot)) client.Timestamp {
+	f.t.Helper()
+	var transaction client.OneShot
+	build(&transaction)
+	result, err := f.DB.Commit(f.t.Context(), &transaction)
+	requireNoError(f.t, err)
+	return result.CommitTimestamp
+}
+
+// writeRound changes 4 MB of rows, and counters on which a repeated or a summed replay would fail.
+func (f *fixture) writeRound(round int) {
+	f.commit(func(transaction *client.OneShot) {
+		for index := range 400 {
+			transaction.Put(fmt.Append(nil, "row/", index+100*round), []byte(strings.Repeat(rand.Text(), 400)))
+			transaction.Add(fmt.Append(nil, "row/", index, "/counter"), int64(index))
+		}
+		transaction.Delete(fmt.Append(nil, "row/", round))
+		transaction.Put([]byte("extreme"), fmt.Append(nil, math.MinInt64))
+	})
+	for range 2 {
+		f.commit(func(transaction *client.OneShot) { transaction.Add([]byte("extreme"), math.MaxInt64) })
+	}
+}
+
+func (f *fixture) readRows() map[string]string {
+	rows := make(map[string]string)
+	for row, err := range f.DB.Scan(f.t.Context(), client.Range{}) {
+		requireNoError(f.t, err)
+		rows[string(row.Key)] = string(row.Value)
+	}
+	return rows
+}
+
+func (f *fixture) requireRows(expected map[string]string) {
+	f.t.Helper()
+	if actual := f.readRows(); !maps.Equal(actual, expected) {
+		f.t.Fatalf("the deployment has %d rows, expected %d: %.500s", len(actual), len(expected), fmt.Sprintf("%.20q", actual))
+	}
+}
+
+func (f *fixture) restore(options backup.RestoreOptions) (skippedCount int64, err error) {
+	var progress bulk.Progress
+	_, err = backup.Restore(f.t.Context(), f.Target, f.store, options, &progress)
+	return progress.GetSkippedRowCount(), err
+}
+
+func (f *fixture) requireRestore(point changelog.Point, expected map[string]string) (skippedCount int64) {
+	f.t.Helper()
+	skippedCount, err := f.restore(backup.RestoreOptions{To: point})
+	requireNoError(f.t, err)
+	f.requireRows(expected)
+	return skippedCount
+}
+
+func (f *fixture) runCommand(arguments ...string) {
+	f.t.Helper()
+	poller.WaitForSuccess(f.t, "the command succeeds", func() error {
+		_, err := localclustertest.RunCommand(f.t, append(arguments, "--dir", f.cluster.Directory())...)
+		return err
+	})
+}
+
+func TestBackupsToS3Restore(t *testing.T) {
+	bucket := s3test.StartServer(t)
+	source := startFixture(t, bucket+"/continuous", withoutStandby)
+	source.writeRound(0)
+	source.startBackup()
+	source.writeRound(1)
+	point, expected := source.waitForBackup(), source.readRows()
+	source.runCommand("backup", bucket+"/single")
+	source.writeRound(2)
+	source.waitForBackup()
+	for _, arguments := range [][]string{{"restore", bucket + "/single"}, {"restore", bucket + "/continuous", "--to", point.String()}} {
+		target := startFixture(t, bucket, withoutStandby)
+		target.runCommand(arguments...)
+		target.requireRows(expected)
+	}
+}
+
+func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	source := startFixture(t, location, withoutStandby)
+	source.writeRound(0)
+	stop := source.startBackup()
+	source.store.failingCreateCount.Store(1)
+	source.writeRound(1)
+	firstPoint, firstRows := source.waitForBackup(), source.readRows()
+	stop()
+	source.writeRound(2)
+	stop = source.startBackup()
+	incompressible := make([]byte, 100<<10)
+	_, _ = rand.Read(incompressible) // Never fails.
+	last := source.commit(func(transaction *client.OneShot) { transaction.Put([]byte("last"), incompressible) })
+	source.waitForBackup()
+	stop()
+	lastState, err := source.openArchive().FindState(t.Context(), changelog.Point{Timestamp: last})
+	requireNoError(t, err)
+
+	target, lastRows := startFixture(t, location, localcluster.Options{OmitStandby: true, ShardCount: 4}), source.readRows()
+	target.store.unreadableName = fmt.Sprintf("%012d", lastState.Span.Last)
+	_, err = target.restore(backup.RestoreOptions{})
+	requireErrorContaining(t, err, "run it again")
+	// The resumed restore must keep its end and its base.
+	source.writeRound(3)
+	source.options.BaseInterval = time.Millisecond
+	stop = source.startBackup()
+	poller.WaitUntil(t, "there is a second base", func() bool { return len(source.openArchive().Bases) > 1 })
+	stop()
+	_, err = target.restore(backup.RestoreOptions{To: firstPoint})
+	requireErrorContaining(t, err, "unfinished restore")
+	target.store.unreadableName = ""
+	if skippedCount := target.requireRestore(changelog.Point{}, lastRows); skippedCount < lastState.Base.RowCount {
+		t.Errorf("the resumed restore skipped %d rows, expected at least the %d of the base", skippedCount, lastState.Base.RowCount)
+	}
+
+	target = startFixture(t, location, withoutStandby)
+	_, err = target.restore(backup.RestoreOptions{To: firstPoint, Part: backup.Part{Number: 1, Count: 2}})
+	requireNoError(t, err)
+	partRowCount := len(target.readRows())
+	if skippedCount := target.requireRestore(firstPoint, firstRows); partRowCount >= len(firstRows) || skippedCount <= int64(partRowCount) {
+		t.Errorf("part 1/2 loaded %d of %d rows, and the final run skipped %d rows and mutations", partRowCount, len(firstRows), skippedCount)
+	}
+	requireErrorContaining(t, Run(t.Context(), target.DB, target.store, target.options), "is the backup of deployment")
+}
+
+func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	source := startFixture(t, location, localcluster.Options{StandbyNodeCount: 1})
+	source.writeRound(0)
+	source.runCommand("verify")
+	source.runCommand("standby", "suspend")
+	source.runCommand("local", "link", "--cut")
+	stop := source.startBackup()
+	source.writeRound(1)
+	lostPoint, lostRows := source.waitForBackup(), source.readRows()
+	stop()
+	requireNoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
+	source.runCommand("promote", "--force", "--site", localcluster.West)
+	gapPoint := changelog.Point{Time: time.Now()}
+	source.writeRound(2)
+	source.startBackup()
+
+	target := startFixture(t, location, withoutStandby)
+	_, err := target.restore(backup.RestoreOptions{To: gapPoint})
+	requireErrorContaining(t, err, "does not cover")
+	target.requireRestore(changelog.Point{}, source.readRows())
+	startFixture(t, location, withoutStandby).requireRestore(lostPoint, lostRows)
+}
+
+func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), withoutStandby)
+	source.commit(func(transaction *client.OneShot) { transaction.Put([]byte("key"), nil) })
+	incomplete := source.store.Join("base").Join("000000000000")
+	requireNoError(t, incomplete.Create(t.Context(), "shard-0000-000000", nil))
+	source.options.Retention, source.options.BaseInterval = time.Second, 300*time.Millisecond
+	stop := source.startBackup()
+	firstBase := source.openArchive().Bases[0]
+	poller.WaitUntil(t, "the log of the first base has expired", func() bool {
+		_, err := source.openArchive().Log.ReadHeader(t.Context(), firstBase.LogStart.Sequence)
+		return errors.Is(err, os.ErrNotExist)
+	})
+	stop()
+	verify := func(instant time.Time) error {
+		_, err := backup.Verify(t.Context(), source.store, changelog.Point{Time: instant}, new(bulk.Progress))
+		return err
+	}
+	requireErrorContaining(t, verify(firstBase.SnapshotTime), "does not cover")
+	requireNoError(t, verify(source.openArchive().Last.End.Time.Add(-time.Second)))
+	if _, err := os.Stat(incomplete.String()); !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("the incomplete base remains (error %v)", err)
+	}
+}
+
+func TestSecondWriterIsRefused(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), withoutStandby)
+	writers, ctx := errgroup.WithContext(t.Context())
+	for index := range 2 {
+		options := source.options
+		options.SegmentInterval *= time.Duration(1 + index)
+		writers.Go(func() error { return Run(ctx, source.DB, source.store, options) })
+	}
+	if err := writers.Wait(); !errors.Is(err, changelog.ErrOtherWriter) {
+		t.Errorf("got error %v, expected ErrOtherWriter", err)
+	}
+}
+
+func TestMetricsFollowTheBackupAndAreDocumented(t *testing.T) {
+	t.Parallel()
+	source, registry := startFixture(t, t.TempDir(), withoutStandby), prometheus.NewRegistry()
+	source.options.Metrics = registry
+	stop := source.startBackup()
+	point := source.waitForBackup()
+	stop()
+	families, err := registry.Gather()
+	requireNoError(t, err)
+	gauges := make(map[string]float64)
+	for _, family := range families {
+		gauges[family.GetName()] = family.Metric[0].GetGauge().GetValue()
+	}
+	if restorable := time.Unix(int64(gauges["plimsoll_backup_restorable_timestamp_seconds"]), 0); restorable.Unix() < point.Time.Unix() || restorable.After(time.Now()) {
+		t.Errorf("the metric has the time %s, expected one from %s until now", restorable, point)
+	}
+	readNames := func(path string) []string {
+		text, err := os.ReadFile("../../../../" + path)
+		requireNoError(t, err)
+		return regexp.MustCompile(`plimsoll_backup_\w+`).FindAllString(string(text), -1)
+	}
+	documented := readNames("docs/reference/metrics.md")
+	for _, names := range [][]string{documented, slices.Concat(documented, readNames("deploy/alerts.yml"))} {
+		if slices.Sort(names); !slices.Equal(slices.Compact(names), slices.Sorted(maps.Keys(gauges))) {
+			t.Errorf("the metrics %q are documented or used in an alert rule, and %v are exported", names, gauges)
+		}
+	}
+}
+
+func TestUndoRevertsTheWindowAndSkipsLaterChanges(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), withoutStandby)
+	source.runCommand("txn", "put p/base old", "put p/counter 5", "put p/rewritten old", "put p/same old", "put p/twice old", "put other old")
+	source.startBackup()
+	source.runCommand("txn", "put p/logged old", "add p/counter 2", `put p/empty ""`, "put p/raced old")
+	from := source.waitForBackup()
+	source.runCommand("txn", "delete p/base", "delete p/empty", "put p/logged bad", "add p/counter 100", "put p/created bad", "put other bad")
+	source.runCommand("txn", "delete p/rewritten", "delete p/twice", "put p/same old", "delete p/raced", "put p/logged worse")
+	to := source.waitForBackup()
+	source.runCommand("txn", "put p/rewritten new", "put p/twice new")
+	source.runCommand("txn", "delete p/twice")
+
+	expected := []string{
+		"restore p/base", "restore p/counter", "delete p/created", "restore p/empty", "restore p/logged",
+		"restore p/raced", "skip p/rewritten", "keep p/same", "skip p/twice",
+	}
+	requireActions := func(dryRun bool, pageBytes int) {
+		t.Helper()
+		var actions []string
+		options := undo.Options{Prefix: []byte("p/"), From: from, To: to, DryRun: dryRun, PageBytes: pageBytes}
+		options.Report = func(key []byte, action undo.Action) error {
+			if actions = append(actions, fmt.Sprintf("%s %s", action, key)); dryRun || len(actions) > 1 {
+				return nil
+			}
+			return source.DB.Put(t.Context(), []byte("p/raced"), []byte("new"))
+		}
+		requireNoError(t, undo.Run(t.Context(), source.Target, source.store, options, new(bulk.Progress)))
+		if !slices.Equal(actions, expected) {
+			t.Fatalf("with pages of %d bytes the actions were %q, expected %q", pageBytes, actions, expected)
+		}
+	}
+	damaged := source.readRows()
+	for _, pageBytes := range []int{1, 1000, 1 << 20} {
+		requireActions(true, pageBytes)
+	}
+	source.requireRows(damaged)
+	expected[5] = "skip p/raced"
+	requireActions(false, 1000)
+	copy(expected, []string{"keep p/base", "keep p/counter", "keep p/created", "keep p/empty", "keep p/logged"})
+	requireActions(false, 1<<20)
+	source.requireRows(map[string]string{
+		"p/base": "old", "p/counter": "7", "p/empty": "", "p/logged": "old", "p/raced": "new", "p/rewritten": "new", "p/same": "old", "other": "bad",
+	})
+}

@@ -1,0 +1,127 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+)
+
+const (
+	// segmentBytes is the uncompressed size at which a segment ends early.
+	segmentBytes = 64 << 20
+	// queuedSegmentCount bounds the segments that are being encoded. Beyond it, the feed waits.
+	queuedSegmentCount = 3
+	queuedBatchCount   = 8
+)
+
+// logWriter appends the change feed to the log. Segments are encoded concurrently, and stored in order.
+type logWriter struct {
+	db      *client.Client
+	log     changelog.Log
+	options Options
+	status  *status
+	// previous is the last segment that was queued.
+	previous changelog.Header
+	queue    chan *encodedSegment
+}
+
+type encodedSegment struct {
+	header changelog.Header
+	// done is closed once contents and err are set.
+	done     chan struct{}
+	contents []byte
+	err      error
+}
+
+func (w *logWriter) followFeed(ctx context.Context) error {
+	for {
+		err := w.readStream(ctx)
+		if w.previous.Token != nil && (errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, client.ErrHistoryDiverged)) {
+			w.status.logger.Warn("the log has a gap, so a new base follows", "restorable_until", w.previous.End.Time, "error", err)
+			w.status.metrics.gaps.Inc()
+			w.previous.Token = nil
+		} else if err := w.status.waitToRetry(ctx, "read the change feed", err, retryInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// readStream queues segments until the feed fails, and returns its error.
+func (w *logWriter) readStream(ctx context.Context) error {
+	var feedErr error
+	feed := w.db.Watch(ctx, client.WatchOptions{Resume: w.previous.Token, Standby: w.options.Standby, IncludeSystemKeys: true})
+	batches := make(chan *client.ChangeBatch, queuedBatchCount)
+	go func() {
+		defer close(batches)
+		for batch, err := range feed {
+			if feedErr = err; err == nil {
+				batches <- batch
+			}
+		}
+	}()
+	builder, ticks := changelog.NewBuilder(w.previous), time.Tick(w.options.SegmentInterval)
+	for {
+		select {
+		case <-ticks:
+			w.queueSegment(ctx, builder)
+		case batch, isOpen := <-batches:
+			if !isOpen || batch.Timeline != builder.GetEnd().Timeline || builder.GetByteCount() >= segmentBytes {
+				w.queueSegment(ctx, builder)
+			}
+			if !isOpen {
+				return feedErr
+			}
+			builder.Add(batch)
+		}
+	}
+}
+
+// queueSegment cuts the open segment of builder, unless the feed has not advanced.
+func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder) {
+	if end := builder.GetEnd(); end.Time.IsZero() || end == w.previous.End || ctx.Err() != nil {
+		return
+	}
+	segment := builder.Cut()
+	encoded := &encodedSegment{header: segment.Header, done: make(chan struct{})}
+	w.previous = segment.Header
+	select {
+	case w.queue <- encoded:
+		go func() {
+			defer close(encoded.done)
+			encoded.contents, encoded.err = segment.Encode()
+		}()
+	case <-ctx.Done():
+	}
+}
+
+func (w *logWriter) storeSegments(ctx context.Context) error {
+	for {
+		select {
+		case segment := <-w.queue:
+			if err := w.storeSegment(ctx, segment); err != nil {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (w *logWriter) storeSegment(ctx context.Context, segment *encodedSegment) error {
+	if <-segment.done; segment.err != nil {
+		return segment.err
+	}
+	for {
+		err := w.log.Append(ctx, segment.header.Sequence, segment.contents)
+		if err == nil {
+			w.status.recordSegment(segment.header, len(segment.contents))
+			return nil
+		}
+		if err := w.status.waitToRetry(ctx, "store a log segment", err, retryInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,86 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// concurrentFileCount bounds the files that are written, verified or searched at once.
+const concurrentFileCount = 8
+
+// Snapshot is a stored copy of all rows at one timestamp.
+type Snapshot struct {
+	manifest
+	store objectstore.Store
+}
+
+func newRowRecord(key, value []byte) recordfile.Record {
+	return recordfile.Record{Mutation: kv.Mutation{Kind: kv.Put, Key: key, Payload: value}}
+}
+
+// readFile passes the rows that filter selects to consume, which must not retain their slices.
+func (s *Snapshot) readFile(ctx context.Context, file dataFile, filter recordfile.Filter, consume func(recordfile.Record) error) error {
+	if s.hasStreamFiles() {
+		return s.readStreamFile(ctx, file, filter, consume)
+	}
+	if !filter.Overlaps(file.Bounds) {
+		return nil
+	}
+	reader, err := recordfile.Open(ctx, s.store, file.Name)
+	if err != nil {
+		return err
+	}
+	if reader.Checksum() != file.SHA256 {
+		return fmt.Errorf("%s is damaged: its header has the SHA-256 %s, expected %s", s.store.Join(file.Name), reader.Checksum(), file.SHA256)
+	}
+	return reader.Read(ctx, filter, consume)
+}
+
+// checkFileSizes finds missing and truncated files without reading any.
+func (s *Snapshot) checkFileSizes(ctx context.Context) error {
+	sizes := make(map[string]int64)
+	for entry, err := range s.store.List(ctx, "") {
+		if err != nil {
+			return err
+		}
+		sizes[entry.Name] = entry.Size
+	}
+	for _, file := range slices.Concat(s.Files, s.ReconciliationFiles) {
+		if sizes[file.Name] != file.CompressedBytes {
+			return fmt.Errorf("%s is damaged or missing: it has %d bytes, expected %d", s.store.Join(file.Name), sizes[file.Name], file.CompressedBytes)
+		}
+	}
+	return nil
+}
+
+// verifyFiles reads every file.
+func (s *Snapshot) verifyFiles(ctx context.Context, progress *bulk.Progress) error {
+	files := slices.Concat(s.Files, s.ReconciliationFiles)
+	return runConcurrently(ctx, len(files), concurrentFileCount, func(ctx context.Context, index int) error {
+		defer progress.Add(files[index].Counts)
+		return s.readFile(ctx, files[index], recordfile.KeyRange{}, func(recordfile.Record) error { return nil })
+	})
+}
+
+// runConcurrently calls process with each index below count, at most limit at a time, and stops at the first error.
+func runConcurrently(ctx context.Context, count, limit int, process func(ctx context.Context, index int) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(limit)
+	for index := range count {
+		group.Go(func() error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return process(ctx, index)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,110 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+)
+
+// archiveDescription names a State of an Archive by its deployment, its timestamp and the LogStart of its base.
+const archiveDescription = "the continuous backup of deployment %q at timestamp %d from base %d"
+
+// State is the rows at Position: those of Base, changed by the commits of Span.
+type State struct {
+	Position changelog.Position
+	Base     *Snapshot
+	Span     changelog.Span
+	log      changelog.Log
+}
+
+// Result describes a State. The counts are those of its base.
+type Result struct {
+	Summary
+	LogSegmentCount uint64 `json:"log_segment_count,omitempty"`
+}
+
+// findState opens a single or a continuous backup. If the state at point is that of an interrupted
+// restore's description, it comes from the same base. A zero point means that state, or else the latest.
+func findState(ctx context.Context, store objectstore.Store, point changelog.Point, description string) (*State, error) {
+	if point.IsZero() {
+		if snapshot, err := openSnapshot(ctx, store); err == nil {
+			return &State{Position: snapshot.getPosition(), Base: snapshot}, nil
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	archive, err := OpenArchive(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	var resumed changelog.Point
+	var baseSequence uint64
+	// Any other description leaves baseSequence zero, which matches no base.
+	_, _ = fmt.Sscanf(description, archiveDescription, new(string), &resumed.Timestamp, &baseSequence)
+	for _, base := range archive.Bases {
+		if base.LogStart.Sequence == baseSequence {
+			if state, err := archive.findStateAfter(ctx, base, cmp.Or(point, resumed)); state != nil || err != nil {
+				return state, err
+			}
+		}
+	}
+	return archive.FindState(ctx, point)
+}
+
+func (s *State) hasLog() bool { return s.Span.First > 0 }
+
+func (s *State) describe() string {
+	if s.hasLog() {
+		return fmt.Sprintf(archiveDescription, s.Base.DeploymentID, s.Position.Timestamp, s.Span.First)
+	}
+	return fmt.Sprintf("the backup of deployment %s at timestamp %d of timeline %d", s.Base.DeploymentID, s.Base.Timestamp, s.Base.Timeline)
+}
+
+func (s *State) summarize() Result {
+	result := Result{Summary: s.Base.Summary}
+	result.Timeline, result.Timestamp, result.SnapshotTime = s.Position.Timeline, s.Position.Timestamp, s.Position.Time
+	if s.hasLog() {
+		result.LogSegmentCount = s.Span.Last - s.Span.First + 1
+	}
+	return result
+}
+
+// Read passes to consume the rows of the base and then the records of the log, for the
+// keys that filter selects. consume is not called concurrently, and must not retain the slices.
+func (s *State) Read(ctx context.Context, filter recordfile.Filter, consume func(recordfile.Record)) error {
+	var mutex sync.Mutex
+	err := runConcurrently(ctx, len(s.Base.Files), concurrentFileCount, func(ctx context.Context, index int) error {
+		return s.Base.readFile(ctx, s.Base.Files[index], filter, func(record recordfile.Record) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			consume(record)
+			return nil
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return s.log.Read(ctx, s.Span, filter, consume)
+}
+
+// Verify reads and checks all that a restore to point would load.
+func Verify(ctx context.Context, store objectstore.Store, point changelog.Point, progress *bulk.Progress) (Result, error) {
+	state, err := findState(ctx, store, point, "")
+	if err != nil {
+		return Result{}, err
+	}
+	if err := state.Base.verifyFiles(ctx, progress); err != nil {
+		return Result{}, err
+	}
+	return state.summarize(), state.log.Read(ctx, state.Span, recordfile.KeyRange{}, func(record recordfile.Record) {
+		progress.Add(bulk.CountRow(record.Key, record.Payload))
+	})
+}

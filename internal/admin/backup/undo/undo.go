@@ -1,0 +1,187 @@
+// Package undo reverts the changes of a time window in a live deployment, from its continuous backup.
+//
+// The log says which keys the window has changed, and which of them were changed again. The
+// newest earlier base and the log since then have their old values. All three are read through their
+// indexes. The keys are processed in ascending pages, so memory does not depend on their number.
+//
+// Invariants:
+//   - A row is written only on the condition that it is exactly as the window left it.
+//   - A row that already has its old value is not written, so a repeated run continues an interrupted one.
+package undo
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+const (
+	// backupTimeout is how long the log may stand still before it has reached the start of the command.
+	backupTimeout      = 30 * time.Second
+	backupPollInterval = 250 * time.Millisecond
+)
+
+// Action is what an undo does with a row that the window has changed.
+type Action string
+
+// The actions.
+const (
+	// Restore writes the old value.
+	Restore Action = "restore"
+	// Delete removes a row that the window has created.
+	Delete Action = "delete"
+	// Skip leaves a row that was changed again after the window.
+	Skip Action = "skip"
+	// Keep leaves a row that already is as before the window.
+	Keep Action = "keep"
+)
+
+// Options configures Run.
+type Options struct {
+	Prefix []byte
+	// From and To are the inclusive bounds of the window.
+	From, To changelog.Point
+	// DryRun determines the actions and writes nothing.
+	DryRun bool
+	// PageBytes bounds the keys and the old values in memory.
+	PageBytes int
+	// Report gets each key that the window has changed, in ascending order, once its action has committed.
+	Report func(key []byte, action Action) error
+}
+
+// Run undoes a window. Its transactions have up to a thousand rows each.
+func Run(ctx context.Context, target job.Target, store objectstore.Store, options Options, progress *bulk.Progress) error {
+	window, err := openWindow(ctx, target.DB, store, options)
+	if err != nil {
+		return err
+	}
+	writer := &writer{db: target.DB, progress: progress}
+	if options.DryRun {
+		return window.revertPages(ctx, writer, options)
+	}
+	description := fmt.Sprintf("the undo of prefix %.80q from %s to %s", options.Prefix, options.From, options.To)
+	definition := job.Definition{Name: fmt.Sprintf("undo-%.8x", sha256.Sum256(append([]byte(description), options.Prefix...))), Description: description}
+	if writer.job, err = job.Start(ctx, target, definition, nil); err != nil {
+		return err
+	}
+	if err = window.revertPages(ctx, writer, options); err == nil {
+		err = writer.job.Finish(ctx, nil)
+	}
+	if err != nil {
+		return fmt.Errorf("the undo is incomplete, run it again to resume it: %w", err)
+	}
+	return nil
+}
+
+// window is the commits to undo, and the state before them.
+type window struct {
+	archive *backup.Archive
+	before  *backup.State
+	span    changelog.Span
+}
+
+func openWindow(ctx context.Context, db *client.Client, store objectstore.Store, options Options) (*window, error) {
+	archive, err := backup.OpenArchive(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	if err := archive.CheckDeployment(db); err != nil {
+		return nil, err
+	}
+	if len(archive.Bases) > 0 {
+		if err := waitUntilCurrent(ctx, db, archive); err != nil {
+			return nil, err
+		}
+	}
+	before, err := archive.FindState(ctx, options.From.GetPredecessor())
+	if err != nil {
+		return nil, err
+	}
+	last, err := archive.FindLogEnd(ctx, before.Base)
+	switch {
+	case err != nil:
+		return nil, err
+	case options.To.Compare(before.Position) < 0:
+		return nil, fmt.Errorf("the window ends at %s, before its start at %s", options.To, options.From)
+	case options.To.Compare(last.End) > 0:
+		return nil, fmt.Errorf("the window ends at %s, but the log from its start ends at %s", options.To, changelog.Point{Time: last.End.Time})
+	}
+	end, sequence, err := archive.Log.Resolve(ctx, before.Span.Last, last.Sequence, options.To)
+	return &window{archive, before, changelog.Span{First: before.Span.Last, Last: sequence, After: before.Position.Timestamp, UpTo: end.Timestamp}}, err
+}
+
+// waitUntilCurrent returns once the log has every commit so far. Only the log
+// shows that an absent row was written and deleted again after the window.
+func waitUntilCurrent(ctx context.Context, db *client.Client, archive *backup.Archive) error {
+	snapshot, err := db.OpenSnapshot(ctx, client.SnapshotOptions{Label: "undo"})
+	if err != nil {
+		return err
+	}
+	snapshot.Close()
+	for progressTime := time.Now(); archive.Last.End.Timestamp < snapshot.ReadPoint().Timestamp; {
+		if time.Since(progressTime) > backupTimeout {
+			return fmt.Errorf("the backup ends at %s and lacks the later changes: start `plimsoll backup --continuous`", changelog.Point{Time: archive.Last.End.Time})
+		}
+		time.Sleep(backupPollInterval)
+		previousSequence := archive.Last.Sequence
+		if err := cmp.Or(ctx.Err(), archive.Refresh(ctx)); err != nil {
+			return err
+		}
+		if archive.Last.Sequence > previousSequence {
+			progressTime = time.Now()
+		}
+	}
+	return nil
+}
+
+func (w *window) revertPages(ctx context.Context, writer *writer, options Options) error {
+	keys := kv.PrefixRange(options.Prefix)
+	if len(keys.End) == 0 || kv.IsSystemKey(keys.End) {
+		keys.End = []byte(kv.SystemKeyPrefix)
+	}
+	for {
+		page, err := w.loadPage(ctx, keys, options.PageBytes)
+		if err == nil {
+			err = writer.revertRows(ctx, page.rows)
+		}
+		if err != nil {
+			return err
+		}
+		for _, row := range page.rows {
+			if err := options.Report(row.key, row.action); err != nil {
+				return err
+			}
+		}
+		if keys.Start = page.nextKey; keys.Start == nil {
+			return nil
+		}
+	}
+}
+
+// loadPage returns the first rows in keys that the window has changed.
+func (w *window) loadPage(ctx context.Context, keys kv.Range, pageBytes int) (*page, error) {
+	collector := newKeyCollector(keys, pageBytes/2)
+	if err := w.archive.Log.Read(ctx, w.span, collector, collector.addRecord); err != nil {
+		return nil, err
+	}
+	page := collector.finishPage(pageBytes)
+	if len(page.rows) == 0 {
+		return page, nil
+	}
+	if err := cmp.Or(w.before.Read(ctx, page.keys, page.applyOldRecord), w.archive.Refresh(ctx)); err != nil {
+		return nil, err
+	}
+	later := changelog.Span{First: w.span.Last, Last: w.archive.Last.Sequence, After: w.span.UpTo, UpTo: math.MaxUint64}
+	return page, w.archive.Log.Read(ctx, later, page.keys, page.markChanged)
+}

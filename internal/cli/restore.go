@@ -1,0 +1,90 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+)
+
+func newRestoreCommand(a *app) *cobra.Command {
+	var dryRun, list bool
+	options := backup.RestoreOptions{WriteReconciliationLog: a.writeReconciliationLog}
+	command := &cobra.Command{
+		Use:   "restore LOCATION",
+		Short: "Load a backup into an empty deployment",
+		Long: `Load a backup into a running, empty deployment. Keep applications away until it has
+finished. It succeeds only once both sites have every row. After an interruption or a
+failover, run it again: it resumes.` + locationHelp,
+		Args: cobra.ExactArgs(1),
+		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+			switch {
+			case list:
+				return a.listWindows(command.Context(), store)
+			case dryRun:
+				return a.runBackupTransfer("verified", func(progress *bulk.Progress) (backup.Result, error) {
+					return backup.Verify(command.Context(), store, options.To, progress)
+				})
+			}
+			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
+				return a.runRestore(ctx, target, store, options)
+			})
+		}),
+	}
+	command.Flags().Var(pointFlag{&options.To}, "to", "restore a continuous backup to this RFC 3339 time or timestamp:N (default: the latest)")
+	command.Flags().Var(&options.Part, "part", "load only part I of N; after all parts, run the command without --part")
+	command.Flags().BoolVar(&dryRun, "dry-run", false, "only verify the backup; needs no deployment")
+	command.Flags().BoolVar(&list, "list", false, "only list the periods that a continuous backup covers; needs no deployment")
+	command.MarkFlagsMutuallyExclusive("list", "dry-run", "part")
+	command.MarkFlagsMutuallyExclusive("list", "to")
+	return command
+}
+
+func (a *app) runRestore(ctx context.Context, target job.Target, store objectstore.Store, options backup.RestoreOptions) error {
+	restore := func(progress *bulk.Progress) (backup.Result, error) {
+		return backup.Restore(ctx, target, store, options, progress)
+	}
+	if options.Part == (backup.Part{}) {
+		return a.runBackupTransfer("restored", restore)
+	}
+	counts, err := a.trackProgress("loaded", func(progress *bulk.Progress) error {
+		_, err := restore(progress)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return a.printLine(counts, "loaded %s of part %s; after all parts, run the command without --part to finish the restore", formatCounts(counts), options.Part)
+}
+
+func (a *app) listWindows(ctx context.Context, store objectstore.Store) error {
+	archive, err := backup.OpenArchive(ctx, store)
+	if err != nil {
+		return err
+	}
+	windows, err := archive.ListWindows(ctx)
+	if err != nil {
+		return err
+	}
+	return a.print(windows, func(w io.Writer) {
+		for _, window := range windows {
+			fmt.Fprintln(w, window)
+		}
+	})
+}
+
+// writeReconciliationLog implements backup.ReconciliationWriter.
+func (a *app) writeReconciliationLog(ctx context.Context, rows []*pb.Row) error {
+	return a.withReconciliationLog(ctx, func(connection *adminclient.Connection) error {
+		_, err := connection.RestoreLostTransactions(ctx, &pb.RestoreLostTransactionsRequest{Rows: rows})
+		return err
+	})
+}

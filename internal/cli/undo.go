@@ -1,0 +1,78 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/jinhai-freight/plimsoll/internal/admin/backup/undo"
+	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
+	"github.com/jinhai-freight/plimsoll/internal/admin/job"
+	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+)
+
+func newUndoCommand(a *app) *cobra.Command {
+	var options undo.Options
+	var prefix string
+	memory := config.GiB
+	command := &cobra.Command{
+		Use:   "undo LOCATION",
+		Short: "Revert the changes of a time window under a prefix",
+		Long: `Bring the rows under a prefix back to their state before a time window, from the deployment's
+running continuous backup. Rows that were changed again after the window are left alone and
+listed. Applications may keep running. After an interruption, run it again: it resumes.
+
+With --output json, each listed row is one line, and the totals are the last.` + locationHelp,
+		Example: "  plimsoll undo /backups/live --prefix shipment/ --from 2027-01-08T09:30Z --to 2027-01-08T09:32Z --dry-run",
+		Args:    cobra.ExactArgs(1),
+		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
+			options.Prefix, options.PageBytes = []byte(prefix), int(memory)
+			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
+				return a.runUndo(ctx, target, store, options)
+			})
+		}),
+	}
+	command.Flags().StringVar(&prefix, "prefix", "", "revert only keys with this prefix")
+	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N")
+	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
+	command.Flags().Var(&memory, "memory", "size of the rows that one pass over the backup reverts")
+	for _, name := range []string{"prefix", "from", "to"} {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+	return command
+}
+
+func (a *app) runUndo(ctx context.Context, target job.Target, store objectstore.Store, options undo.Options) error {
+	type listedRow struct {
+		Action undo.Action `json:"action"`
+		jsonl.Record
+	}
+	counts := map[undo.Action]int{}
+	options.Report = func(key []byte, action undo.Action) error {
+		if counts[action]++; action == undo.Keep || action != undo.Skip && !options.DryRun {
+			return nil
+		}
+		row := listedRow{Action: action}
+		row.Key, row.KeyBase64 = jsonl.SplitField(key)
+		return a.printLine(row, "%-7s %s", action, formatField(key))
+	}
+	verb := "reverted"
+	if options.DryRun {
+		verb = "would revert"
+	}
+	if _, err := a.trackProgress(verb, func(progress *bulk.Progress) error { return undo.Run(ctx, target, store, options, progress) }); err != nil {
+		return err
+	}
+	totals := struct {
+		DryRun        bool `json:"dry_run"`
+		RestoredCount int  `json:"restored_count"`
+		DeletedCount  int  `json:"deleted_count"`
+		SkippedCount  int  `json:"skipped_count"`
+		KeptCount     int  `json:"kept_count"`
+	}{options.DryRun, counts[undo.Restore], counts[undo.Delete], counts[undo.Skip], counts[undo.Keep]}
+	return a.printLine(totals, "%s %d rows (%d restored, %d deleted); skipped %d that changed after the window; %d already were as before it",
+		verb, totals.RestoredCount+totals.DeletedCount, totals.RestoredCount, totals.DeletedCount, totals.SkippedCount, totals.KeptCount)
+}
