@@ -67,3 +67,9 @@ func (g *Gateway) finishBindingCheck(check *bindingCheck, result *wire.ReadResul
 		g.finishRead(call, false)
 	}
 }
+
+// copyBinding describes the leader that has returned result.
+func copyBinding(result *wire.ReadResult, binding *pb.LeaderBinding, response *pb.GetResponse) {
+	binding.Shard, binding.LeaderToken, binding.HasPendingWrites, binding.PendingFetch = result.Shard, result.LeaderToken, result.HasPendingWrites, result.PendingFetch
+	response.Voters, response.Leader, response.Term = result.Voters, result.Leader, result.Term
+}

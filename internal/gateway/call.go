@@ -12,7 +12,7 @@ import (
 
 // Sink receives the responses of calls.
 type Sink interface {
-	// Reply runs on the gateway's loop, once per submitted call. It must not block
+	// Reply runs once per request, for a call on the gateway's loop. It must not block
 	// or call Submit, and must not modify the fields that response points to.
 	Reply(response *pb.Response)
 }

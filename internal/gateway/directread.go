@@ -1,7 +1,12 @@
 package gateway
 
 import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -9,10 +14,14 @@ import (
 // A direct read (T6) goes to a leader on this node before its fetch has started, and
 // names that fetch. The gateway tells the workers the result. See shard/directread.go.
 
-// canReadDirectly is false while a fetch would keep the writers of the keys waiting.
-func (g *Gateway) canReadDirectly(shard kv.ShardID) bool {
+// allowsDirectReads is false while a fetch would keep the writers of the keys waiting.
+func (g *Gateway) allowsDirectReads() bool {
+	return g.epochs.newest != 0 && g.epochs.isHealthy() && g.site.Allows(version.V2)
+}
+
+func (g *Gateway) isLeader(shard kv.ShardID) bool {
 	route := &g.router.routes[shard]
-	return route.isActive && route.leader == g.config.NodeID && g.epochs.newest != 0 && g.epochs.isHealthy() && g.site.Allows(version.V2)
+	return route.isActive && route.leader == g.config.NodeID
 }
 
 func (get *getOperation) startDirectRead(g *Gateway, call *Call) {
@@ -51,4 +60,72 @@ func (g *Gateway) completeReadPoint(call *Call, timestamp kv.Timestamp) {
 	call.readPoint.Timestamp, call.readPoint.Binding.PendingFetch = uint64(timestamp), 0
 	call.timestamp, g.epochs.newest = timestamp, max(g.epochs.newest, timestamp.Epoch())
 	call.operation.resume(g, call)
+}
+
+// PlanBypass returns nil unless request can do without the gateway's loop. The caller must otherwise pass
+// the result to StartBypass, in place of a call, and sink then runs on any goroutine. Any goroutine may call it.
+func (g *Gateway) PlanBypass(request *pb.Request, sink Sink, arrivalTime time.Duration) *wire.Read {
+	if request.Get == nil || g.reads.getUnsentPercent() >= 100 {
+		return nil
+	}
+	return g.bypass.addRead(request, g.config.NodeID, sink, arrivalTime)
+}
+
+// StartBypass sends reads to the workers, and does not retain the slice. Any goroutine may call it.
+func (g *Gateway) StartBypass(reads []*wire.Read) {
+	envelopes, fetch := make([]actor.Envelope, len(reads)), g.epochs.getUnsentFetch()
+	for index, read := range reads {
+		read.PendingFetch, read.FetchSequence = uint64(fetch), g.epochs.getSequence(fetch)
+		envelopes[index] = actor.Envelope{To: g.config.NodeID, Message: read}
+	}
+	// If that fetch starts first, the result of the next one covers it.
+	g.env.Post(func() { g.directReadFetch = g.epochs.requestFetch() })
+	g.env.PostMessages(envelopes)
+}
+
+// FinishBypass runs on a worker's loop. It returns false if result must be sent to the gateway.
+func (g *Gateway) FinishBypass(result *wire.ReadResult, now time.Duration) bool {
+	if len(result.Values) != 1 {
+		return false
+	}
+	r := g.bypass.removeRead(result.RequestId)
+	if r == nil {
+		return false
+	}
+	g.bypass.completedCount.Add(1)
+	g.stats.ReadCount.Add(1)
+	g.stats.ReadLatency.Record(now-r.arrivalTime, 1)
+	r.sendResponse(result)
+	return true
+}
+
+// resubmitBypassedRead starts an ordinary call for the read with requestID, if that is in the bypass.
+func (g *Gateway) resubmitBypassedRead(requestID uint64) {
+	if r := g.bypass.removeRead(requestID); r != nil {
+		request := newDirectGet(r.response.Id, r.read.Keys, &r.point, r.read.ReadPendingWrites)
+		g.Submit(g.NewCall(request, r.sink, CallOptions{ArrivalTime: r.arrivalTime}))
+	}
+}
+
+// expireBypassedReads takes over the reads that may never be answered.
+func (g *Gateway) expireBypassedReads() {
+	for r := range g.bypass.listReads {
+		if g.env.Now()-r.arrivalTime >= timing.RequestRetransmitTimeout || !g.isLeader(kv.ShardID(r.read.Shard)) {
+			g.resubmitBypassedRead(r.read.RequestId)
+		}
+	}
+}
+
+// publishBypassView keeps the bypass open only while Submit would start any direct read, with room to spare.
+func (g *Gateway) publishBypassView() {
+	if !g.allowsDirectReads() || !g.isServingPrimary() || !g.overload.hasSpareCapacity() {
+		g.bypass.view.Store(nil)
+		return
+	}
+	view, topology := g.bypass.view.Load(), g.topology.Load()
+	if view == nil || view.topology != topology {
+		view = &bypassView{timeline: g.getTimeline(), topology: topology}
+	}
+	view.raiseEpoch(g.epochs.newest)
+	g.bypass.view.Store(view)
 }

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -55,6 +56,8 @@ type epochFetcher struct {
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
 	fetches                              [maxFetchCount]epochFetch
+	// sharedStarted is started for other goroutines. It rises before the fetch is sent.
+	sharedStarted atomic.Uint64
 	// requestCount counts the calls of requestFetch since a fetch last started, and requestTimes has the first ones.
 	requestCount   int
 	requestTimes   []time.Duration
@@ -88,6 +91,9 @@ func (f *epochFetcher) requestFetch() fetchNumber {
 	}
 	return f.requested
 }
+
+// getUnsentFetch returns the number of a fetch that has not been sent yet. Any goroutine may call it.
+func (f *epochFetcher) getUnsentFetch() fetchNumber { return fetchNumber(f.sharedStarted.Load() + 1) }
 
 // isServed reports whether the fetch with number, or a later one, has returned an epoch of the timeline.
 func (f *epochFetcher) isServed(number fetchNumber) bool { return number <= f.served }
@@ -200,6 +206,7 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 		return false
 	}
 	f.started, f.requestCount, f.isIdleFetchDue = f.started+1, 0, false
+	f.sharedStarted.Store(uint64(f.started))
 	fetch := f.getFetch(f.started)
 	fetch.requestTimes, f.requestTimes = f.requestTimes, fetch.requestTimes[:0]
 	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]

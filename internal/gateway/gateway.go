@@ -19,7 +19,7 @@
 // or sent to a former leader, and any request may reach several gateways.
 //
 // Gateway owns the calls. Its parts know nothing of it: epochFetcher, router,
-// coordinator, admissionControl and overloadLimiter.
+// coordinator, admissionControl, overloadLimiter and readBypass.
 package gateway
 
 import (
@@ -68,6 +68,7 @@ type Gateway struct {
 	overload    overloadLimiter
 	reads       readBudget
 	largeWrites largeWriteWindow
+	bypass      readBypass
 
 	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
 	upgradeFetch fetchNumber
@@ -115,6 +116,7 @@ func New(env actor.Env, config Config) *Gateway {
 		// A random starting value keeps answers to an earlier process from matching.
 		nextRequestID: env.Random(),
 	}
+	g.bypass.lastID.Store(g.nextRequestID + 1<<63)
 	g.coordinator = newCoordinator(env, g.router, &g.stats)
 	g.admission = newAdmissionControl(env, config, &g.stats)
 	g.topologyVersion.Store(env.Random() >> 32)
@@ -178,6 +180,8 @@ func (g *Gateway) Tick() {
 	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {
 		g.resumeLagWaiters()
 	}
+	g.expireBypassedReads()
+	g.overload.completedCount += int(g.bypass.completedCount.Swap(0))
 	g.overload.adjustLimit(now)
 }
 
@@ -192,6 +196,7 @@ func (g *Gateway) Flush() {
 	if g.router.hasChanged {
 		g.publishTopology()
 	}
+	g.publishBypassView()
 	g.stats.InFlightCount.Store(int64(g.overload.callCount))
 	g.stats.InFlightBytes.Store(int64(g.overload.byteCount))
 }

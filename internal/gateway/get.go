@@ -120,7 +120,7 @@ func (get *getOperation) start(g *Gateway, call *Call) {
 		get.releaseLocks(g, call)
 		call.response.Get = &pb.GetResponse{}
 		g.finishCall(call, nil)
-	case get.isDirect && g.canReadDirectly(call.requests[0].shard):
+	case get.isDirect && g.allowsDirectReads() && g.isLeader(call.requests[0].shard):
 		get.startDirectRead(g, call)
 	case get.isBound:
 		get.isDirect, g.boundReadShards = false, g.boundReadShards.addShard(call.requests[0].shard)
@@ -191,10 +191,8 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
 		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
-		get.binding = &pb.LeaderBinding{
-			Shard: result.Shard, LeaderToken: result.LeaderToken, HasPendingWrites: result.HasPendingWrites, PendingFetch: result.PendingFetch,
-		}
-		get.response.Voters, get.response.Leader, get.response.Term = result.Voters, result.Leader, result.Term
+		get.binding = &pb.LeaderBinding{}
+		copyBinding(result, get.binding, &get.response)
 	}
 	if len(result.Values) == 0 && result.NextBytes == 0 || len(result.Values) > len(part.keys) {
 		g.finishCall(call, newError(pb.Error_UNAVAILABLE,

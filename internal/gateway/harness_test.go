@@ -90,9 +90,9 @@ func (h *harness) answerEpochFetch() {
 // reply holds a call's response, which is nil until the gateway has replied.
 type reply struct{ *pb.Response }
 
-func (h *harness) submitWithoutEpoch(request *pb.Request) *reply {
+func (h *harness) newReply() (*reply, Sink) {
 	result := &reply{}
-	h.gateway.Submit(h.gateway.NewCall(request, SinkFunc(func(response *pb.Response) {
+	return result, SinkFunc(func(response *pb.Response) {
 		if result.Response != nil {
 			h.Fatalf("second response %v after %v", response, result.Response)
 		}
@@ -104,7 +104,12 @@ func (h *harness) submitWithoutEpoch(request *pb.Request) *reply {
 				h.Errorf("the response {%v} became {%v} after the reply", replied, response)
 			}
 		})
-	}), CallOptions{}))
+	})
+}
+
+func (h *harness) submitWithoutEpoch(request *pb.Request) *reply {
+	result, sink := h.newReply()
+	h.gateway.Submit(h.gateway.NewCall(request, sink, CallOptions{}))
 	h.env.Flush(h.gateway)
 	return result
 }

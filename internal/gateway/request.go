@@ -83,7 +83,11 @@ func (g *Gateway) registerRead(request *shardRequest, read *wire.Read) {
 
 func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	request := g.requests[result.RequestId]
-	if request == nil || request.includesFollowers && from != g.router.routes[request.shard].leader {
+	if request == nil {
+		g.resubmitBypassedRead(result.RequestId)
+		return
+	}
+	if request.includesFollowers && from != g.router.routes[request.shard].leader {
 		return
 	}
 	if request.call.readPoint.GetPinned() && g.redirectToPinHolder(request, from, result) {

@@ -49,6 +49,11 @@ func (v *siteView) newNonMemberError() *pb.Error {
 	return newError(pb.Error_UNAVAILABLE, "node %d is not a member of site %q: it has been removed, or not added yet", v.node, v.site.Site)
 }
 
+// isServingPrimary reports whether checkSite accepts a new read of the primary.
+func (v *siteView) isServingPrimary() bool {
+	return v.getRole() == wire.Role_ROLE_PRIMARY && v.checkSite(&Call{}) == nil
+}
+
 // checkSite returns an error unless this site's role and timeline can serve call.
 func (v *siteView) checkSite(call *Call) *pb.Error {
 	if v.site == nil {

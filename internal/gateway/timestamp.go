@@ -12,6 +12,9 @@ import (
 // acquireTimestamp sets call.timestamp from its read point and resumes it, now or later.
 func (g *Gateway) acquireTimestamp(call *Call) {
 	requested := kv.Timestamp(call.readPoint.GetTimestamp())
+	if requested.Epoch() > g.epochs.newest {
+		g.epochs.newest = max(g.epochs.newest, g.bypass.getEpoch())
+	}
 	switch {
 	case call.readPoint.GetStandby():
 		g.acquireStandbyTimestamp(call)

@@ -6,11 +6,12 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
 
 const (
-	maxCallsPerPost = 1024
+	maxCallsPerPost = 128
 	maxBytesPerPost = 1 << 20
 	// A large request learns of THROTTLED late, so that its retries take at most this bandwidth.
 	refusedBytesPerSecond = 16 << 20
@@ -24,9 +25,13 @@ const (
 type callGroup struct {
 	calls     []*gateway.Call
 	byteCount int
+	// reads bypass the gateway.
+	reads []*wire.Read
 	// answered holds the responses that need no gateway.
 	answered []sizedResponse
 }
+
+func (g *callGroup) countRequests() int { return len(g.calls) + len(g.reads) + len(g.answered) }
 
 func (b *batchStream) receiveRequests() error {
 	for {
@@ -54,7 +59,7 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 			return err
 		}
 		group := callGroup{calls: make([]*gateway.Call, 0, min(len(encoded)/decodedElementBytes+1, maxCallsPerPost))}
-		for len(encoded) > 0 && len(group.calls)+len(group.answered) < maxCallsPerPost && group.byteCount < maxBytesPerPost {
+		for len(encoded) > 0 && group.countRequests() < maxCallsPerPost && group.byteCount < maxBytesPerPost {
 			field, rest, err := grpccodec.CutField(encoded)
 			if err != nil {
 				return errMalformedBatch
@@ -96,6 +101,9 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	var sink gateway.Sink = b
 	if reservation != (requestReservation{}) {
 		sink = &releasingSink{b, reservation}
+	} else if read := b.frontend.gateway.PlanBypass(request, (*bypassSink)(b), options.ArrivalTime); read != nil {
+		group.reads = append(group.reads, read)
+		return
 	}
 	call := b.frontend.newCall(request, sink, options)
 	group.calls, group.byteCount = append(group.calls, call), group.byteCount+call.GetByteCount()+messageOverheadBytes
@@ -113,7 +121,11 @@ func (b *batchStream) decodeRequest(encoded []byte, reservation *requestReservat
 }
 
 func (b *batchStream) submitGroup(group callGroup) error {
-	b.unansweredCount.Add(int64(len(group.calls) + len(group.answered)))
+	b.unansweredCount.Add(int64(group.countRequests()))
+	if len(group.reads) > 0 {
+		b.frontend.countRequests(len(group.reads))
+		b.frontend.gateway.StartBypass(group.reads)
+	}
 	if len(group.answered) > 0 {
 		b.publish(group.answered)
 	}
@@ -131,6 +143,14 @@ func findRequestID(encoded []byte) uint64 {
 			return field.Varint
 		}
 	}
+}
+
+// bypassSink is a batchStream that takes responses from any goroutine.
+type bypassSink batchStream
+
+// Reply implements gateway.Sink.
+func (s *bypassSink) Reply(response *pb.Response) {
+	(*batchStream)(s).publish([]sizedResponse{measureResponse(response)})
 }
 
 // releasingSink ends a reservation with the response to its request.

@@ -102,7 +102,7 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 	if err := f.queuedRequestBytes.Acquire(ctx, weight); err != nil {
 		return err
 	}
-	f.runtime.CountRequests(len(calls) * max(int(f.requestWeight.Load()), 1))
+	f.countRequests(len(calls))
 	f.loop.Post(func() {
 		for _, call := range calls {
 			f.gateway.Submit(call)
@@ -110,6 +110,10 @@ func (f *frontend) submitCalls(ctx context.Context, byteCount int, calls ...*gat
 		f.queuedRequestBytes.Release(weight)
 	})
 	return nil
+}
+
+func (f *frontend) countRequests(count int) {
+	f.runtime.CountRequests(count * max(int(f.requestWeight.Load()), 1))
 }
 
 // callGateway serves one request. A response with an error becomes a gRPC status

@@ -214,11 +214,14 @@ func (rd *read) finish() {
 }
 
 func (rd *read) send() {
-	if w := rd.replica.worker; rd.relayedLock != nil && rd.isSlow {
+	w := rd.replica.worker
+	if rd.relayedLock != nil && rd.isSlow {
 		// A repeat of the request may cross the result.
 		w.slowReads.add(rd, w.env.Now()+timing.RequestRetransmitTimeout/2)
 	} else {
 		w.slowReads.remove(rd)
 	}
-	rd.replica.worker.env.Send(rd.from, rd.result)
+	if deliver := w.config.DeliverReadResult; deliver == nil || rd.from != w.config.Node || !deliver(rd.result, w.env.Now()) {
+		w.env.Send(rd.from, rd.result)
+	}
 }

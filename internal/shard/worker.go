@@ -42,6 +42,8 @@ type Config struct {
 	Terms *TermTable
 	// DeliverRelay, which may be nil, sends the copy of a relayed read to a client (C8). It must not block.
 	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
+	// DeliverReadResult, which may be nil, returns true if it has consumed a result for the local gateway.
+	DeliverReadResult func(result *wire.ReadResult, now time.Duration) bool
 	// Encoder, which may be nil, compresses log entries, change batches and row diffs.
 	Encoder wire.BlockEncoder
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.

@@ -44,7 +44,7 @@ type Env interface {
 	Send(to kv.NodeID, message wire.Message)
 	// FlushMessages lets the messages of the batch so far leave before its end.
 	FlushMessages()
-	// PostMessages is Send for messages to other nodes. It does not wait for the loop.
+	// PostMessages is Send without waiting for the loop, and in no order with the loop's messages.
 	PostMessages(envelopes []Envelope)
 	// Go runs job outside the loop, where it may block on the disk, and then
 	// runs done on the loop. The caller bounds its outstanding jobs.

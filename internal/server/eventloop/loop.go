@@ -33,7 +33,8 @@ type Loop struct {
 	mailbox *mailbox
 
 	postedMutex sync.Mutex
-	// postedRemote serves PostMessages.
+	// These serve PostMessages.
+	postedLocal  *router
 	postedRemote Outbox
 
 	// The remaining fields belong to the loop's goroutine.
@@ -47,7 +48,7 @@ type Loop struct {
 var _ actor.Env = (*Loop)(nil)
 
 func newLoop(r *Runtime, id actor.ID) *Loop {
-	return &Loop{id: id, runtime: r, mailbox: newMailbox(r.Now), local: newRouter(r), stages: newStageRecorder(id, &r.Stages)}
+	return &Loop{id: id, runtime: r, mailbox: newMailbox(r.Now), local: newRouter(r), postedLocal: newRouter(r), stages: newStageRecorder(id, &r.Stages)}
 }
 
 func (l *Loop) run(target actor.Actor) {
@@ -166,8 +167,13 @@ func (l *Loop) PostMessages(envelopes []actor.Envelope) {
 		l.postedRemote = l.runtime.config.NewOutbox()
 	}
 	for _, envelope := range envelopes {
-		l.postedRemote.Add(envelope.To, envelope.Message)
+		if envelope.To == l.runtime.config.Node {
+			l.postedLocal.add(envelope.To, envelope.Message, 0)
+		} else {
+			l.postedRemote.Add(envelope.To, envelope.Message)
+		}
 	}
+	l.postedLocal.flush(dropOnOverflow)
 	l.postedRemote.Flush()
 }
 

@@ -61,6 +61,11 @@ var mutants = []mutant{
 		replacement: `applied > 0`,
 	},
 	{
+		name: "T1 a bypassed read names a fetch that has been sent", test: "TestBypassedReadNamesAFetchThatHasNotBeenSent",
+		original:    `f.sharedStarted.Load() + 1`,
+		replacement: `f.sharedStarted.Load()`,
+	},
+	{
 		name: "T6 writes pass the barrier of a direct read", test: "TestWriteVotesAboveEpochOfDirectReadAndIsNotStarved",
 		original:    `if len(barriers) == 0 {`,
 		replacement: `if true {`,

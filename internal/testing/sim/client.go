@@ -10,6 +10,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
 
@@ -71,23 +72,39 @@ func (s *simulation) submit(m *machine, request *pb.Request, reply func(*pb.Resp
 		reply(nil)
 		return
 	}
-	i.loops[actor.Gateway].Post(func() {
-		if request.Commit != nil && (s.history.isClosed || s.precedesHistoryLoss(request.Commit)) {
-			return
+	g, gatewayLoop := i.node.Gateway, i.loops[actor.Gateway]
+	if request.Get.GetDirect() && i.pauseCount == 0 {
+		request, sink := s.recordCall(m, request, reply)
+		if read := g.PlanBypass(request, sink, gatewayLoop.Now()); read != nil {
+			s.counts["read that bypassed the gateway"]++
+			g.StartBypass([]*wire.Read{read})
+		} else {
+			gatewayLoop.Post(func() { g.Submit(g.NewCall(request, sink, gateway.CallOptions{})) })
 		}
-		call := s.recordRequest(m, request)
-		deliver := func(response *pb.Response) {
-			s.recordResponse(call, response)
-			reply(response)
+		return
+	}
+	gatewayLoop.Post(func() {
+		if request.Commit == nil || !s.history.isClosed && !s.precedesHistoryLoss(request.Commit) {
+			request, sink := s.recordCall(m, request, reply)
+			g.Submit(g.NewCall(request, sink, gateway.CallOptions{}))
 		}
-		if request.Get.GetLockOwner() != 0 {
-			request, deliver = s.acceptRelays(request, deliver)
-		}
-		if request.Get.GetDirect() {
-			deliver = s.probeTerms(m, request.Get, deliver)
-		}
-		i.node.Gateway.Submit(i.node.Gateway.NewCall(request, gateway.SinkFunc(deliver), gateway.CallOptions{}))
 	})
+}
+
+// recordCall adds request to the history, and returns it as a client sends it, with the sink that adds its response.
+func (s *simulation) recordCall(m *machine, request *pb.Request, reply func(*pb.Response)) (*pb.Request, gateway.SinkFunc) {
+	call := s.recordRequest(m, request)
+	deliver := func(response *pb.Response) {
+		s.recordResponse(call, response)
+		reply(response)
+	}
+	if request.Get.GetLockOwner() != 0 {
+		request, deliver = s.acceptRelays(request, deliver)
+	}
+	if request.Get.GetDirect() {
+		deliver = s.probeTerms(m, request.Get, deliver)
+	}
+	return request, deliver
 }
 
 // submitDuplicates sends request to one or all other gateways of original's site, at about the same time. Only the history sees their responses.

@@ -24,7 +24,10 @@ func (*loop) FlushMessages() {}
 
 func (l *loop) PostMessages(envelopes []actor.Envelope) {
 	for _, envelope := range envelopes {
-		if l.instance.isRunning() {
+		if m := l.instance.machine; envelope.To == m.settings.ID {
+			// The posting goroutine may be preempted while the loops continue.
+			m.sim.schedule(drawElement(m.sim, 0, 0, m.sim.drawDuration(0, 4*m.sim.scenario.siteLatency)), func() { l.instance.deliver(envelope.To, envelope.Message) })
+		} else if l.instance.isRunning() {
 			l.Send(envelope.To, envelope.Message)
 		}
 	}

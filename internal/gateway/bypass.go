@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// The product of these bounds the results that are outside the readBudget.
+const (
+	bypassSlotCount     = 1024
+	maxBypassValueBytes = 16 << 10
+)
+
+// readBypass serves direct reads (T6) of one key without the gateway's loop: the goroutine that has received
+// the request sends it to the worker, and the worker replies to the sink. It handles only successes.
+// The gateway takes over every other read as an ordinary call. All methods are safe for concurrent use.
+type readBypass struct {
+	// view is nil while the bypass is closed.
+	view   atomic.Pointer[bypassView]
+	lastID atomic.Uint64
+	// slots is indexed by request ID. Whoever removes a read owns it.
+	slots [bypassSlotCount]atomic.Pointer[bypassedRead]
+	// completedCount has the successes that the overloadLimiter has not counted yet.
+	completedCount atomic.Int64
+}
+
+// bypassView is what a readBypass knows of a primary site.
+type bypassView struct {
+	timeline uint64
+	topology *pb.GetTopologyResponse
+	// epoch has been issued in timeline.
+	epoch atomic.Uint64
+}
+
+// raiseEpoch may lose a race with another call, which costs a commit at most a fetch.
+func (v *bypassView) raiseEpoch(epoch kv.Epoch) {
+	if uint64(epoch) > v.epoch.Load() {
+		v.epoch.Store(uint64(epoch))
+	}
+}
+
+// bypassedRead has all the memory of one read.
+type bypassedRead struct {
+	read        wire.Read
+	view        *bypassView
+	sink        Sink
+	arrivalTime time.Duration
+
+	response pb.Response
+	get      pb.GetResponse
+	// point is as requested, until the result arrives.
+	point   pb.ReadPoint
+	binding pb.LeaderBinding
+}
+
+func newDirectGet(id uint64, keys [][]byte, point *pb.ReadPoint, readsPendingWrites bool) *pb.Request {
+	return &pb.Request{Id: id, Get: &pb.GetRequest{
+		Keys: keys, ReadPoint: point, BindToLeader: true, Direct: true, ReadPendingWrites: readsPendingWrites,
+	}}
+}
+
+// isBypassable reports whether request is a valid direct read of one key, and sets no other field.
+func isBypassable(request *pb.Request) bool {
+	get := request.Get
+	if !get.GetDirect() || !get.BindToLeader || len(get.Keys) != 1 || checkKey(get.Keys[0]) != nil {
+		return false
+	}
+	return get.ReadPoint.SizeVT() == (&pb.ReadPoint{Timeline: get.ReadPoint.GetTimeline()}).SizeVT() &&
+		request.SizeVT() == newDirectGet(request.Id, get.Keys, get.ReadPoint, get.ReadPendingWrites).SizeVT()
+}
+
+// addRead returns the message for a leader on node, without its fetch, or nil if request needs the gateway.
+func (b *readBypass) addRead(request *pb.Request, node kv.NodeID, sink Sink, arrivalTime time.Duration) *wire.Read {
+	view, get := b.view.Load(), request.Get
+	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.timeline {
+		return nil
+	}
+	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
+	if view.topology.ShardLeaders[shard] != uint32(node) {
+		return nil
+	}
+	added := &bypassedRead{view: view, sink: sink, arrivalTime: arrivalTime, read: wire.Read{
+		Shard: uint32(shard), RequestId: b.lastID.Add(1), Timeline: view.timeline, Timestamp: uint64(kv.Epoch(view.epoch.Load()).Timestamp()),
+		Keys: get.Keys, ReadPendingWrites: get.ReadPendingWrites, ByteLimit: maxBypassValueBytes, StrictByteLimit: true,
+	}}
+	added.response.Id, added.point.Timeline = request.Id, get.ReadPoint.GetTimeline()
+	if !b.slots[added.read.RequestId%bypassSlotCount].CompareAndSwap(nil, added) {
+		return nil
+	}
+	return &added.read
+}
+
+// removeRead returns nil unless the read with requestID is in flight.
+func (b *readBypass) removeRead(requestID uint64) *bypassedRead {
+	slot := &b.slots[requestID%bypassSlotCount]
+	if r := slot.Load(); r != nil && r.read.RequestId == requestID && slot.CompareAndSwap(r, nil) {
+		return r
+	}
+	return nil
+}
+
+// listReads iterates over the reads in flight, which may be removed meanwhile.
+func (b *readBypass) listReads(yield func(*bypassedRead) bool) {
+	for index := range b.slots {
+		if r := b.slots[index].Load(); r != nil && !yield(r) {
+			return
+		}
+	}
+}
+
+// getEpoch returns the highest that a read has returned, or zero.
+func (b *readBypass) getEpoch() kv.Epoch {
+	if view := b.view.Load(); view != nil {
+		return kv.Epoch(view.epoch.Load())
+	}
+	return 0
+}
+
+func (r *bypassedRead) sendResponse(result *wire.ReadResult) {
+	r.view.raiseEpoch(kv.Timestamp(result.Timestamp).Epoch())
+	copyBinding(result, &r.binding, &r.get)
+	r.point.Timestamp, r.point.Timeline, r.point.Binding = result.Timestamp, r.view.timeline, &r.binding
+	r.get.Values, r.get.ReadPoint, r.response.Get = result.Values, &r.point, &r.get
+	r.sink.Reply(&r.response)
+}
