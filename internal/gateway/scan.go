@@ -14,8 +14,9 @@ import (
 
 const (
 	defaultPageRowCount = 1000
-	// maxPageRowCount bounds the time that one merge takes on the loop.
-	maxPageRowCount = 10_000
+	maxPageRowCount     = 10_000
+	// A page of more than maxInlineRowCount rows is merged outside the loop, where it would delay every commit.
+	maxInlineRowCount = 512
 	// maxPageBytes is the size of the largest message that a gRPC client accepts by default.
 	maxPageBytes = 4 << 20
 	// pageOverheadBytes bounds what a response has beside its rows, in a Batch stream too: next_key, the read point and replica terms.
@@ -46,8 +47,9 @@ type scanOperation struct {
 
 	rows      []*pb.Row
 	byteCount int
-	// receivedBytes is the size of all rows that shards have returned.
-	receivedBytes int
+	nextKey   []byte
+	// receivedCount and receivedBytes cover all rows that shards have returned.
+	receivedCount, receivedBytes int
 }
 
 // scanCursor holds the rows of one shard that have not been merged yet.
@@ -169,12 +171,12 @@ func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, resul
 	}
 	cursor := &scan.cursors[request.index]
 	cursor.rows, cursor.nextKey, cursor.nextBytes = appendResults(cursor.rows, result.Rows), result.NextKey, int(result.NextBytes)
-	cursor.receivedCount += len(result.Rows)
+	cursor.receivedCount, scan.receivedCount = cursor.receivedCount+len(result.Rows), scan.receivedCount+len(result.Rows)
 	for _, row := range result.Rows {
 		cursor.receivedBytes, scan.receivedBytes = cursor.receivedBytes+measureRow(row), scan.receivedBytes+measureRow(row)
 	}
 	if request.call.pendingCount == 0 {
-		scan.mergeRows(g, request.call)
+		scan.continuePage(g, request.call)
 	}
 }
 
@@ -184,28 +186,64 @@ func (scan *scanOperation) hasCapacity(rowCount, byteCount int, next *scanCursor
 	return rowCount == 0 || rowCount < scan.rowLimit && encodedBytes <= maxPageBytes
 }
 
-// mergeRows fills the page and replies, unless it reaches a row that has not been read.
-func (scan *scanOperation) mergeRows(g *Gateway, call *Call) {
+// continuePage follows a round of reads. It replies, or starts the next round.
+func (scan *scanOperation) continuePage(g *Gateway, call *Call) {
+	var next scanRound
+	merge := func() { next = scan.mergeRows() }
+	finish := func() {
+		switch {
+		case call.isFinished:
+		case next.reads != nil:
+			scan.startRound(g, call, next)
+		default:
+			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: g.newReadPoint(call)}
+			g.finishRead(call, false)
+		}
+	}
+	if min(scan.receivedCount, scan.rowLimit)-len(scan.rows) > maxInlineRowCount {
+		g.env.Go(merge, finish)
+		return
+	}
+	merge()
+	finish()
+}
+
+// scanRound has a read for each cursor that needs more rows, and nil for the others.
+type scanRound struct {
+	reads     []*wire.Read
+	byteCount int
+}
+
+func (scan *scanOperation) startRound(g *Gateway, call *Call, round scanRound) {
+	g.continueRead(call, scan.receivedBytes+round.byteCount, func() {
+		for index, read := range round.reads {
+			if read != nil {
+				g.startRead(&call.requests[index], read)
+			}
+		}
+	})
+}
+
+// mergeRows fills the page. It returns a round only if it reaches a row that has not been read.
+func (scan *scanOperation) mergeRows() scanRound {
 	cursors := newCursorHeap(scan.cursors)
 	for len(cursors) > 0 && scan.hasCapacity(len(scan.rows), scan.byteCount, cursors[0]) {
 		row := cursors.takeRow()
 		if row == nil {
-			scan.refillCursors(g, call)
-			return
+			return scan.planRefill()
 		}
 		scan.rows = append(scan.rows, row)
 		scan.byteCount += measureRow(row)
 	}
-	call.response.Scan = &pb.ScanResponse{Rows: scan.rows, ReadPoint: g.newReadPoint(call)}
 	if len(cursors) > 0 {
-		call.response.Scan.NextKey = kv.GetSuccessor(scan.rows[len(scan.rows)-1].Key)
+		scan.nextKey = kv.GetSuccessor(scan.rows[len(scan.rows)-1].Key)
 	}
-	g.finishRead(call, false)
+	return scanRound{}
 }
 
-// refillCursors continues the merge on a copy of the cursors, and reads on from the
+// planRefill continues the merge on a copy of the cursors, and reads on from the
 // shards whose next keys it reaches. Unread rows can only end the page earlier.
-func (scan *scanOperation) refillCursors(g *Gateway, call *Call) {
+func (scan *scanOperation) planRefill() scanRound {
 	copies, reads := newCursorHeap(slices.Clone(scan.cursors)), make([]*wire.Read, len(scan.cursors))
 	rowCount, byteCount, requestedCount, requestedBytes := len(scan.rows), scan.byteCount, 0, 0
 	for ; len(copies) > 0 && scan.hasCapacity(rowCount, byteCount, copies[0]) && requestedCount < maxRefillRowCount && requestedBytes < maxRoundBytes; rowCount++ {
@@ -224,11 +262,5 @@ func (scan *scanOperation) refillCursors(g *Gateway, call *Call) {
 			Range: &pb.KeyRange{Start: cursor.nextKey, End: scan.bounds.End}, RowLimit: uint32(rowLimit), ByteLimit: uint32(byteLimit),
 		}
 	}
-	g.continueRead(call, scan.receivedBytes+requestedBytes, func() {
-		for index, read := range reads {
-			if read != nil {
-				g.startRead(&call.requests[index], read)
-			}
-		}
-	})
+	return scanRound{reads, requestedBytes}
 }
