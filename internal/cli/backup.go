@@ -60,7 +60,7 @@ continue meanwhile. With --continuous, keep running and store every commit too, 
 			if name := findChangedFlag(continuousFlags); name != "" {
 				return fmt.Errorf("--%s needs --continuous", name)
 			}
-			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
+			return a.withAuditedClient(command.Context(), func(ctx context.Context, db *client.Client) error {
 				return a.runBackupTransfer("backed up", func(progress *bulk.Progress) (result backup.Result, err error) {
 					result.Summary, err = backup.Create(ctx, db, store, client.SnapshotOptions{Standby: options.Standby}, progress)
 					return result, err
@@ -87,7 +87,7 @@ func (a *app) backUpContinuously(ctx context.Context, store objectstore.Store, o
 		go func() { _ = server.Serve(listener) }() // A failure shows as a missing metric.
 		defer server.Close()
 	}
-	err := a.withClient(ctx, func(ctx context.Context, db *client.Client) error { return continuous.Run(ctx, db, store, options) })
+	err := a.withAuditedClient(ctx, func(ctx context.Context, db *client.Client) error { return continuous.Run(ctx, db, store, options) })
 	if ctx.Err() != nil {
 		// A signal is the normal end.
 		return nil

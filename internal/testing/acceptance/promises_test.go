@@ -47,6 +47,9 @@ func TestPromises(t *testing.T) {
 	if counts := r.finish(); counts.LostAcknowledged == 0 || counts.AppliedEntries == 0 {
 		t.Errorf("the failover left nothing to check for P7 and P8: %+v", counts)
 	}
+	if r.backup.gapCount > 0 {
+		t.Errorf("the backup has %d gaps, although no fault has lost a confirmed commit", r.backup.gapCount)
+	}
 }
 
 var randomFaults = []struct {

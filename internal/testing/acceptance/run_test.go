@@ -47,6 +47,7 @@ type run struct {
 	timeline         history.TimelineID
 	removedNodes     []kv.NodeID
 	stopWorkload     func()
+	backup           continuousBackup
 }
 
 func startRun(t *testing.T, options runOptions) *run {
@@ -74,6 +75,7 @@ func startRun(t *testing.T, options runOptions) *run {
 	r.history.FirstTimeline = r.timeline
 	r.stopWorkload = startWorkload(record, databases, r.sites, sessionGroups, options.seed, options.rate)
 	t.Cleanup(r.stopWorkload)
+	r.startBackup()
 	r.waitForRecovery()
 	return r
 }
@@ -136,6 +138,7 @@ func (r *run) waitForCommits() {
 func (r *run) waitForRecovery() {
 	r.t.Helper()
 	r.waitForStandby()
+	r.crashBackupPeriodically()
 	r.waitUntilHealthy()
 	r.waitForCommits()
 }
@@ -211,6 +214,7 @@ func (r *run) finish() history.Counts {
 	if err := errors.Join(r.runCommand(nil, "verify"), r.cluster.CheckCrashes()); err != nil {
 		r.history.NodeProblems = append(r.history.NodeProblems, err.Error())
 	}
+	r.recordRestoredStates(finalEntries)
 	r.history.Operations = r.operations
 	report := history.Check(&r.history)
 	r.logStep("%+v", report.Counts)

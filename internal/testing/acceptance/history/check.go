@@ -43,7 +43,7 @@ type Report struct {
 // Counts are totals over a history.
 type Counts struct {
 	Commits, UnknownOutcomes, UnknownCommitted, FailedConditions int
-	PrimaryReads, RetriedAttemptReads, StandbyReads              int
+	PrimaryReads, RetriedAttemptReads, StandbyReads, Restores    int
 	Timelines, LostCommits, LostAcknowledged, AppliedEntries     int
 	LongestProbe                                                 time.Duration
 	// MaxCatchUpPercent is the largest share of its byte limit that a catch-up has used.
@@ -63,6 +63,7 @@ func Check(history *History) Report {
 	c.determineOutcomes()
 	c.buildModels()
 	c.checkFinalState()
+	c.checkRestoredStates()
 	c.checkReadsAndOrder()
 	c.checkErrors()
 	c.checkOutages()

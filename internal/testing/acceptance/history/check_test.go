@@ -79,7 +79,8 @@ func newSampleHistory() *History {
 		Probes:          []Probe{{Interval: newInterval(9, 10)}},
 		CatchUps:        []CatchUp{{Interval: newInterval(19, 41), TransferredBytes: 200}},
 		ApplyTimestamp:  206, FinalTimeline: promoted, FinalRows: finalRows, FinalStandbyRows: slices.Clone(finalRows),
-		LostEntries: []LostEntry{{Position{switched, 120}, "lost", true, true, slices.Clone(lostMutations)}},
+		LostEntries:    []LostEntry{{Position{switched, 120}, "lost", true, true, slices.Clone(lostMutations)}},
+		RestoredStates: []RestoredState{{900 * time.Millisecond, Position{first, 15}, slices.Concat(stateAt10, finalRows[3:5])}},
 	}
 }
 
@@ -108,7 +109,7 @@ func (h *History) replaceRead(name string, point Position, rows ...Row) {
 func TestSampleHistoryPasses(t *testing.T) {
 	report := Check(newSampleHistory())
 	expected := Counts{
-		Commits: 5, UnknownOutcomes: 1, UnknownCommitted: 1, FailedConditions: 1, PrimaryReads: 3, RetriedAttemptReads: 1, StandbyReads: 2,
+		Commits: 5, UnknownOutcomes: 1, UnknownCommitted: 1, FailedConditions: 1, PrimaryReads: 3, RetriedAttemptReads: 1, StandbyReads: 2, Restores: 1,
 		Timelines: 3, LostCommits: 1, LostAcknowledged: 1, AppliedEntries: 1, LongestProbe: time.Second, MaxCatchUpPercent: 63,
 	}
 	if len(report.Violations) > 0 || report.Counts != expected {
@@ -224,6 +225,11 @@ var doctoredHistories = []struct {
 	{"surviving commit has an entry", Reconciliation, "no fork has cut off", func(h *History) { h.Forks[1].Parent.Timestamp = 125 }},
 	{"pending entry is merged", Reconciliation, "applied: false", func(h *History) { h.LostEntries[0].IsApplied = false }},
 	{"entry is merged before the command", Reconciliation, "applying began", func(h *History) { h.ApplyTimestamp = 211 }},
+
+	{"restore has part of a transaction", StandbyPrefix, "the restore to", func(h *History) { h.RestoredStates[0].Rows = h.RestoredStates[0].Rows[1:] }},
+	{"restore is on an unknown timeline", StandbyPrefix, "unknown timeline", func(h *History) { h.RestoredStates[0].Position.Timeline = 9 }},
+	{"restore passes its time", StandbyPrefix, "has the later", func(h *History) { h.RestoredStates[0].Time = -time.Second }},
+	{"restore ends early", StandbyPrefix, "lacks the commit", func(h *History) { h.RestoredStates[0].Time = 8 * time.Second }},
 
 	{"catch-up copies too much", IncrementalCatchUp, "missed bytes", func(h *History) { h.CatchUps[0].TransferredBytes = 400 }},
 

@@ -63,6 +63,7 @@ type History struct {
 	FinalRows        []Row
 	FinalStandbyRows []Row
 	LostEntries      []LostEntry
+	RestoredStates   []RestoredState
 	// NodeProblems holds unexpected process exits and the complaints of `plimsoll verify`.
 	NodeProblems []string
 }
