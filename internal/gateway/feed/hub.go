@@ -26,8 +26,7 @@ import (
 const (
 	minFeedCount = 8
 	maxFeedCount = 64
-	// minFeedBytes and maxFeedBytes bound one share.
-	minFeedBytes = 1 << 20
+	// maxFeedBytes bounds one share.
 	maxFeedBytes = 32 << 20
 )
 
@@ -56,7 +55,7 @@ type Hub struct {
 
 // NewHub returns a Hub without feeds.
 func NewHub(env actor.Env, config Config) *Hub {
-	feedBytes := min(max(config.MemoryBytes/minFeedCount, minFeedBytes), maxFeedBytes)
+	feedBytes := min(max(config.MemoryBytes/minFeedCount, minReplyBytes), maxFeedBytes)
 	return &Hub{
 		view:      siteView{env: env, config: config, liveness: &wire.Liveness{}},
 		feedBytes: feedBytes, feedCountLimit: min(max(config.MemoryBytes/feedBytes, minFeedCount), maxFeedCount),

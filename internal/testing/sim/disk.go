@@ -72,7 +72,7 @@ func (d *disk) startSync() {
 			return
 		}
 		d.SyncFirst(count)
-		if d.machine.sim.drawChance(compactionChance) {
+		if !d.machine.retainsLog && d.machine.sim.drawChance(compactionChance) {
 			d.Compact()
 		}
 		d.isSyncing = false

@@ -27,6 +27,8 @@ type machine struct {
 	logger        *slog.Logger
 
 	disk *disk
+	// retainsLog stands for a log_retention that is never reached.
+	retainsLog bool
 	// Faults add to these. batchDelay is the wait of each batch of a worker for a core.
 	wallClockOffset, extraDiskLatency, diskTimePerByte, batchDelay time.Duration
 	// instance is nil while the node is down.

@@ -96,6 +96,8 @@ func (t *timeline) countEpochsUpTo(epoch kv.Epoch) int {
 
 func (s *simulation) observeMessage(from, to *machine, message wire.Message) {
 	switch message := message.(type) {
+	case *wire.Changes:
+		s.observeChanges(from, to, message)
 	case *wire.SiteState:
 		s.observeSiteState(from, message)
 	case *wire.EpochResponse:

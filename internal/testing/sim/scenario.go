@@ -74,6 +74,9 @@ func (s *simulation) createDeployment() {
 	for _, settings := range deployment.Nodes {
 		s.machines = append(s.machines, newMachine(s, settings, control.NewInitialState(deployment, settings.Site)))
 	}
+	if s.options.watchesFeed {
+		s.drawLogRetention()
+	}
 	for _, m := range s.machines {
 		if !m.settings.JoinsLater {
 			m.start()

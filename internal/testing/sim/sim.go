@@ -28,6 +28,8 @@ type Options struct {
 	rereplicationDelay time.Duration
 	// initialBinaryVersion is what all nodes support at the start. Zero means version.Latest.
 	initialBinaryVersion version.Deployment
+	// watchesFeed adds consumers of the change feed, and lets some nodes keep their whole log.
+	watchesFeed bool
 	// appliesEntries adds a phase of `reconcile apply` after the checks.
 	appliesEntries bool
 	// Log, which may be nil, receives the faults, the client calls and the nodes' logs.
@@ -109,7 +111,7 @@ func runScript(options Options, injectFaults func(*simulation, *process)) (resul
 }
 
 func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *process)) {
-	clients := s.startClients()
+	clients, consumers := s.startClients(), s.startFeedConsumers()
 	injectFaults(s, p)
 	s.healFaults()
 	s.waitForRoles(p)
@@ -125,6 +127,7 @@ func (s *simulation) runPhases(p *process, injectFaults func(*simulation, *proce
 	} else {
 		s.checkHistoryLoss(final)
 	}
+	s.checkFeeds(p, consumers, final)
 	if s.options.appliesEntries {
 		s.applyEntries(p, final)
 	}

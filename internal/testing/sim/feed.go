@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
+)
+
+// feedConsumer follows the change feed through random nodes of both sites.
+type feedConsumer struct {
+	sim     *simulation
+	process *process
+	prefix  []byte
+	// rewinds makes the consumer also start again at earlier positions and wall times.
+	rewinds bool
+	// deliveries has every response. last is the one whose token the next stream resumes, or nil.
+	deliveries []*delivery
+	last       *delivery
+	// refusals has the deliveries whose tokens got HISTORY_DIVERGED.
+	refusals []*delivery
+}
+
+// delivery is a response, or its part up to one transaction.
+type delivery struct {
+	// previous is nil for the first response of a feed that did not resume.
+	previous     *delivery
+	position     kv.FeedPosition
+	transactions []*pb.Transaction
+}
+
+func (s *simulation) drawLogRetention() {
+	share := drawElement(s, 0.3, 1)
+	for _, m := range s.machines {
+		m.retainsLog = s.drawChance(share)
+	}
+}
+
+func (s *simulation) startFeedConsumers() (consumers []*feedConsumer) {
+	if !s.options.watchesFeed {
+		return nil
+	}
+	consumers = []*feedConsumer{{sim: s}, {sim: s, rewinds: true}, {sim: s, rewinds: true, prefix: []byte(markerPrefix)}}
+	for _, c := range consumers {
+		c.process = s.startProcess(func(p *process) {
+			for {
+				p.sleep(s.drawDuration(0, 100*time.Millisecond))
+				if i := s.drawMachine(s.drawSite()).instance; i != nil {
+					c.receiveStream(i, c.drawRequest())
+				}
+			}
+		})
+	}
+	return consumers
+}
+
+func (c *feedConsumer) drawRequest() *pb.WatchRequest {
+	s, request := c.sim, &pb.WatchRequest{Prefix: c.prefix}
+	if c.rewinds && s.drawChance(0.2) {
+		c.last, request.StartWallTime = nil, wallClockStart.Add(s.drawDuration(0, s.getClock())).UnixNano()
+	} else if c.rewinds && len(c.deliveries) > 0 && s.drawChance(0.6) {
+		c.last = drawElement(s, c.deliveries...)
+	}
+	if c.last != nil {
+		request.ResumeToken = c.last.position.EncodeToken()
+	}
+	return request
+}
+
+func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
+	type event struct {
+		window  *feed.Window
+		failure *pb.Error
+	}
+	s, loop, merger := c.sim, i.loops[actor.Gateway], feed.NewMerger(request)
+	var opened *feed.Feed
+	var openFailure *pb.Error
+	loop.Post(func() { opened, openFailure = i.node.Feeds.Open(request) })
+	defer loop.Post(func() {
+		if opened != nil {
+			opened.Close()
+		}
+	})
+	for end := s.now + s.drawDuration(0, time.Second); s.now <= end; {
+		next := awaitResult(c.process, drawElement(s, time.Second, 2*timing.FeedSourceTimeout), func(complete func(event)) {
+			loop.Post(func() {
+				if opened == nil {
+					complete(event{failure: openFailure})
+					return
+				}
+				opened.Next(func(window *feed.Window, failure *pb.Error) { complete(event{window, failure}) })
+			})
+		})
+		if next.window == nil {
+			c.recordFailure(i.machine, next.failure)
+			return
+		}
+		if _, err := merger.Merge(next.window, func(response *pb.WatchResponse) error { return c.recordResponse(request, response) }); err != nil {
+			s.fail("F1 feed", "node %d: %v", i.machine.settings.ID, err)
+		}
+	}
+}
+
+func (c *feedConsumer) recordResponse(request *pb.WatchRequest, response *pb.WatchResponse) error {
+	position, err := kv.DecodeResumeToken(response.ResumeToken)
+	transactions := response.CloneVT().Transactions
+	if len(transactions) > 0 {
+		if wallTime := transactions[0].WallTime; wallTime < request.StartWallTime {
+			c.sim.fail("F1 feed", "a feed from wall time %d delivered a transaction of %d", request.StartWallTime, wallTime)
+		}
+		count, partial := 1+c.sim.random.IntN(len(transactions)), position
+		partial.Timestamp = kv.Timestamp(transactions[count-1].Timestamp)
+		partial.ID, _ = kv.DecodeTxnID(transactions[count-1].Id)
+		c.addDelivery(partial, transactions[:count])
+		transactions = transactions[count:]
+	}
+	c.addDelivery(position, transactions)
+	return err
+}
+
+func (c *feedConsumer) addDelivery(position kv.FeedPosition, transactions []*pb.Transaction) {
+	c.last = &delivery{c.last, position, transactions}
+	c.deliveries = append(c.deliveries, c.last)
+}
+
+func (c *feedConsumer) recordFailure(m *machine, failure *pb.Error) {
+	s := c.sim
+	m.logger.Debug("a feed ended", "error", failure)
+	switch failure.GetCode() {
+	case pb.Error_HISTORY_DIVERGED:
+		s.counts[divergedFeedCountName]++
+		c.refusals, c.last = append(c.refusals, c.last), nil
+	case pb.Error_HISTORY_EXPIRED:
+		if s.counts["expired feed"]++; s.hasWholeHistory() {
+			s.fail("F3 token", "node %d answered %v, although a node has kept its whole log", m.settings.ID, failure)
+		}
+		c.last = nil
+	case pb.Error_INVALID_ARGUMENT, pb.Error_LIMIT_EXCEEDED:
+		s.fail("valid request refused", "a feed got %v", failure)
+	default:
+	}
+}

@@ -1,0 +1,152 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"hash/crc32"
+	"maps"
+	"slices"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+const (
+	checkedFeedCountName  = "checked feed transaction"
+	divergedFeedCountName = "diverged feed"
+	remoteFeedCountName   = "feed reply from the other site"
+)
+
+func (s *simulation) observeChanges(from, to *machine, reply *wire.Changes) {
+	if len(reply.Commits) > 0 && from.settings.Site != to.settings.Site {
+		s.counts[remoteFeedCountName]++
+	}
+}
+
+// hasWholeHistory reports whether no replica of the first primary can have lost a log entry.
+func (s *simulation) hasWholeHistory() bool {
+	return !slices.ContainsFunc(s.listMachines(east), func(m *machine) bool { return !m.retainsLog }) && s.faults.historyLoss == nil &&
+		s.counts["fault: disk loss"]+s.counts["fault: standby data loss"] == 0 && len(s.faults.hasChangedMembers) == 0 &&
+		!slices.ContainsFunc(s.monitor.timelineOrder, func(t *timeline) bool { return s.faults.hasChangedRoles && t.wasUnprotected }) &&
+		(!s.faults.hasChangedRoles || !slices.ContainsFunc(s.machines, func(m *machine) bool { return !m.retainsLog }))
+}
+
+// checkFeeds must follow checkHistory, which completes the commit timestamps.
+func (s *simulation) checkFeeds(p *process, consumers []*feedConsumer, final finalState) {
+	var last kv.Timestamp
+	for _, row := range final.rows {
+		last = max(last, kv.Timestamp(row.Version))
+	}
+	for _, c := range consumers {
+		deliveryCount := len(c.deliveries)
+		c.rewinds, s.faults.healTime = false, s.now
+		s.waitUntil(p, "progress of feeds", func() error {
+			if len(c.deliveries) == deliveryCount || c.last == nil || c.last.position.Timestamp < last {
+				return fmt.Errorf("a feed is at %+v, expected at least %v", c.last, last)
+			}
+			return nil
+		})
+		c.process.stop()
+		c.checkAgainstFinalState(final, last)
+		if s.faults.historyLoss == nil {
+			c.checkAgainstHistory(final, last)
+		}
+	}
+}
+
+// checkAgainstFinalState requires the deliveries that lead to the consumer's last token to have exactly the live markers of their interval.
+func (c *feedConsumer) checkAgainstFinalState(final finalState, last kv.Timestamp) {
+	delivered, first := map[string]uint64{}, c.last
+	for ; first.previous != nil; first = first.previous {
+		for _, t := range first.transactions {
+			for _, mutation := range t.Mutations {
+				if isMarker(mutation.Key) && kv.Timestamp(t.Timestamp) <= last {
+					delivered[string(mutation.Key)] += t.Timestamp
+				}
+			}
+		}
+	}
+	for _, row := range final.rows {
+		timestamp, isDelivered := delivered[string(row.Key)]
+		if isMarker(row.Key) && (isDelivered || kv.Timestamp(row.Version) > first.position.Timestamp) && timestamp != row.Version {
+			c.sim.fail("F3 token", "a feed from %+v has marker %q at %v, expected once at %v", first.position, row.Key, kv.Timestamp(timestamp), kv.Timestamp(row.Version))
+		}
+		delete(delivered, string(row.Key))
+	}
+	if len(delivered) > 0 {
+		c.sim.fail("F3 token", "a feed continued after the lost markers %q", slices.Sorted(maps.Keys(delivered)))
+	}
+}
+
+func (c *feedConsumer) checkAgainstHistory(final finalState, last kv.Timestamp) {
+	s := c.sim
+	commits := slices.DeleteFunc(slices.Clone(s.history.transactionOrder), func(t *transaction) bool { return t.commitTimestamp == 0 })
+	compare := func(t *transaction, position kv.FeedPosition) int {
+		return cmp.Or(cmp.Compare(t.commitTimestamp, position.Timestamp), t.id.Compare(position.ID), -1)
+	}
+	slices.SortStableFunc(commits, func(a, b *transaction) int {
+		return cmp.Or(cmp.Compare(a.commitTimestamp, b.commitTimestamp), a.id.Compare(b.id))
+	})
+	for _, d := range c.deliveries {
+		line := s.monitor.timelines[d.position.Timeline]
+		if limit, fork := final.timeline.getSharedLimit(line); d.position.Timestamp > limit && fork != nil && !fork.Lossless && !s.wasUnprotectedSince(line) {
+			s.fail("F2 retraction", "a feed reached %+v, above the fork at %v", d.position, limit)
+		}
+		if d.previous == nil || line == final.timeline && d.position.Timestamp > last {
+			continue
+		}
+		first, _ := slices.BinarySearchFunc(commits, d.previous.position, compare)
+		end, _ := slices.BinarySearchFunc(commits, d.position, compare)
+		c.checkDelivery(d, slices.DeleteFunc(slices.Clone(commits[min(first, end):end]), func(t *transaction) bool {
+			limit, _ := line.getSharedLimit(t.timeline)
+			return t.commitTimestamp > limit
+		}))
+	}
+	for _, d := range c.refusals {
+		line := s.monitor.timelines[d.position.Timeline]
+		if !slices.ContainsFunc(s.monitor.timelineOrder, func(other *timeline) bool {
+			limit, fork := other.getSharedLimit(line)
+			return d.position.Timestamp > limit && !fork.GetLossless() && len(other.lineage) >= len(line.lineage)
+		}) {
+			s.fail("F3 token", "the token %+v was refused, although it is above no fork", d.position)
+		}
+	}
+}
+
+// wasUnprotectedSince reports whether a promotion may have lost commits of line that a feed could deliver.
+func (s *simulation) wasUnprotectedSince(line *timeline) bool {
+	return slices.ContainsFunc(s.monitor.timelineOrder[slices.Index(s.monitor.timelineOrder, line):], func(t *timeline) bool { return t.wasUnprotected })
+}
+
+func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
+	var expected, actual []string
+	for _, t := range commits {
+		if mutations := describeMutations(t.request.Mutations, c.prefix); mutations != "" {
+			expected = append(expected, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, mutations))
+		}
+	}
+	for _, t := range d.transactions {
+		actual = append(actual, fmt.Sprintf("%v %x %s", kv.Timestamp(t.Timestamp), t.Id, describeMutations(t.Mutations, nil)))
+	}
+	if c.sim.counts[checkedFeedCountName] += len(actual); !slices.Equal(actual, expected) {
+		c.sim.fail("F1 feed", "from %+v to %+v, a feed delivered %.400q, expected %.400q", d.previous.position, d.position, actual, expected)
+	}
+}
+
+// describeMutations returns the net effect of the mutations under prefix, in key order.
+func describeMutations(mutations []*pb.Mutation, prefix []byte) (description string) {
+	effects := map[string]*pb.Mutation{}
+	for _, mutation := range mutations {
+		if previous := effects[string(mutation.Key)]; previous != nil && mutation.Kind == pb.Mutation_ADD {
+			previous.Amount += mutation.Amount
+		} else if bytes.HasPrefix(mutation.Key, prefix) {
+			effects[string(mutation.Key)] = &pb.Mutation{Kind: mutation.Kind, Value: mutation.Value, Amount: mutation.Amount}
+		}
+	}
+	for _, key := range slices.Sorted(maps.Keys(effects)) {
+		description += fmt.Sprintf("%v %s %d %08x; ", effects[key].Kind, key, effects[key].Amount, crc32.ChecksumIEEE(effects[key].Value))
+	}
+	return description
+}
