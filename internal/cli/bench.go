@@ -30,6 +30,7 @@ type benchFlags struct {
 	killedNode       uint32
 	crashAll         bool
 	checkHistory     bool
+	feedSite         string
 	profileDirectory string
 	measureFloor     bool
 	floorPort        uint16
@@ -83,6 +84,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.Uint32Var(&f.killedNode, "kill-node", 0, "`ID` for --kill-node-at (default: the primary's control leader)")
 	flags.BoolVar(&f.crashAll, "crash-all", false, "after the window, SIGKILL all nodes under load and restart them before verifying (local clusters)")
 	flags.BoolVar(&f.checkHistory, "check-history", false, "also record a small workload and check its history, through any faults and failovers that you cause")
+	flags.StringVar(&f.feedSite, "feed", "", "also consume, time and verify the change feed of this `site`: primary or standby")
 	flags.BoolVar(&f.measureFloor, "floor", false, "also report the latency without the database; needs \"plimsoll floor serve\" on the primary's machines")
 	flags.Uint16Var(&f.floorPort, "floor-port", floor.DefaultPort, "`port` for --floor")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "`directory` for CPU and allocation profiles of the window")
@@ -111,6 +113,8 @@ func (f *benchFlags) validate(hasTarget bool) error {
 		return errors.New("--generator-count needs --namespace, and --dir, --config or --endpoints")
 	case f.killNodeAt < 0 || f.killNodeAt >= f.stage.Duration || f.killedNode != 0 && f.killNodeAt == 0:
 		return fmt.Errorf("--kill-node-at must be above 0 and below --duration (%v), got %v", f.stage.Duration, f.killNodeAt)
+	case f.feedSite != "" && f.feedSite != "primary" && f.feedSite != "standby":
+		return fmt.Errorf("--feed must be primary or standby, got %q", f.feedSite)
 	case f.killNodeAt > 0 && f.stage.Rate == 0:
 		return errors.New("--kill-node-at needs a --rate above 0")
 	}
@@ -140,6 +144,9 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 	benchmark, err := target.planBenchmark(ctx, a, flags)
 	if err != nil {
 		return err
+	}
+	if flags.feedSite != "" {
+		benchmark.Feed = &bench.Feed{Config: target.clientConfig, Standby: flags.feedSite == "standby"}
 	}
 	floors, err := a.planFloor(ctx, flags, target.primary.Site, &benchmark)
 	if err != nil {

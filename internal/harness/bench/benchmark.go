@@ -26,6 +26,8 @@ type Benchmark struct {
 	// Observed, unless nil, is the deployment on which a recorded workload runs
 	// beside the load. Its history is checked, and forced failovers are allowed.
 	Observed *client.Config
+	// Feed, unless nil, is consumed, timed and verified by the first generator.
+	Feed *Feed
 }
 
 // Event is an action at an offset from the start of the measured window.
@@ -60,6 +62,12 @@ func (s *Session) RunBenchmark(ctx context.Context, benchmark Benchmark) (Report
 		}
 		defer observer.Close()
 	}
+	if benchmark.Feed != nil {
+		if s.feed, err = startFeedConsumer(ctx, benchmark.Feed, s.workload.NewFeedLog()); err != nil {
+			return Report{}, fmt.Errorf("start the change feed: %w", err)
+		}
+		defer s.feed.close()
+	}
 	if benchmark.Stage.Rate == 0 {
 		measurement, trials, err = s.findHeadline(ctx, benchmark)
 	} else {
@@ -75,8 +83,14 @@ func (s *Session) RunBenchmark(ctx context.Context, benchmark Benchmark) (Report
 			return Report{}, fmt.Errorf("crash and restart: %w", err)
 		}
 	}
+	var feedReport *FeedReport
+	if s.feed != nil {
+		if feedReport, err = s.feed.finish(ctx, measurement.feedSamples); err != nil {
+			return Report{}, err
+		}
+	}
 	report := s.verifyAndReport(ctx, measurement, observer)
-	report.Trials = trials
+	report.Trials, report.Feed = trials, feedReport
 	return report, s.sendCommand(ctx, command{Report: &report})
 }
 
@@ -125,6 +139,7 @@ func (s *Session) runStage(ctx context.Context, stage Stage, events []Event) (Me
 		})
 	}
 	measurement := run.Wait()
+	measurement.feedSamples = s.feed.takeSamples()
 	if err := cmp.Or(group.Wait(), ctx.Err()); err != nil {
 		return Measurement{}, err
 	}

@@ -42,6 +42,8 @@ type Measurement struct {
 	Usage           Usage
 	// Timeline is the final result of Run.GetTimeline.
 	Timeline []uint64
+	// feedSamples are some of the first generator's commits, if it consumes the change feed.
+	feedSamples []timedPosition
 }
 
 // merge adds the figures of other, which covers the same window.

@@ -92,7 +92,8 @@ type Report struct {
 	Violations             []string `json:"violations,omitempty"`
 	VerifyError            string   `json:"verify_error,omitempty"`
 
-	Trials []Trial `json:"trials,omitempty"`
+	Trials []Trial     `json:"trials,omitempty"`
+	Feed   *FeedReport `json:"feed,omitempty"`
 }
 
 // NewReport combines the measurement of one stage with the results of Verify.
@@ -213,6 +214,9 @@ func (r Report) String() string {
 	addLine("reads", "%.0f/s, p50 %.2f ms, p99 %.2f ms, %d misses", r.ReadsPerSecond, r.ReadLatencyP50Ms, r.ReadLatencyP99Ms, r.ReadMissCount)
 	if r.StandbyLagMaxMs != nil {
 		addLine("standby lag", "p50 %.0f ms, p99 %.0f ms, max %.0f ms", *r.StandbyLagP50Ms, *r.StandbyLagP99Ms, *r.StandbyLagMaxMs)
+	}
+	if r.Feed != nil {
+		addLine("change feed", "%d transactions, delay p50 %.0f ms, p99 %.0f ms, max %.0f ms", r.Feed.TransactionCount, r.Feed.DelayP50Ms, r.Feed.DelayP99Ms, r.Feed.DelayMaxMs)
 	}
 	addLine("longest stall", "%.0f ms", r.LongestStallMs)
 	if r.CPUUsPerCommit != nil {

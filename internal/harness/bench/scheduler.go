@@ -213,6 +213,9 @@ func (s *scheduler) collectCompletions() {
 			result.stall = s.stalls.finishRequest(execution.Shards(), finished.finishTime, finished.err == nil)
 		}
 		s.samples.addSample(result)
+		if feed := s.session.feed; feed != nil && !result.isRead && finished.err == nil && result.isIntendedInWindow {
+			feed.recordCommit(finished.commit.Timestamp, s.start.Add(finished.finishTime))
+		}
 		if !result.isRead && finished.err == nil && finished.finishTime >= s.nextLagSample && !s.session.options.NoStandby {
 			s.nextLagSample = finished.finishTime + lagSampleInterval
 			s.lag.measure(execution.FormatWrittenKey(), finished.commit.Timestamp, s.start.Add(finished.finishTime), result.isIntendedInWindow)

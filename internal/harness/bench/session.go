@@ -57,6 +57,8 @@ type Session struct {
 	options  Options
 	workload *workload.Workload
 	history  *workload.History
+	// feed is nil unless this generator consumes the change feed.
+	feed *feedConsumer
 	// nextPhase gives each stage new hot sets.
 	nextPhase workload.Phase
 	// commandCount is the number of commands exchanged with the other generators.
@@ -127,6 +129,9 @@ func (s *Session) Verify(ctx context.Context, options workload.VerifyOptions) (w
 	histories := []*workload.History{s.history}
 	for _, follower := range followers {
 		histories = append(histories, follower.History)
+	}
+	if s.feed != nil {
+		options.Feed = s.feed.log
 	}
 	options.RowCount = new(atomic.Uint64)
 	options.SkipStandby = options.SkipStandby || s.options.NoStandby

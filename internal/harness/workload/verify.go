@@ -21,6 +21,8 @@ type VerifyOptions struct {
 	SkipStandby bool
 	// IsRestored means that the rows were restored from a backup, which gives them new versions.
 	IsRestored bool
+	// Feed, unless nil, must have exactly the committed operations.
+	Feed *FeedLog
 	// RowCount, unless nil, counts the rows that were checked so far.
 	RowCount *atomic.Uint64
 }
@@ -193,6 +195,7 @@ func (c *operationChecker) checkOperation(id OperationID, r *record) {
 	case found == 0 && r.outcome == Acknowledged:
 		c.violations.add(lostWrite, "%s %d on shards %v was acknowledged at timestamp %d but is absent", c.plan.kind, id, c.plan.shards, r.commit.Timestamp)
 	}
+	c.checkFeed(id, r, found != 0)
 	if r.outcome == Unknown {
 		c.unknownCount++
 	}
