@@ -42,7 +42,7 @@ func (s feedService) Watch(request *pb.WatchRequest, stream pb.Feed_WatchServer)
 	if _, err := callLoop(ctx, s.frontend.runtime, actor.Gateway, func(reply func(struct{}, error)) { reply(struct{}{}, call.openFeed(s.hub)) }); err != nil {
 		return err
 	}
-	// The feed keeps its place in the node's limit until its last response has left.
+	// The feed counts toward the node's limit until its last response has left.
 	defer call.sender.waitUntilSent(ctx)
 	return call.run()
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -12,15 +13,24 @@ const (
 )
 
 func (r *replica) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
-	w := r.worker
-	hasFreeMemory := w.measureLogReaders() < max(w.budgets.totalBytes/logReaderBudgetDivisor, len(w.replicas)*minLogReaderBytesPerShard)
-	r.changes.Serve(from, request, r.raft.GetAppliedLog(), hasFreeMemory)
+	r.changes.Serve(from, request, r.raft.GetAppliedLog(), r.worker.reserveLogReader)
+}
+
+// reserveLogReader reports whether a further log reader fits into the budget, after evicting those of slow feeds if necessary.
+func (w *Worker) reserveLogReader() bool {
+	limitBytes := max(w.budgets.totalBytes/logReaderBudgetDivisor, len(w.replicas)*minLogReaderBytesPerShard)
+	if w.measureLogReaders() >= limitBytes {
+		for _, r := range w.replicas {
+			r.changes.RemoveIdleCursors(timing.FeedFetchTimeout)
+		}
+	}
+	return w.measureLogReaders() < limitBytes
 }
 
 // maintainChangeHistory runs every timing.MarkInterval.
 func (r *replica) maintainChangeHistory() {
 	r.state.UpdateLogIndex(r.raft.GetAppliedLog().GetFirstIndex(), r.raft.AppliedPosition().Index)
-	r.changes.RemoveIdleCursors()
+	r.changes.RemoveIdleCursors(timing.FeedCursorTimeout)
 }
 
 func (w *Worker) measureLogReaders() (byteCount int) {

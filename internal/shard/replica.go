@@ -139,6 +139,9 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.Relay:
 		r.relays.add(request, r.worker.env.Now())
 		return true
+	case *wire.EndFetch:
+		r.changes.RemoveCursor(request.FeedId)
+		return true
 	case *wire.Pin:
 		r.receivePin(from, request)
 		return true

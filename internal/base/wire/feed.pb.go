@@ -77,7 +77,7 @@ func (x Changes_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Changes_Status.Descriptor instead.
 func (Changes_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{2, 0}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{3, 0}
 }
 
 // FetchChanges asks any replica of either site for the first of its commits in (after, up_to].
@@ -192,6 +192,59 @@ func (x *FetchChanges) GetFilter() *ChangeFilter {
 	return nil
 }
 
+// EndFetch frees what a replica keeps for a feed. If it is lost, that happens after a timeout.
+type EndFetch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
+	FeedId        uint64                 `protobuf:"fixed64,2,opt,name=feed_id,json=feedId,proto3" json:"feed_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndFetch) Reset() {
+	*x = EndFetch{}
+	mi := &file_internal_base_wire_feed_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndFetch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndFetch) ProtoMessage() {}
+
+func (x *EndFetch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_feed_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndFetch.ProtoReflect.Descriptor instead.
+func (*EndFetch) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *EndFetch) GetShard() uint32 {
+	if x != nil {
+		return x.Shard
+	}
+	return 0
+}
+
+func (x *EndFetch) GetFeedId() uint64 {
+	if x != nil {
+		return x.FeedId
+	}
+	return 0
+}
+
 type ChangeFilter struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Prefix             []byte                 `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
@@ -204,7 +257,7 @@ type ChangeFilter struct {
 
 func (x *ChangeFilter) Reset() {
 	*x = ChangeFilter{}
-	mi := &file_internal_base_wire_feed_proto_msgTypes[1]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +269,7 @@ func (x *ChangeFilter) String() string {
 func (*ChangeFilter) ProtoMessage() {}
 
 func (x *ChangeFilter) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_feed_proto_msgTypes[1]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +282,7 @@ func (x *ChangeFilter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeFilter.ProtoReflect.Descriptor instead.
 func (*ChangeFilter) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ChangeFilter) GetPrefix() []byte {
@@ -289,7 +342,7 @@ type Changes struct {
 
 func (x *Changes) Reset() {
 	*x = Changes{}
-	mi := &file_internal_base_wire_feed_proto_msgTypes[2]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -301,7 +354,7 @@ func (x *Changes) String() string {
 func (*Changes) ProtoMessage() {}
 
 func (x *Changes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_feed_proto_msgTypes[2]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -314,7 +367,7 @@ func (x *Changes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Changes.ProtoReflect.Descriptor instead.
 func (*Changes) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Changes) GetShard() uint32 {
@@ -422,7 +475,7 @@ type LogIndex struct {
 
 func (x *LogIndex) Reset() {
 	*x = LogIndex{}
-	mi := &file_internal_base_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +487,7 @@ func (x *LogIndex) String() string {
 func (*LogIndex) ProtoMessage() {}
 
 func (x *LogIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_feed_proto_msgTypes[3]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +500,7 @@ func (x *LogIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogIndex.ProtoReflect.Descriptor instead.
 func (*LogIndex) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LogIndex) GetSeekPoints() []*SeekPoint {
@@ -486,7 +539,7 @@ type SeekPoint struct {
 
 func (x *SeekPoint) Reset() {
 	*x = SeekPoint{}
-	mi := &file_internal_base_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +551,7 @@ func (x *SeekPoint) String() string {
 func (*SeekPoint) ProtoMessage() {}
 
 func (x *SeekPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_feed_proto_msgTypes[4]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +564,7 @@ func (x *SeekPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeekPoint.ProtoReflect.Descriptor instead.
 func (*SeekPoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SeekPoint) GetLogIndex() uint64 {
@@ -556,7 +609,7 @@ type OverriddenVote struct {
 
 func (x *OverriddenVote) Reset() {
 	*x = OverriddenVote{}
-	mi := &file_internal_base_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +621,7 @@ func (x *OverriddenVote) String() string {
 func (*OverriddenVote) ProtoMessage() {}
 
 func (x *OverriddenVote) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_feed_proto_msgTypes[5]
+	mi := &file_internal_base_wire_feed_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +634,7 @@ func (x *OverriddenVote) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverriddenVote.ProtoReflect.Descriptor instead.
 func (*OverriddenVote) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_feed_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OverriddenVote) GetTimestamp() uint64 {
@@ -619,7 +672,10 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x12\x1b\n" +
 	"\tmax_bytes\x18\a \x01(\rR\bmaxBytes\x120\n" +
 	"\x14accepts_large_commit\x18\b \x01(\bR\x12acceptsLargeCommit\x123\n" +
-	"\x06filter\x18\t \x01(\v2\x1b.plimsoll.wire.ChangeFilterR\x06filter\"\x9f\x01\n" +
+	"\x06filter\x18\t \x01(\v2\x1b.plimsoll.wire.ChangeFilterR\x06filter\"9\n" +
+	"\bEndFetch\x12\x14\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
+	"\afeed_id\x18\x02 \x01(\x06R\x06feedId\"\x9f\x01\n" +
 	"\fChangeFilter\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12'\n" +
@@ -675,24 +731,25 @@ func file_internal_base_wire_feed_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_feed_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_base_wire_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_base_wire_feed_proto_goTypes = []any{
 	(Changes_Status)(0),    // 0: plimsoll.wire.Changes.Status
 	(*FetchChanges)(nil),   // 1: plimsoll.wire.FetchChanges
-	(*ChangeFilter)(nil),   // 2: plimsoll.wire.ChangeFilter
-	(*Changes)(nil),        // 3: plimsoll.wire.Changes
-	(*LogIndex)(nil),       // 4: plimsoll.wire.LogIndex
-	(*SeekPoint)(nil),      // 5: plimsoll.wire.SeekPoint
-	(*OverriddenVote)(nil), // 6: plimsoll.wire.OverriddenVote
-	(*Mode)(nil),           // 7: plimsoll.wire.Mode
+	(*EndFetch)(nil),       // 2: plimsoll.wire.EndFetch
+	(*ChangeFilter)(nil),   // 3: plimsoll.wire.ChangeFilter
+	(*Changes)(nil),        // 4: plimsoll.wire.Changes
+	(*LogIndex)(nil),       // 5: plimsoll.wire.LogIndex
+	(*SeekPoint)(nil),      // 6: plimsoll.wire.SeekPoint
+	(*OverriddenVote)(nil), // 7: plimsoll.wire.OverriddenVote
+	(*Mode)(nil),           // 8: plimsoll.wire.Mode
 }
 var file_internal_base_wire_feed_proto_depIdxs = []int32{
-	2, // 0: plimsoll.wire.FetchChanges.filter:type_name -> plimsoll.wire.ChangeFilter
+	3, // 0: plimsoll.wire.FetchChanges.filter:type_name -> plimsoll.wire.ChangeFilter
 	0, // 1: plimsoll.wire.Changes.status:type_name -> plimsoll.wire.Changes.Status
-	5, // 2: plimsoll.wire.LogIndex.seek_points:type_name -> plimsoll.wire.SeekPoint
-	7, // 3: plimsoll.wire.LogIndex.forks:type_name -> plimsoll.wire.Mode
-	6, // 4: plimsoll.wire.LogIndex.overridden_votes:type_name -> plimsoll.wire.OverriddenVote
-	7, // 5: plimsoll.wire.SeekPoint.mode:type_name -> plimsoll.wire.Mode
+	6, // 2: plimsoll.wire.LogIndex.seek_points:type_name -> plimsoll.wire.SeekPoint
+	8, // 3: plimsoll.wire.LogIndex.forks:type_name -> plimsoll.wire.Mode
+	7, // 4: plimsoll.wire.LogIndex.overridden_votes:type_name -> plimsoll.wire.OverriddenVote
+	8, // 5: plimsoll.wire.SeekPoint.mode:type_name -> plimsoll.wire.Mode
 	6, // [6:6] is the sub-list for method output_type
 	6, // [6:6] is the sub-list for method input_type
 	6, // [6:6] is the sub-list for extension type_name
@@ -712,7 +769,7 @@ func file_internal_base_wire_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_feed_proto_rawDesc), len(file_internal_base_wire_feed_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -80,7 +80,14 @@ func (f *Feed) IsStalled() bool {
 }
 
 // Close frees the feed.
-func (f *Feed) Close() { f.isClosed, f.consumer, f.fetchers = true, nil, nil }
+func (f *Feed) Close() {
+	for _, shard := range f.fetchers {
+		if node := shard.selector.current; node != 0 {
+			f.view.env.Send(node, &wire.EndFetch{Shard: uint32(shard.shard), FeedId: f.id})
+		}
+	}
+	f.isClosed, f.consumer, f.fetchers = true, nil, nil
+}
 
 func (f *Feed) isRunning() bool { return f.failure == nil && !f.isClosed }
 
@@ -200,7 +207,7 @@ func (f *Feed) sendRequests() {
 	for _, shard := range f.fetchers {
 		// Only a shard that the consumer waits for may exceed its share of the memory.
 		isAwaited := f.consumer != nil && shard.fetched == f.position.Timestamp
-		needsMore := shard.fetched < f.limit && shard.byteCount < f.replyBytes && (isAwaited || !shard.isBeforeLargeCommit)
+		needsMore := shard.fetched < f.limit && (isAwaited || shard.byteCount < f.replyBytes && !shard.isBeforeLargeCommit)
 		if f.start.wallTime != shard.wallTime || shard.hasReply && !needsMore || !shard.isDue() {
 			continue
 		}

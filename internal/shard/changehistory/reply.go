@@ -2,6 +2,7 @@ package changehistory
 
 import (
 	"bytes"
+	"sort"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,13 +22,6 @@ const (
 // It lowers reply.UpTo to what fits into one reply, and sets its status and wall times.
 func selectCommits(state *shardstate.State, request *wire.FetchChanges, reply *wire.Changes) []kv.Commit {
 	after, upTo := kv.Timestamp(request.After), kv.Timestamp(reply.UpTo)
-	for timestamp, wallTime := range state.ListWallTimes(after) {
-		reply.SampleTimestamps, reply.SampleWallTimes = append(reply.SampleTimestamps, uint64(timestamp)), append(reply.SampleWallTimes, wallTime)
-		if timestamp >= upTo || len(reply.SampleTimestamps) == maxSampleCount {
-			upTo = min(upTo, timestamp)
-			break
-		}
-	}
 	var commits []kv.Commit
 	byteCount, visitedCount, previous := 0, 0, after
 	for commit := range state.ListCommits(after, upTo) {
@@ -44,8 +38,15 @@ func selectCommits(state *shardstate.State, request *wire.FetchChanges, reply *w
 			commits = append(commits, commit)
 		}
 	}
+	for timestamp, wallTime := range state.ListWallTimes(after) {
+		reply.SampleTimestamps, reply.SampleWallTimes = append(reply.SampleTimestamps, uint64(timestamp)), append(reply.SampleWallTimes, wallTime)
+		if timestamp >= upTo || len(reply.SampleTimestamps) == maxSampleCount {
+			upTo = min(upTo, timestamp)
+			break
+		}
+	}
 	reply.Status, reply.UpTo = wire.Changes_FOUND, uint64(upTo)
-	return commits
+	return commits[:sort.Search(len(commits), func(index int) bool { return commits[index].Timestamp > upTo })]
 }
 
 // isInPartition must never change, or a consumer would miss transactions during an upgrade.

@@ -18,7 +18,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/incarnation"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -77,9 +76,14 @@ func (s *Source) listSeekPoints(log Log) []*wire.SeekPoint {
 	return points[sort.Search(len(points), func(index int) bool { return points[index].Timestamp >= oldest }):]
 }
 
-// RemoveIdleCursors frees the readers of the feeds that have ended or moved to another replica.
-func (s *Source) RemoveIdleCursors() {
-	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return !c.isRunning && s.env.Now()-c.lastUse >= timing.FeedCursorTimeout })
+// RemoveCursor frees the reader of a feed that has ended.
+func (s *Source) RemoveCursor(feedID uint64) {
+	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return !c.isRunning && c.feedID == feedID })
+}
+
+// RemoveIdleCursors frees the readers of the feeds that have not asked for timeout.
+func (s *Source) RemoveIdleCursors(timeout time.Duration) {
+	s.cursors = slices.DeleteFunc(s.cursors, func(c *cursor) bool { return !c.isRunning && s.env.Now()-c.lastUse >= timeout })
 }
 
 // GetUsedBytes returns the memory of the log readers.
@@ -90,8 +94,8 @@ func (s *Source) GetUsedBytes() (byteCount int) {
 	return byteCount
 }
 
-// Serve answers request, now or after a job. Unless hasFreeMemory is set, it starts no further log reader.
-func (s *Source) Serve(from kv.NodeID, request *wire.FetchChanges, log Log, hasFreeMemory bool) {
+// Serve answers request, now or after a job. It starts a log reader only if reserveReader returns true.
+func (s *Source) Serve(from kv.NodeID, request *wire.FetchChanges, log Log, reserveReader func() bool) {
 	after, applied := kv.Timestamp(request.After), s.state.Applied()
 	reply := request.NewReply(wire.Changes_UNAVAILABLE)
 	reply.IsBehind = applied < kv.Timestamp(request.UpTo)
@@ -103,7 +107,7 @@ func (s *Source) Serve(from kv.NodeID, request *wire.FetchChanges, log Log, hasF
 		chain := s.getChain()
 		reply.UpTo = uint64(min(kv.Timestamp(request.UpTo), applied, chain.GetSpanEnd(after+1)))
 		reply.PreviousIncarnation, reply.Incarnation = chain.GetRecordedID(after), chain.GetRecordedID(kv.Timestamp(reply.UpTo))
-		if s.fetchCommits(from, request, log, hasFreeMemory, reply) {
+		if s.fetchCommits(from, request, log, reserveReader, reply) {
 			return
 		}
 	}
@@ -127,7 +131,7 @@ func (s *Source) findTimestamp(request *wire.FetchChanges, log Log, reply *wire.
 }
 
 // fetchCommits returns true if a job will send a reply. Otherwise reply is complete.
-func (s *Source) fetchCommits(from kv.NodeID, request *wire.FetchChanges, log Log, hasFreeMemory bool, reply *wire.Changes) bool {
+func (s *Source) fetchCommits(from kv.NodeID, request *wire.FetchChanges, log Log, reserveReader func() bool, reply *wire.Changes) bool {
 	c := s.findOrAddCursor(request.FeedId)
 	if c == nil || c.isRunning {
 		return c != nil
@@ -140,7 +144,7 @@ func (s *Source) fetchCommits(from kv.NodeID, request *wire.FetchChanges, log Lo
 		}
 		return len(commits) > 0
 	}
-	if start, _ := s.GetStart(log); !s.positionReader(c, request, log, hasFreeMemory) {
+	if start, _ := s.GetStart(log); !s.positionReader(c, request, log, reserveReader) {
 		if kv.Timestamp(request.After) < start {
 			reply.Status, reply.UpTo = wire.Changes_EXPIRED, min(reply.UpTo, uint64(start))
 		}
@@ -165,7 +169,7 @@ func (s *Source) findOrAddCursor(feedID uint64) *cursor {
 }
 
 // positionReader gives c a reader at or before the start of request, and returns false if it cannot.
-func (s *Source) positionReader(c *cursor, request *wire.FetchChanges, log Log, hasFreeMemory bool) bool {
+func (s *Source) positionReader(c *cursor, request *wire.FetchChanges, log Log, reserveReader func() bool) bool {
 	points := s.listSeekPoints(log)
 	count := sort.Search(len(points), func(index int) bool { return points[index].Timestamp > request.After })
 	current := generation{s.state.Mode().Timeline, s.state.GetRollbackCount()}
@@ -173,8 +177,7 @@ func (s *Source) positionReader(c *cursor, request *wire.FetchChanges, log Log, 
 	if c.reader != nil && c.reader.canContinue(current, request.After) && (count == 0 || points[count-1].LogIndex <= c.reader.logIndex) {
 		return true
 	}
-	hasFreeMemory = hasFreeMemory || c.reader != nil
-	if c.reader, c.byteCount = nil, 0; count == 0 || !hasFreeMemory {
+	if c.reader, c.byteCount = nil, 0; count == 0 || !reserveReader() {
 		return false
 	}
 	point := points[count-1]

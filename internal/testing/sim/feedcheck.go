@@ -122,10 +122,17 @@ func (s *simulation) wasUnprotectedSince(line *timeline) bool {
 
 func (c *feedConsumer) checkDelivery(d *delivery, commits []*transaction) {
 	var expected, actual []string
-	for _, t := range commits {
-		if mutations := describeMutations(t.request.Mutations, c.prefix); mutations != "" {
-			expected = append(expected, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, mutations))
+	var mutations []*pb.Mutation
+	for index, t := range commits {
+		mutations = append(mutations, t.request.Mutations...)
+		// Requests that reuse an ID and get the same timestamp have one position in the commit order.
+		if next := commits[min(index+1, len(commits)-1)]; next != t && next.id == t.id && next.commitTimestamp == t.commitTimestamp {
+			continue
 		}
+		if description := describeMutations(mutations, c.prefix); description != "" {
+			expected = append(expected, fmt.Sprintf("%v %v %s", t.commitTimestamp, t.id, description))
+		}
+		mutations = nil
 	}
 	for _, t := range d.transactions {
 		actual = append(actual, fmt.Sprintf("%v %x %s", kv.Timestamp(t.Timestamp), t.Id, describeMutations(t.Mutations, nil)))
