@@ -145,8 +145,7 @@ func (get *getOperation) handleGrant(g *Gateway, call *Call, grant *wire.ReadRes
 			g.epochWaiters.pushBack(&call.waitLink, call)
 			return
 		}
-		call.timestamp = g.epochs.newest.Timestamp()
-		get.resume(g, call)
+		g.useFreshEpoch(call, g.epochs.newest)
 	}
 }
 

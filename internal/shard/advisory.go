@@ -21,14 +21,6 @@ type lockRequest struct {
 	deadline time.Duration
 }
 
-// advisoryWait is an owner's Lock that waits for key. An owner has at most one: a second
-// one would be granted after the owner has finished, and idle the row for timing.AdvisoryLockTTL.
-type advisoryWait struct {
-	locks.Waiter
-	lockRequest
-	key []byte
-}
-
 // receiveLock takes or releases the advisory locks of GetForUpdate.
 func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	received := lockRequest{from: from, request: request, deadline: l.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
@@ -39,11 +31,12 @@ func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 		}
 		received.round = l.requestConfirmation(request.Read)
 	}
-	if wait := l.advisoryWaits[request.Owner]; wait != nil {
+	if wait := l.advisoryWaits.byOwner[request.Owner]; wait != nil {
 		if !request.Unlock && request.HoldsLocks == wait.request.HoldsLocks && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
 			// A retransmission or a client's retry keeps its position in the queue.
 			if from != wait.from || request.RequestId != wait.request.RequestId {
 				wait.lockRequest = received
+				l.advisoryWaits.put(wait)
 			}
 			return
 		}
@@ -53,7 +46,7 @@ func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	switch {
 	case request.Unlock:
 		l.advisory.Release(request.Owner, l.env.Now())
-	case l.waiterCount+len(l.advisoryWaits) >= maxWaiterCount:
+	case l.waiterCount+len(l.advisoryWaits.byOwner) >= maxWaiterCount:
 		l.refuseLock(received, wire.Failure_FAILURE_OVERLOADED, nil)
 	default:
 		l.acquireAdvisoryLocks(received)
@@ -115,7 +108,7 @@ func (l *primaryLeader) releaseAtVote(t *transaction) {
 // waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
 func (l *primaryLeader) waitAsSuccessor(key []byte, waiter *locks.Waiter) {
 	if current, replaced := l.advisory.SetSuccessor(key, waiter); replaced != nil {
-		l.cancelAdvisoryWait(l.advisoryWaits[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
+		l.cancelAdvisoryWait(l.advisoryWaits.byOwner[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
 	} else {
 		l.env.Send(current.Gateway, &wire.Wound{Shard: uint32(l.replica.shard), Owner: current.Token, Key: l.advisory.GetRequested(key)})
 	}
@@ -126,24 +119,19 @@ func (l *primaryLeader) startAdvisoryWait(received lockRequest, owner locks.Owne
 	wait.Owner, wait.Requested = owner, requested
 	wait.Resume = func() {
 		l.resumeLater(func() {
-			if l.isWaiting(wait) {
-				delete(l.advisoryWaits, owner.Token)
+			if l.advisoryWaits.remove(wait) {
 				l.acquireAdvisoryLocks(wait.lockRequest)
 			}
 		})
 	}
-	l.advisoryWaits[owner.Token], l.advisoryWaitOrder = wait, append(l.advisoryWaitOrder, wait)
+	l.advisoryWaits.put(wait)
 	return &wait.Waiter
-}
-
-func (l *primaryLeader) isWaiting(wait *advisoryWait) bool {
-	return l.advisoryWaits[wait.Owner.Token] == wait
 }
 
 // cancelAdvisoryWait removes wait from its queue, and answers its request.
 func (l *primaryLeader) cancelAdvisoryWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
 	l.advisory.Cancel(wait.key, &wait.Waiter)
-	delete(l.advisoryWaits, wait.Owner.Token)
+	l.advisoryWaits.remove(wait)
 	l.refuseLock(wait.lockRequest, failure, failedKey)
 }
 
@@ -154,11 +142,8 @@ func (l *primaryLeader) refuseLock(received lockRequest, failure wire.Failure, f
 // expireAdvisoryWaits refuses the waiters whose queue was slower than estimated, so
 // that no lock grant goes to a caller that is about to time out.
 func (l *primaryLeader) expireAdvisoryWaits() {
-	l.advisoryWaitOrder = slices.DeleteFunc(l.advisoryWaitOrder, func(wait *advisoryWait) bool {
-		if l.isWaiting(wait) && wait.deadline <= l.env.Now() {
-			l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
-		}
-		return !l.isWaiting(wait)
+	l.advisoryWaits.expire(l.env.Now(), func(wait *advisoryWait) {
+		l.cancelAdvisoryWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
 	})
 }
 

@@ -37,15 +37,12 @@ type primaryLeader struct {
 	closing                           closingState
 
 	// transactions has every transaction that is waiting, proposed or undecided.
-	transactions kv.TxnMap[*transaction]
-	locks        *locks.Table[*transaction]
-	inDoubt      inDoubtQueue
-	intents      intentTable
-	advisory     *locks.Advisory
-	// advisoryWaits is keyed by owner.
-	advisoryWaits map[uint64]*advisoryWait
-	// advisoryWaitOrder has them in arrival order, and those that have ended since the last tick.
-	advisoryWaitOrder []*advisoryWait
+	transactions  kv.TxnMap[*transaction]
+	locks         *locks.Table[*transaction]
+	inDoubt       inDoubtQueue
+	intents       intentTable
+	advisory      *locks.Advisory
+	advisoryWaits advisoryWaitTable
 	// lockWaits and grantWaits, the cross-shard waits for an advisory lock, are in deadline order.
 	lockWaits, grantWaits []lockWait
 	// resumable has the waiters of released locks. They run after the entry is applied.
@@ -71,7 +68,6 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit()),
 		locks:          locks.NewTable[*transaction](),
 		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
-		advisoryWaits:  map[uint64]*advisoryWait{},
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
 		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.ResolvedTimestamp()),
 		fencingTokens:  changestream.NewTokenHolder(r, w.env.Random),

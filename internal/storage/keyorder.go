@@ -82,7 +82,7 @@ func (run *sortedRun) findRange(r kv.Range) (first, end int) {
 type keyOrder struct {
 	mutex sync.Mutex
 	// runs are adjacent, and each is more than twice as large as the next.
-	runs []*sortedRun
+	runs atomic.Pointer[[]*sortedRun]
 	// byteCount is the memory of runs, and coveredBytes the part of the segment that they cover.
 	byteCount, coveredBytes atomic.Int64
 }
@@ -92,7 +92,7 @@ type keyOrder struct {
 func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
-	runs, start := order.runs, 0
+	runs, start := order.getCachedRuns(), 0
 	if len(runs) > 0 {
 		start = len(runs[len(runs)-1].data)
 	}
@@ -102,14 +102,23 @@ func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 	for len(runs) > 0 && start-runs[len(runs)-1].start <= 2*(len(data)-start) {
 		start, runs = runs[len(runs)-1].start, runs[:len(runs)-1]
 	}
-	order.runs = append(slices.Clip(runs), sortCommits(data, start))
+	runs = append(slices.Clip(runs), sortCommits(data, start))
+	order.runs.Store(new(runs))
 	byteCount := 0
-	for _, run := range order.runs {
+	for _, run := range runs {
 		byteCount += cap(run.keys) + cap(run.entries)*int(unsafe.Sizeof(runEntry{})) + cap(run.bounds)*int(unsafe.Sizeof(keyBound{}))
 	}
 	order.coveredBytes.Store(int64(len(data)))
 	order.byteCount.Store(int64(byteCount))
-	return order.runs
+	return runs
+}
+
+// getCachedRuns does not wait for a job that is sorting.
+func (order *keyOrder) getCachedRuns() []*sortedRun {
+	if runs := order.runs.Load(); runs != nil {
+		return *runs
+	}
+	return nil
 }
 
 // sortInBackground builds the large runs at the priority of a long job. A cursor would build them all at once.

@@ -176,23 +176,6 @@ func (s *Store) HasChangedSince(key []byte, since kv.Timestamp) bool {
 	return newest != nil && newest.maxTimestamp > since
 }
 
-// FindChangedKey returns a key in ranges that has a version above since. Unless
-// ranges is empty, since must be at or above the checkpoint timestamp, and the cost
-// is proportional to the commits above it.
-func (s *Store) FindChangedKey(ranges kv.RangeSet, since kv.Timestamp) (key []byte, found bool) {
-	if len(ranges) == 0 {
-		return nil, false
-	}
-	for commit := range s.Commits(since, kv.MaxTimestamp) {
-		for mutation := range commit.Mutations.All() {
-			if ranges.Contains(mutation.Key) {
-				return mutation.Key, true
-			}
-		}
-	}
-	return nil, false
-}
-
 func (s *Store) getVersions() *versionIndex {
 	if s.versions == nil {
 		s.versions = newVersionIndex(&s.delta, s.view.timestamp)

@@ -44,6 +44,8 @@ func (w wideInteger) isAbove(bound int64) bool { return widen(bound).add(w.negat
 type pendingAdds struct {
 	negativeSum, positiveSum wideInteger
 	boundedCount             int
+	// minimum and maximum are at least as tight as the bounds of those Adds. A removal does not widen them.
+	minimum, maximum int64
 }
 
 // update adds operand to the summary if sign is +1, and removes it if sign is -1.
@@ -57,9 +59,13 @@ func (p *pendingAdds) update(operand kv.Operand, sign int) {
 	} else {
 		p.positiveSum = p.positiveSum.add(amount)
 	}
-	if operand != kv.UnboundedOperand(operand.Amount) {
-		p.boundedCount += sign
+	if operand == kv.UnboundedOperand(operand.Amount) {
+		return
 	}
+	if p.boundedCount == 0 {
+		p.minimum, p.maximum = operand.Minimum, operand.Maximum
+	}
+	p.boundedCount, p.minimum, p.maximum = p.boundedCount+sign, max(p.minimum, operand.Minimum), min(p.maximum, operand.Maximum)
 }
 
 // getResultRange returns the extreme results of operand, which p includes,
@@ -82,7 +88,8 @@ func (p pendingAdds) isAlwaysInBounds(value int64, operand kv.Operand) bool {
 func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdict AddVerdict, holder H) {
 	var adds pendingAdds
 	var holds holdList[H]
-	if lock := t.keys.find(key); lock != nil {
+	lock := t.keys.find(key)
+	if lock != nil {
 		adds, holds = lock.adds, lock.holds
 	}
 	hasBoundedHolder := adds.boundedCount > 0
@@ -96,13 +103,21 @@ func (t *Table[H]) CheckAdd(key []byte, value int64, operand kv.Operand) (verdic
 	case holds.Len() == 0:
 		return AddSafe, holder
 	}
-	canOverflow := widen(value).add(adds.negativeSum).isBelow(math.MinInt64) || widen(value).add(adds.positiveSum).isAbove(math.MaxInt64)
-	if mustWait := canOverflow || !adds.isAlwaysInBounds(value, operand); mustWait || hasBoundedHolder {
-		for node := range holds.All {
-			if h := &node.Value; mustWait || !adds.isAlwaysInBounds(value, h.operand) {
-				return AddUndecided, h.holder
-			}
-		}
+	lowest, highest := widen(value).add(adds.negativeSum), widen(value).add(adds.positiveSum)
+	if lowest.isBelow(math.MinInt64) || highest.isAbove(math.MaxInt64) || !adds.isAlwaysInBounds(value, operand) {
+		return AddUndecided, holds.Front().Value.holder
 	}
+	if !hasBoundedHolder || !lowest.isBelow(adds.minimum) && !highest.isAbove(adds.maximum) {
+		return AddSafe, holder
+	}
+	minimum, maximum := int64(math.MinInt64), int64(math.MaxInt64)
+	for node := range holds.All {
+		h := &node.Value
+		if !adds.isAlwaysInBounds(value, h.operand) {
+			return AddUndecided, h.holder
+		}
+		minimum, maximum = max(minimum, h.operand.Minimum), min(maximum, h.operand.Maximum)
+	}
+	lock.adds.minimum, lock.adds.maximum = minimum, maximum
 	return AddSafe, holder
 }
