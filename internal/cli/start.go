@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/server"
+	"github.com/jinhai-freight/plimsoll/internal/sys/scheduling"
 )
 
 func newStartCommand(a *app) *cobra.Command {
@@ -32,6 +33,9 @@ data directory is empty is treated as having lost its disk, and refills from its
 			if !cfg.Debug.Profiling {
 				// Nothing could read the samples, and taking them costs 0.5% of the CPU.
 				runtime.MemProfileRate = 0
+			}
+			if err := scheduling.DisableWakeupPreemption(); err != nil {
+				slog.Info("the node keeps the default scheduling policy, which has a higher tail latency under load", "error", err)
 			}
 			return server.Run(command.Context(), cfg, node.ID, options)
 		},
