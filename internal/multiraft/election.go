@@ -49,6 +49,7 @@ func (r *Replica) maybeCampaign() {
 	if r.hasLiveLeader() {
 		return
 	}
+	r.endDelegation()
 	now := r.host.env.Now()
 	if request := r.deferredPreVote.takeRequest(now); request != nil {
 		r.receivePreVote(request)

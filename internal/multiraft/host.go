@@ -31,6 +31,8 @@ type Host struct {
 	env  actor.Env
 	log  wal.Log
 	site siteView
+	// appender may be nil.
+	appender *Appender
 
 	replicas []*Replica // in the order in which they were opened
 	byGroup  map[kv.ShardID]*Replica
@@ -78,6 +80,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.LogQuery:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.endDelegation()
 			r.answerLogQuery(message)
 		} else if _, exists := h.log.GetGroup(kv.ShardID(message.Shard)); !exists {
 			h.env.Send(from, &wire.LogReport{Shard: message.Shard, Nonce: message.Nonce})
@@ -93,6 +96,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.LogReport:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
+			r.endDelegation()
 			r.applyEffects(r.recovery.ReceiveLogReport(new(r.getView()), from, message))
 		}
 	case *wire.JoinRequest:
@@ -101,10 +105,12 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.Removal:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
+			r.endDelegation()
 			r.receiveRemoval(message)
 		}
 	case *wire.LogTruncated:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
+			r.endDelegation()
 			r.receiveLogTruncated(message)
 		}
 	default:
@@ -192,8 +198,11 @@ func (h *Host) FlushUrgent() {
 		h.dirty[i].isDirty = false
 		h.dirty[i].processReady()
 	}
-	h.dirty = h.dirty[:0]
 	h.writeBatch()
+	for _, r := range h.dirty {
+		r.maybeDelegate()
+	}
+	h.dirty = h.dirty[:0]
 }
 
 func (h *Host) writeBatch() {
@@ -215,6 +224,7 @@ func (h *Host) writeBatch() {
 
 // CloseReplica stops replica. Its log stays on disk.
 func (h *Host) CloseReplica(replica *Replica) {
+	replica.endDelegation()
 	replica.setLeading(false)
 	replica.isClosed = true
 	delete(h.byGroup, replica.group)

@@ -47,6 +47,11 @@ func (r *Replica) applyPostponed() {
 
 func (h *Host) tickPostponed() {
 	h.tickCount++
+	for index, r := range h.replicas {
+		if r.tail != nil && (index%applyIntervalTicks == h.tickCount%applyIntervalTicks || r.tail.byteCount.Load() >= maxPostponedBytes) {
+			r.absorbDurableEntries()
+		}
+	}
 	h.scheduleApplies(applyIntervalTicks)
 }
 

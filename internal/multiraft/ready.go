@@ -32,11 +32,19 @@ func (r *Replica) processReady() {
 	if r.isClosed {
 		return
 	}
+	r.handleReady(r.startWrite)
+	r.mustSendProbes = false
+	r.maybeLoadEntries()
+	r.updateLeading()
+	r.maybeStartConfirmation()
+}
+
+func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
 	for r.raft.HasReady() {
 		for _, message := range r.raft.Ready().Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				r.startWrite(message)
+				handleWrite(message)
 			case raftpb.MsgStorageApply:
 				r.applyOrPostpone(message)
 			default:
@@ -44,34 +52,45 @@ func (r *Replica) processReady() {
 			}
 		}
 	}
-	r.mustSendProbes = false
-	r.maybeLoadEntries()
-	r.updateLeading()
-	r.maybeStartConfirmation()
+}
+
+// recordWrite takes the state and the last entry from a MsgStorageAppend.
+func (r *Replica) recordWrite(request *raftpb.Message) {
+	if request.Term != nil {
+		r.loggedState = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
+	}
+	for _, entry := range request.Entries {
+		r.last = recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
+		if entry.GetType() == raftpb.EntryConfChange {
+			r.loggedMembershipIndex = entry.GetIndex()
+		}
+	}
+}
+
+// completeAfterPendingWrites finishes a MsgStorageAppend that needs no write of its own.
+func (r *Replica) completeAfterPendingWrites(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	if len(r.writes) == 0 {
+		r.log.appendDurable(entries)
+		r.deliverResponses(responses)
+		return
+	}
+	last := &r.writes[len(r.writes)-1]
+	last.entries, last.responses = append(slices.Clip(last.entries), entries...), append(last.responses, responses...)
 }
 
 // startWrite adds a MsgStorageAppend to the host's log batch. A change of the
 // commit index alone is not written: it goes with the next entries.
 func (r *Replica) startWrite(request *raftpb.Message) {
-	state := r.loggedState
-	if request.Term != nil {
-		state = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
-	}
-	changesVote := state.Term != r.loggedState.Term || state.Vote != r.loggedState.Vote
-	r.loggedState = state
+	previous := r.loggedState
+	r.recordWrite(request)
+	changesVote := previous.Term != r.loggedState.Term || previous.Vote != r.loggedState.Vote
 	if len(request.Entries) == 0 && !changesVote {
-		if len(r.writes) == 0 {
-			r.deliverResponses(request.Responses)
-			return
-		}
-		last := &r.writes[len(r.writes)-1]
-		last.responses = append(last.responses, request.Responses...)
+		r.completeAfterPendingWrites(nil, request.Responses)
 		return
 	}
-	update := wal.Update{Group: r.group, HardState: &state, Entries: make([]wal.Entry, len(request.Entries))}
+	update := wal.Update{Group: r.group, HardState: new(r.loggedState), Entries: make([]wal.Entry, len(request.Entries))}
 	for i, entry := range request.Entries {
 		update.Entries[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data}
-		r.last = recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 	}
 	r.host.updates = append(r.host.updates, update)
 	r.host.writers = append(r.host.writers, r)
@@ -162,6 +181,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 
 // receiveRaft passes a peer's message to the library.
 func (r *Replica) receiveRaft(message *wire.Raft) {
+	r.absorbBeforeMessage(message)
 	isAdmitted, effects := r.recovery.FilterIncoming(new(r.getView()), message)
 	if r.applyEffects(effects); !isAdmitted {
 		return

@@ -48,6 +48,7 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{MarkSuspect(r.group)}}, nil)
 	}
 	if effects.Term != 0 {
+		r.endDelegation()
 		// Any message with a higher term makes the library adopt that term.
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(effects.Term)})
 		r.refreshStatus()

@@ -65,6 +65,10 @@ type Replica struct {
 	loggedState wal.HardState
 	writes      []pendingWrite
 	postponed   postponedApplies
+	// tail is nil unless the replica has delegated the end of its log. It continues last.
+	tail *logTail
+	// loggedMembershipIndex is the last membership change that was logged since the replica was opened.
+	loggedMembershipIndex uint64
 
 	// leadingIndex is the entry that must be applied before the state machine
 	// may lead in leadingTerm. leadingTerm is zero if it may not lead.

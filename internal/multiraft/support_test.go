@@ -33,6 +33,15 @@ func (n *testNode) Receive(from kv.NodeID, message wire.Message) { n.Host.Receiv
 func (n *testNode) Apply(_ uint64, data []byte)                  { n.applied = append(n.applied, string(data)) }
 func (*testNode) SetLeading(bool)                                {}
 
+// appendDirectly reports whether the node's Appender has handled message.
+func (n *testNode) appendDirectly(from kv.NodeID, message wire.Message) bool {
+	messages := []wire.Message{message}
+	if n.appender != nil {
+		n.appender.AppendEntries(from, messages)
+	}
+	return messages[0] == nil
+}
+
 // testGroup is a Raft group on the nodes 1 to 3. A message or a log write takes at most one tick.
 type testGroup struct {
 	*testing.T
@@ -64,6 +73,7 @@ func (g *testGroup) startNode(id kv.NodeID, log *memlog.Log) {
 	}
 	n := &testNode{env: actortest.NewEnv(seed), log: log}
 	n.Host = NewHost(n.env, log, id)
+	n.SetAppender(NewAppender(log, n.env.PostMessages))
 	n.site.Nodes = nodeIDs
 	var err error
 	if n.replica, err = n.OpenReplica(testShard, nil, n); err != nil {
@@ -81,7 +91,7 @@ func (g *testGroup) advance(duration time.Duration) {
 			}
 			n.env.Advance(n, timing.TickInterval)
 			for _, sent := range actortest.Take[wire.Message](n.env) {
-				if target := g.nodes[sent.To]; !n.isIsolated && !target.isIsolated {
+				if target := g.nodes[sent.To]; !n.isIsolated && !target.isIsolated && !target.appendDirectly(id, sent.Message) {
 					target.env.Deliver(target, id, sent.Message)
 				}
 			}

@@ -44,6 +44,8 @@ type Config struct {
 	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
 	// DeliverReadResult, which may be nil, returns true if it has consumed a result for the local gateway.
 	DeliverReadResult func(result *wire.ReadResult, now time.Duration) bool
+	// Appender, which may be nil, is shared by the node's workers.
+	Appender *multiraft.Appender
 	// Encoder, which may be nil, compresses log entries, change batches and row diffs.
 	Encoder wire.BlockEncoder
 	// MemoryBytes is this worker's budget for deltas, backlogs and row caches.
@@ -284,6 +286,7 @@ func (w *Worker) Tick() {
 
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
+	w.updateAppender()
 	w.reportCapacity()
 	w.prepareSuccessors()
 	w.divideRowCache()
@@ -299,6 +302,15 @@ func (w *Worker) runMaintenance() {
 	w.scheduleCheckpoints()
 	w.deleteRemovedReplicas()
 	w.recoverLostQuorums()
+}
+
+// updateAppender makes all entries pass admitAppend while memory is short.
+func (w *Worker) updateAppender() {
+	if w.budgets.isNearlyFull() {
+		w.host.SetAppender(nil)
+	} else {
+		w.host.SetAppender(w.config.Appender)
+	}
 }
 
 // Flush implements actor.Actor.

@@ -44,12 +44,23 @@ func (r *router) flush(policy overflowPolicy) {
 	}
 }
 
+// Interceptor runs on a connection's goroutine. It sets the messages that it has handled to nil, and must not block.
+type Interceptor func(from kv.NodeID, messages []wire.Message)
+
+// SetInterceptor gives intercept the messages from other nodes before the actors. Any goroutine may call it.
+func (r *Runtime) SetInterceptor(intercept Interceptor) { r.interceptor.Store(&intercept) }
+
 // NewReceiver implements transport.Handler.
 func (r *Runtime) NewReceiver() transport.Receiver {
 	router := newRouter(r)
 	return func(delivery transport.Delivery) {
+		if intercept := r.interceptor.Load(); intercept != nil {
+			(*intercept)(delivery.From, delivery.Messages)
+		}
 		for index, message := range delivery.Messages {
-			router.add(delivery.From, message, delivery.Sizes[index])
+			if message != nil {
+				router.add(delivery.From, message, delivery.Sizes[index])
+			}
 		}
 		if delivery.Lane == wire.ControlLane {
 			router.flush(dropOnOverflow)

@@ -68,6 +68,7 @@ type Runtime struct {
 
 	pacing        pacing
 	siteNodeCount atomic.Int64
+	interceptor   atomic.Pointer[Interceptor]
 }
 
 // New creates a loop for each actor. The loops queue events until Start is called.

@@ -16,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
@@ -80,6 +81,8 @@ type Node struct {
 	ShardStats *shard.Stats
 	// Terms is shared in the same way.
 	Terms shard.TermTable
+	// Appender should get the messages from other nodes before the actors do.
+	Appender *multiraft.Appender
 
 	// collector shares the loop of Gateway.
 	collector *reconcile.Collector
@@ -97,6 +100,7 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 // New restores a node's actors from its log and bases.
 func New(config Config, host Host) (*Node, error) {
 	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
+	n.Appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages)
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,
@@ -136,7 +140,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
-		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.FinishBypass,
+		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.FinishBypass, Appender: n.Appender,
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)

@@ -332,8 +332,23 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a vote in a known term is not persisted", test: "TestVoteInAKnownTermIsDurableBeforeItIsSent",
-		original:    `|| state.Vote != r.loggedState.Vote`,
+		original:    `|| previous.Vote != r.loggedState.Vote`,
 		replacement: ``,
+	},
+	{
+		name: "P10 a follower votes without its delegated entries", test: "TestVoteCountsDelegatedEntries",
+		original:    `r.absorbBeforeMessage(message)`,
+		replacement: `if message.Term == r.Term() { r.absorbBeforeMessage(message) }`,
+	},
+	{
+		name: "P10 a delegation outlasts a vote", test: "TestVoteEndsDelegation",
+		original:    `r.host.appender.removeTail(r.group)`,
+		replacement: ``,
+	},
+	{
+		name: "P10 the appender accepts a gap", test: "TestAppenderLeavesDecisionsToRaft",
+		original:    `request.Index == t.lastIndex &&`,
+		replacement: `request.Index >= t.lastIndex &&`,
 	},
 	{
 		name: "P10 a deposed leader gets an acknowledgment", test: "TestDeposedLeaderGetsNoAcknowledgmentOfAnOverwrittenEntry",

@@ -102,7 +102,13 @@ func (s *simulation) deliverFrame(from, to *machine, frame []byte) {
 	if err != nil {
 		s.fail("node failure", "node %d cannot decode a message from node %d: %v", to.settings.ID, from.settings.ID, err)
 	}
-	to.instance.deliver(from.settings.ID, message)
+	messages := []wire.Message{message}
+	if to.instance.pauseCount == 0 {
+		to.instance.node.Appender.AppendEntries(from.settings.ID, messages)
+	}
+	if messages[0] != nil {
+		to.instance.deliver(from.settings.ID, message)
+	}
 }
 
 // closeConnections tells the other nodes that their connections to m have closed.

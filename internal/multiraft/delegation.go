@@ -1,0 +1,97 @@
+package multiraft
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// A follower in a steady term delegates the end of its log to the Appender, and its Raft library learns
+// of those entries later. That is safe because the library learns of all of them, and the delegation ends,
+// before the replica votes, campaigns, changes its term, reports its log or writes to it.
+
+// SetAppender lets the host's followers delegate to appender. Nil makes all entries pass through Receive.
+func (h *Host) SetAppender(appender *Appender) {
+	if appender == h.appender {
+		return
+	}
+	for _, r := range h.replicas {
+		r.endDelegation()
+	}
+	h.appender = appender
+}
+
+func (r *Replica) mayDelegate() bool {
+	// Applying a membership change writes to the log.
+	isMembershipApplied := r.applied.Index >= max(r.initialLastIndex, r.loggedMembershipIndex)
+	return r.status.RaftState == raft.StateFollower && !r.isClosed && r.hasLiveLeader() && r.last.Term == r.Term() &&
+		isMembershipApplied && r.MayAnswer() && !r.recovery.IsSuspect()
+}
+
+// maybeDelegate requires that the library has no pending work, and that the log has queued all of the replica's writes.
+func (r *Replica) maybeDelegate() {
+	if r.tail == nil && r.host.appender != nil && r.mayDelegate() {
+		r.tail = &logTail{replicaID: r.id, leaderID: r.status.Lead, state: r.loggedState, lastIndex: r.last.Index}
+		r.host.appender.addTail(r.group, r.tail)
+	}
+}
+
+// endDelegation gives the library every entry of the tail. Those that are not durable yet are logged a second time.
+func (r *Replica) endDelegation() {
+	if r.tail == nil {
+		return
+	}
+	r.host.appender.removeTail(r.group)
+	r.absorbDurableEntries()
+	if message := r.tail.takeEntries(r.tail.lastIndex); message != nil {
+		r.absorbEntries(message, r.startWrite)
+	}
+	r.tail = nil
+	r.markDirty()
+}
+
+// absorbBeforeMessage brings the library up to date for message. The leader's heartbeat refers only to acknowledged entries.
+func (r *Replica) absorbBeforeMessage(message *wire.Raft) {
+	r.absorbDurableEntries()
+	isRoutineHeartbeat := raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat &&
+		message.From == r.status.Lead && message.Term == r.Term() && message.Commit <= r.last.Index
+	if !isRoutineHeartbeat {
+		r.endDelegation()
+	}
+}
+
+// absorbDurableEntries gives the library every entry that the Appender has acknowledged.
+func (r *Replica) absorbDurableEntries() {
+	if r.tail == nil {
+		return
+	}
+	if message := r.host.appender.takeDurableEntries(r.tail); message != nil {
+		r.absorbEntries(message, r.skipWrite)
+		r.lastLeaderContact = r.host.env.Now()
+	}
+}
+
+// watchTail absorbs the durable entries, and makes the Appender wake the loop after its next write.
+func (r *Replica) watchTail() {
+	if env := r.host.env; r.tail != nil {
+		r.tail.afterWrite.Store(new(func() { env.Post(r.absorbDurableEntries) }))
+		r.absorbDurableEntries()
+	}
+}
+
+func (r *Replica) absorbEntries(message *raftpb.Message, handleWrite func(request *raftpb.Message)) {
+	// An append causes no error.
+	_ = r.raft.Step(message)
+	r.handleReady(handleWrite)
+}
+
+// skipWrite handles a MsgStorageAppend whose entries are durable and acknowledged already.
+func (r *Replica) skipWrite(request *raftpb.Message) {
+	r.recordWrite(request)
+	r.completeAfterPendingWrites(request.Entries, slices.DeleteFunc(request.Responses, func(response *raftpb.Message) bool {
+		return response.GetType() == raftpb.MsgAppResp
+	}))
+}
