@@ -18,6 +18,8 @@ const (
 	stepRowCount = 256
 	// maxRowStepCost caps what stepRowCount rows are charged. A longer step has waited for the disk.
 	maxRowStepCost = 500 * time.Microsecond
+	// minYieldInterval bounds the cost of yielding, which wakes a thread whenever a processor is idle.
+	minYieldInterval = 500 * time.Microsecond
 	// maxCredit lets a job make up for a sleep, which can overshoot by a millisecond.
 	maxCredit = time.Millisecond
 )
@@ -53,8 +55,8 @@ func GetStats() Stats { return processLimiter.getStats() }
 
 // Yielder divides one job's rows into steps. The zero value is ready for use.
 type Yielder struct {
-	rowCount  int
-	stepStart time.Time
+	rowCount             int
+	stepStart, lastYield time.Time
 }
 
 // CountRow may sleep, so the caller should hold no lock that a request needs.
@@ -68,8 +70,12 @@ func (y *Yielder) CountRow() {
 // Yield ends a step of about 0.2 ms, for a job that does not count rows. It may sleep.
 func (y *Yielder) Yield() {
 	now := time.Now()
-	yieldFor(processLimiter.charge(now, min(now.Sub(y.stepStart), maxRowStepCost)))
-	y.stepStart = time.Now()
+	delay := processLimiter.charge(now, min(now.Sub(y.stepStart), maxRowStepCost))
+	if y.stepStart = now; delay > 0 || now.Sub(y.lastYield) >= minYieldInterval {
+		yieldFor(delay)
+		y.stepStart = time.Now()
+		y.lastYield = y.stepStart
+	}
 }
 
 // RunStep runs step, which computes for up to a few milliseconds and cannot be divided. It may sleep first.
