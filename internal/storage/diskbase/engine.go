@@ -69,9 +69,10 @@ type Options struct {
 	CompactionConcurrency int
 	// MinCompactionRate is the bytes per second that compactions may write however small their debt is.
 	MinCompactionRate float64
-	// SizeDivisor is that of tiers.Environment, for scale models.
-	SizeDivisor int64
-	Logger      *slog.Logger
+	// SizeDivisor and UsesSeveralCores are those of tiers.Environment.
+	SizeDivisor      int64
+	UsesSeveralCores bool
+	Logger           *slog.Logger
 	// OnFailure is called from any goroutine when background work fails or finds
 	// corruption. It must not block; the node should stop.
 	OnFailure func(error)
@@ -127,7 +128,7 @@ func Open(directory string, options Options) (*Engine, error) {
 		options:   options,
 		environment: tiers.Environment{
 			Reader: diskread.NewReader(descriptorCount), Cache: table.NewCache(options.CacheBytes),
-			Logger: options.Logger, SizeDivisor: options.SizeDivisor,
+			Logger: options.Logger, SizeDivisor: options.SizeDivisor, UsesSeveralCores: options.UsesSeveralCores,
 		},
 		levelsCache: levelsCache{capacityBytes: options.CacheBytes, maxOpenTableCount: descriptorCount},
 		scheduler:   newCompactionScheduler(options.CompactionConcurrency),

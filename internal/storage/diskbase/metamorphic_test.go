@@ -129,7 +129,7 @@ func compareLayouts(t *testing.T, seed int) {
 	requireNoError(t, err)
 	_, inLevels := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
 	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
-	options := Options{FS: disk, Gate: version.NewGate(version.V1), SizeDivisor: 1 << (9 + seed/2%3*3), MaxOpenTableCount: 16}
+	options := Options{FS: disk, Gate: version.NewGate(version.V1), SizeDivisor: 1 << (9 + seed/2%3*3), MaxOpenTableCount: 16, UsesSeveralCores: seed%6 == 0}
 	engine := openTestEngine(t, options)
 	defer func() { requireNoError(t, engine.Close()) }()
 	tested, err := engine.OpenBase(0)

@@ -41,6 +41,8 @@ type compressor struct {
 	encoded, decoded []byte
 }
 
+func newCompressor() compressor { return compressor{encode: minlz.Encode} }
+
 // compress returns nil if content should be stored as it is. The result is valid until the next call.
 func (c *compressor) compress(content []byte) []byte {
 	var err error
@@ -54,10 +56,10 @@ func (c *compressor) compress(content []byte) []byte {
 	return c.encoded
 }
 
-// appendFrame appends the frame of content that starts at offset in its file. compressed may be nil.
+// appendFrame appends the frame of content that starts at offset in its file. compressed may be empty.
 func appendFrame(buffer []byte, offset int64, content, compressed []byte) []byte {
 	payload, length := content, 2*len(content)
-	if compressed != nil {
+	if len(compressed) > 0 {
 		payload, length = compressed, 2*len(compressed)+1
 	}
 	buffer = binary.LittleEndian.AppendUint32(buffer, computeChecksum(content, offset))

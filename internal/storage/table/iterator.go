@@ -15,6 +15,8 @@ type Access uint8
 const (
 	// RandomAccess caches the blocks that are read repeatedly.
 	RandomAccess Access = iota
+	// SparseAccess is RandomAccess that also caches the keys of the first blocks, for Table.FindCachedKey.
+	SparseAccess
 	// ClusteredAccess caches every block, because another Iterator is about to need it.
 	ClusteredAccess
 	// SequentialAccess bypasses the cache, and reads far ahead from the start.
@@ -46,6 +48,8 @@ type Iterator struct {
 	blockCount  int
 	cursor      blockCursor
 	decoded     []byte
+	// uncached is the content of the open block, or nil if that is in the cache.
+	uncached []byte
 	// isValid is set while cursor is at an entry below end.
 	isValid bool
 	err     error
@@ -128,7 +132,7 @@ func (it *Iterator) getEndOffset() int64 {
 
 // selectBlock makes block the current one, and opens it if it is cached.
 func (it *Iterator) selectBlock(block extent) {
-	it.block, it.isBlockOpen, it.isValid, it.shouldCache = block, false, false, false
+	it.block, it.isBlockOpen, it.isValid, it.shouldCache, it.uncached = block, false, false, false, nil
 	if it.blockCount++; it.access == SequentialAccess || it.blockCount > maxCachedScanBlockCount {
 		return
 	}
@@ -184,11 +188,23 @@ func (it *Iterator) decodeBlock() error {
 	if err != nil {
 		return it.table.wrapError(err)
 	}
-	if it.shouldCache {
-		it.table.cache.add(blockID{it.table.id, it.block.offset}, len(frame), data)
+	if it.uncached = data; it.shouldCache {
+		it.CacheBlock()
+	}
+	// A seek that passes the end of its block stops in the second.
+	if it.access == SparseAccess && it.blockCount <= 2 {
+		it.table.cacheKeyBlock(it.block, data)
 	}
 	it.cursor.reset(data)
 	return nil
+}
+
+// CacheBlock adds the block of the current entry to the cache, unless it came from there.
+func (it *Iterator) CacheBlock() {
+	if it.uncached != nil {
+		it.table.cache.add(blockID{it.table.id, it.block.offset}, it.block.byteCount, it.uncached)
+		it.uncached = nil
+	}
 }
 
 // readBlock returns the stored bytes of the current block.

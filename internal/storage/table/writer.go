@@ -2,12 +2,13 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"github.com/cockroachdb/crlib/crbytes"
-	"github.com/minio/minlz"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -15,24 +16,26 @@ import (
 
 // Writer encodes one table. Its memory is four to eight bytes per entry, and one block.
 type Writer struct {
-	output    io.Writer
-	byteCount int64
-
+	frames     frameWriter
 	block      blockBuilder
-	index      indexBuilder
 	filter     filterBuilder
 	compressor compressor
-	// separator is that of the open block. frame is a buffer.
-	lastKey, separator, frame []byte
+	// pipeline is nil unless other goroutines compress the blocks and use frames.
+	pipeline *pipeline
+	// separator is that of the open block.
+	lastKey, separator []byte
 }
 
 // NewWriter returns a Writer that makes one call of output.Write per block.
 func NewWriter(output io.Writer) *Writer {
-	return &Writer{output: output, compressor: compressor{encode: minlz.Encode}}
+	return &Writer{frames: frameWriter{output: output}, compressor: newCompressor()}
 }
 
+// UseSeveralCores makes a new Writer about twice as fast, for a little more CPU time and 4 MiB of memory.
+func (writer *Writer) UseSeveralCores() { writer.pipeline = &pipeline{frames: &writer.frames} }
+
 // GetWrittenBytes returns the bytes that have been passed to the output.
-func (writer *Writer) GetWrittenBytes() int64 { return writer.byteCount }
+func (writer *Writer) GetWrittenBytes() int64 { return writer.frames.byteCount.Load() }
 
 // Add copies change into the table. Keys must be strictly ascending.
 func (writer *Writer) Add(change storage.Change) error {
@@ -68,33 +71,56 @@ func (writer *Writer) finishBlock() error {
 		return nil
 	}
 	writer.block.entryCount = 0
-	written, err := writer.writeFrame(writer.block.data, writer.compressor.compress(writer.block.data))
-	writer.index.add(writer.separator, written)
-	return err
+	if writer.pipeline != nil {
+		return writer.pipeline.addBlock(writer.separator, writer.block.data)
+	}
+	return writer.frames.writeBlock(writer.separator, writer.block.data, writer.compressor.compress(writer.block.data))
 }
 
-func (writer *Writer) writeFrame(content, compressed []byte) (extent, error) {
-	writer.frame = appendFrame(writer.frame[:0], writer.byteCount, content, compressed)
-	written := extent{offset: writer.byteCount, byteCount: len(writer.frame)}
-	writer.byteCount = written.getEnd()
-	_, err := writer.output.Write(writer.frame)
-	return written, err
+// WaitForOutput returns once no other goroutine writes to the output. It must precede closing that without Finish.
+func (writer *Writer) WaitForOutput() error {
+	if writer.pipeline == nil {
+		return nil
+	}
+	return writer.pipeline.flush()
 }
 
 // Finish completes a table that has at least one entry.
 func (writer *Writer) Finish(filterBitsPerKey int) error {
-	err := writer.finishBlock()
+	err := cmp.Or(writer.finishBlock(), writer.WaitForOutput())
 	var sections footer
 	if err == nil {
-		sections.filter, err = writer.writeFrame(writer.filter.build(filterBitsPerKey), nil)
+		sections.filter, err = writer.frames.writeFrame(writer.filter.build(filterBitsPerKey), nil)
 	}
 	if err == nil {
-		sections.index, err = writer.writeFrame(writer.index.encode(writer.lastKey), nil)
+		sections.index, err = writer.frames.writeFrame(writer.frames.index.encode(writer.lastKey), nil)
 	}
 	if err == nil {
-		_, err = writer.writeFrame(sections.encode(), nil)
+		_, err = writer.frames.writeFrame(sections.encode(), nil)
 	}
 	return err
+}
+
+// frameWriter appends frames to a table, and indexes its blocks.
+type frameWriter struct {
+	output    io.Writer
+	byteCount atomic.Int64
+	index     indexBuilder
+	buffer    []byte
+}
+
+func (w *frameWriter) writeBlock(separator, content, compressed []byte) error {
+	written, err := w.writeFrame(content, compressed)
+	w.index.add(separator, written)
+	return err
+}
+
+func (w *frameWriter) writeFrame(content, compressed []byte) (extent, error) {
+	offset := w.byteCount.Load()
+	w.buffer = appendFrame(w.buffer[:0], offset, content, compressed)
+	w.byteCount.Add(int64(len(w.buffer)))
+	_, err := w.output.Write(w.buffer)
+	return extent{offset: offset, byteCount: len(w.buffer)}, err
 }
 
 // footer is the last frame of a table, of one frameUnit. Its content is three uint64:

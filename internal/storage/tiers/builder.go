@@ -35,6 +35,7 @@ type Builder struct {
 	category vfs.DiskWriteCategory
 	// A table ends at targetBytes. One below maxSmallBytes gets the more precise filter.
 	targetBytes, maxSmallBytes int64
+	usesSeveralCores           bool
 
 	// output, writer and info belong to the open table. output is nil if there is none.
 	output vfs.File
@@ -45,7 +46,7 @@ type Builder struct {
 // NewBuilder returns a Builder. The caller must call Abort, even after it has finished.
 func (tree *Tree) NewBuilder(category vfs.DiskWriteCategory) *Builder {
 	return &Builder{
-		edit: Edit{tree: tree}, category: category,
+		edit: Edit{tree: tree}, category: category, usesSeveralCores: tree.environment.UsesSeveralCores,
 		targetBytes: tree.getTargetPartitionBytes(tree.GetStats()), maxSmallBytes: tree.environment.ScaleSize(largeBatchBytes),
 	}
 }
@@ -58,15 +59,18 @@ func (builder *Builder) Add(change storage.Change) (err error) {
 		}
 	}
 	if !builder.HasOpenTable() {
-		builder.info = TableInfo{}
+		builder.info = TableInfo{HasNoAdds: true}
 		if builder.output, builder.info.Number, err = builder.edit.tree.createTable(builder.category); err != nil {
 			return err
 		}
-		builder.writer = table.NewWriter(builder.output)
+		if builder.writer = table.NewWriter(builder.output); builder.usesSeveralCores {
+			builder.writer.UseSeveralCores()
+		}
 	}
 	if builder.info.EntryCount++; change.Kind == kv.Delete {
 		builder.info.DeletionCount++
 	}
+	builder.info.HasNoAdds = builder.info.HasNoAdds && change.Kind != kv.Add
 	return builder.writer.Add(change)
 }
 
@@ -128,6 +132,7 @@ func (builder *Builder) FinishOldest(end []byte) (*Edit, error) {
 // Abort deletes the tables, unless they have been applied.
 func (builder *Builder) Abort() {
 	if builder.HasOpenTable() {
+		_ = builder.writer.WaitForOutput() // The content does not matter.
 		builder.edit.tree.abandonTable(builder.output, builder.info.Number)
 		builder.output = nil
 	}

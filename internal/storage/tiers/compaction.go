@@ -5,7 +5,6 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
 // mergePlan describes a tier merge or a full merge.
@@ -72,6 +71,8 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	}
 	builder := tree.NewBuilder(CompactionWrites)
 	defer builder.Abort()
+	// One core merges about 100 MB/s, which a hot shard can exceed.
+	builder.usesSeveralCores = builder.usesSeveralCores || version.stats.IsStalled
 	if builder.maxSmallBytes = 0; plan.inputBytes*smallRunDivisor < plan.partitionBytes {
 		builder.maxSmallBytes = plan.partitionBytes
 	}
@@ -111,7 +112,7 @@ func (m *merge) addInput(input mergeInput) error {
 	}
 	m.older.open(input.runs[input.end:], input.End)
 	defer m.older.close()
-	m.changes.open(input.runs[input.start:input.end], input.Range, table.SequentialAccess)
+	m.changes.open(input.runs[input.start:input.end], input.Range)
 	defer m.changes.close()
 	for change, ok := m.changes.next(); ok; change, ok = m.changes.next() {
 		if err := m.addChange(change); err != nil {

@@ -7,55 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
-
-const (
-	// maxCheckedRunBytes is more than two ordinary blocks. The index overestimates a smaller run, so that is read.
-	maxCheckedRunBytes = 32 << 10
-	// With these overheads, the size of a checked run is at least its share of the blocks.
-	entryOverheadBytes = 16
-	runOverheadBytes   = 64
-)
-
-// run is the part of a table that lies in one partition.
-type run struct {
-	*file
-	byteCount int64
-}
-
-func sumBytes(runs []run) (total int64) {
-	for _, r := range runs {
-		total += r.byteCount
-	}
-	return total
-}
-
-// measureRun returns the part of f in keys. Its size is zero only if it has no entry.
-func measureRun(f *file, keys kv.Range) (run, error) {
-	if err := f.LoadIndex(); err != nil {
-		return run{}, err
-	}
-	measured := run{file: f, byteCount: f.EstimateBytes(keys)}
-	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) && keys.Contains(lastKey) {
-		return measured, nil
-	}
-	iterator := f.NewIterator(keys.End, table.SequentialAccess)
-	defer iterator.Close()
-	var batch table.Batch
-	batch.Add(iterator, keys.Start)
-	if err := batch.Read(); err != nil {
-		return run{}, err
-	}
-	var entryBytes int64
-	for isValid := iterator.Seek(keys.Start); isValid && entryBytes < measured.byteCount; isValid = iterator.Next() {
-		entryBytes += int64(len(iterator.GetKey()) + len(iterator.GetChange().Value) + entryOverheadBytes)
-	}
-	if measured.byteCount = min(measured.byteCount, entryBytes+runOverheadBytes); entryBytes == 0 {
-		measured.byteCount = 0
-	}
-	return measured, iterator.Err()
-}
 
 // partition is a key range and its runs, newest first.
 type partition struct {
@@ -85,16 +37,24 @@ func (p *partition) load() error {
 	return nil
 }
 
-// insertTable adds the run of f, unless that is empty or listed already.
-func (p *partition) insertTable(f *file) error {
-	if slices.ContainsFunc(p.runs, func(r run) bool { return r.file == f }) {
-		return nil
+// insertTable adds the run of f to each of the ascending partitions, unless that is empty or listed already.
+func insertTable(partitions []partition, f *file) error {
+	meter := newRunMeter(f)
+	defer meter.close()
+	for index := range partitions {
+		p := &partitions[index]
+		if slices.ContainsFunc(p.runs, func(r run) bool { return r.file == f }) {
+			continue
+		}
+		inserted, err := meter.measureRun(p.Range)
+		if err != nil {
+			return err
+		}
+		if inserted.byteCount > 0 {
+			p.runs = slices.Insert(p.runs, p.findOlderRuns(f), inserted)
+		}
 	}
-	inserted, err := measureRun(f, p.Range)
-	if err == nil && inserted.byteCount > 0 {
-		p.runs = slices.Insert(p.runs, p.findOlderRuns(f), inserted)
-	}
-	return err
+	return nil
 }
 
 // layout is the content of a Version. Its partitions are ascending, and cover all keys.
@@ -128,15 +88,14 @@ func (l *layout) findPartitions(keys kv.Range) (start, end int) {
 func (l *layout) repartition(start, end int, ranges ...kv.Range) error {
 	var created []partition
 	for _, keys := range ranges {
-		p := newPartition(keys)
+		created = append(created, newPartition(keys))
 		for _, source := range l.partitions[start:end] {
 			for _, r := range source.runs {
-				if err := p.insertTable(r.file); err != nil {
+				if err := insertTable(created[len(created)-1:], r.file); err != nil {
 					return err
 				}
 			}
 		}
-		created = append(created, p)
 	}
 	l.partitions = slices.Replace(l.partitions, start, end, created...)
 	return nil
@@ -166,10 +125,8 @@ func (l *layout) insertTables(files []*file, sequence uint64, minAppendedBytes i
 			}
 		}
 		lastIndex = l.findPartition(lastKey)
-		for index := l.findPartition(firstKey); index <= lastIndex; index++ {
-			if err := l.partitions[index].insertTable(f); err != nil {
-				return err
-			}
+		if err := insertTable(l.partitions[l.findPartition(firstKey):lastIndex+1], f); err != nil {
+			return err
 		}
 	}
 	return nil

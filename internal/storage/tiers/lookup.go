@@ -67,7 +67,7 @@ func (version *Version) Prefetch(keys [][]byte) {
 type lookup struct {
 	key []byte
 	// candidates are the tables that may have key and have not been read, newest first.
-	candidates []*table.Table
+	candidates []*file
 	// iterators are on the tables that the current round reads.
 	iterators []*table.Iterator
 	change    storage.Change
@@ -77,7 +77,11 @@ type lookup struct {
 func (l *lookup) finishRound() error {
 	for ; len(l.iterators) > 0 && !IsFinal(l.change); l.iterators = l.iterators[1:] {
 		if iterator := l.iterators[0]; iterator.Find(l.key) {
-			l.change = foldChanges(l.change, iterator.GetChange())
+			entry := iterator.GetChange()
+			// Operands lie together in a few small blocks, each of which would cost other counters a second read.
+			if l.change = foldChanges(l.change, entry); entry.Kind == kv.Add {
+				iterator.CacheBlock()
+			}
 		} else if err := iterator.Err(); err != nil {
 			return err
 		}
@@ -93,7 +97,7 @@ func (l *lookup) getResult() storage.Change {
 // lookupGroup searches several keys in rounds. Each round reads the blocks that they need next, all at the same time.
 type lookupGroup struct {
 	lookups    []lookup
-	candidates []*table.Table
+	candidates []*file
 	// iterators stay open until the group ends, since values lie in them.
 	iterators []*table.Iterator
 	batch     table.Batch
@@ -101,11 +105,12 @@ type lookupGroup struct {
 
 var lookupGroupPool = sync.Pool{New: func() any { return new(lookupGroup) }}
 
-// selectTables adds the next reads of l to the round. An Add is likely to have others below it, so one round reads them all.
+// selectTables adds the next reads of l to the round. An Add is likely to have others below it, so one
+// round reads all tables down to the first that has none.
 func (group *lookupGroup) selectTables(l *lookup, access table.Access) {
 	count, start := min(len(l.candidates), 1), len(group.iterators)
-	if l.change.Kind == kv.Add {
-		count = len(l.candidates)
+	for l.change.Kind == kv.Add && count < len(l.candidates) && !l.candidates[count-1].HasNoAdds {
+		count++
 	}
 	for _, candidate := range l.candidates[:count] {
 		iterator := candidate.NewIterator(nil, access)
@@ -128,7 +133,7 @@ func (group *lookupGroup) start(version *Version, keys [][]byte, access table.Ac
 		}
 		for _, r := range p.runs {
 			if r.PassesFilter(hash) && r.Spans(key) {
-				group.candidates = append(group.candidates, r.Table)
+				group.candidates = append(group.candidates, r.file)
 			}
 		}
 		started := lookup{key: key, candidates: group.candidates[start:]}

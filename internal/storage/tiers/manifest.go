@@ -24,6 +24,8 @@ type TableInfo struct {
 	BlockBytes    int64  `json:"block_bytes"`
 	EntryCount    int64  `json:"entries"`
 	DeletionCount int64  `json:"deletions,omitempty"`
+	// HasNoAdds is a hint for lookups.
+	HasNoAdds bool `json:"no_adds,omitempty"`
 }
 
 // PartitionInfo describes a partition, which ends where the next one starts.

@@ -42,6 +42,9 @@ type Environment struct {
 	Logger *slog.Logger
 	// SizeDivisor divides every size in the policy, so that a small Tree has the shape of one that many times as large. Zero means one.
 	SizeDivisor int64
+	// UsesSeveralCores writes each table twice as fast. It is off because a node has as many tables in progress
+	// as it can spare cores. Turn it on for a replica that has a machine to itself. See journal/partitioned-tiers.md.
+	UsesSeveralCores bool
 
 	// lastNumber is shared so that a late Builder.Abort cannot delete a table of a reopened Tree.
 	lastNumber atomic.Uint64

@@ -11,7 +11,6 @@ import (
 	"log"
 	"math"
 	"os"
-	"runtime"
 	"runtime/pprof"
 	"sync/atomic"
 	"time"
@@ -32,7 +31,7 @@ var (
 	sizeDivisor     = flag.Int64("divisor", 1, "divides all sizes and rates; the output is scaled back")
 	shardNumber     = flag.Uint("shard", 3, "shard number, which sets the fan-in of merges; 3 has the median")
 	formatVersion   = flag.Uint("format", uint(version.Latest), "1 for Pebble's levels, 2 for partitioned tiers")
-	cacheDivisor    = flag.Float64("cache-divisor", 300, "final size divided by the memory for indexes, filters and blocks")
+	cacheDivisor    = flag.Float64("cache-divisor", 144, "final size divided by the memory for indexes, filters and blocks; the default is a third of 1/48")
 	writeRate       = flag.Float64("write-rate", 0, "MB/s to write from SIGUSR1 to SIGUSR2, beside the plimsoll command in the arguments, in place of the measurement")
 	profilePath     = flag.String("cpu-profile", "", "file for a CPU profile, in which the label \"probe\" names each read measurement")
 	probePattern    = flag.String("reads", "", "text that the names of the read measurements to run contain")
@@ -59,7 +58,7 @@ func (r *replica) open() (err error) {
 	r.engine, err = diskbase.Open(r.directory, diskbase.Options{
 		Gate: version.NewGate(version.Deployment(*formatVersion)), SizeDivisor: *sizeDivisor, PageCacheBytes: 1, MinCompactionRate: math.MaxFloat32,
 		CacheBytes: int64(*endGigabytes*1e9 / *cacheDivisor) / *sizeDivisor, DiffBudgetBytes: 32 << 20 / *sizeDivisor,
-		CompactionConcurrency: 1, MaxOpenTableCount: 8192,
+		CompactionConcurrency: 1, MaxOpenTableCount: 8192, UsesSeveralCores: *writeRate == 0,
 		OnFailure: func(err error) { log.Fatal(err) },
 		WaitToWrite: func(byteCount int) {
 			r.rowFileBytes.Add(int64(byteCount))
@@ -81,32 +80,24 @@ func (r *replica) waitForCompactions() diskbase.Stats {
 	}
 }
 
-func getCPUTime(clock int32) time.Duration {
+func getProcessCPUTime() time.Duration {
 	var now unix.Timespec
-	_ = unix.ClockGettime(clock, &now) // It fails only for invalid arguments.
+	_ = unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now) // It fails only for invalid arguments.
 	return time.Duration(now.Nano())
 }
 
-func getProcessCPUTime() time.Duration { return getCPUTime(unix.CLOCK_PROCESS_CPUTIME_ID) }
-
 // ageUntil applies checkpoints until the live rows take endBytes, and prints a line.
 func (r *replica) ageUntil(endBytes float64) error {
-	// The CPU time of this thread is that of the workload and the checkpoints.
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	divisor := float64(*sizeDivisor)
+	divisor, startTime := float64(*sizeDivisor), time.Now()
 	start, startRowFileBytes, startCPUTime := r.engine.GetStats(), r.rowFileBytes.Load(), getProcessCPUTime()
 	var (
 		end                                                         diskbase.Stats
 		checkpointCount, liveBytes, maxSpaceAmplification, runCount float64
-		checkpointCPUTime                                           time.Duration
 	)
 	for ; liveBytes < endBytes; checkpointCount++ {
-		checkpointCPUTime -= getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		if err := r.workload.writeCheckpoint(r.base); err != nil {
 			return err
 		}
-		checkpointCPUTime += getCPUTime(unix.CLOCK_THREAD_CPUTIME_ID)
 		end, liveBytes = r.engine.GetStats(), r.workload.getLiveBytes()
 		if int(checkpointCount)%checkpointsPerWait == 0 || liveBytes >= endBytes {
 			end = r.waitForCompactions()
@@ -118,11 +109,11 @@ func (r *replica) ageUntil(endBytes float64) error {
 	rowFileBytes, compactedBytes := float64(r.rowFileBytes.Load()-startRowFileBytes), float64(end.CompactedBytes-start.CompactedBytes)
 	// A model's state files are as large as those of the real replica.
 	writtenBytes := rowFileBytes + (float64(end.WrittenBytes-start.WrittenBytes)-rowFileBytes)/divisor
-	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %7.3f %7.3f\n",
+	fmt.Printf("%7.1f %9.2f %9.3f %9.0f %9.0f %6.0f %6.1f %5.1f %7.0f %7.1f %7.3f %7.3f %7.0f\n",
 		liveBytes*divisor/1e9, writtenBytes/(rowFileBytes-compactedBytes), maxSpaceAmplification, writtenBytes/commitCount, compactedBytes/commitCount,
-		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getProcessCPUTime()-startCPUTime-checkpointCPUTime).Microseconds())/commitCount,
+		float64(end.DiskReadBytes-start.DiskReadBytes)/commitCount, float64((getProcessCPUTime()-startCPUTime).Microseconds())/commitCount,
 		runCount/checkpointCount, float64(end.CompactionDebtBytes)*divisor/1e6, 100*float64(end.UpperRunBytes)/liveBytes,
-		float64(end.IndexBytes)/float64(r.workload.RowCount), float64(end.FilterBytes)/float64(r.workload.RowCount))
+		float64(end.IndexBytes)/float64(r.workload.RowCount), float64(end.FilterBytes)/float64(r.workload.RowCount), time.Since(startTime).Seconds())
 	return nil
 }
 
@@ -154,7 +145,7 @@ func (r *replica) age() error {
 		return nil
 	}
 	fmt.Println("                            ------ per commit on the replica -                       --- B per key -")
-	fmt.Println("live-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% indexes filters")
+	fmt.Println("live-GB write-amp space-amp written-B compact-B read-B cpu-us  runs debt-MB upper-% indexes filters seconds")
 	for period := range *periodCount {
 		if err := r.ageUntil(startBytes + (endBytes-startBytes)*float64(period+1)/float64(*periodCount)); err != nil {
 			return err

@@ -115,16 +115,17 @@ func (r *replica) measureReads() error {
 	r.waitForIndexes()
 	changedKeys, err := listChangedKeys(view)
 	drawKey := func(kind rowKind) []byte { return appendKey(nil, kind, rand.IntN(r.workload.ShipmentCount)) }
-	scanOnce := func(keys kv.Range) (int, error) {
-		_, err := scanRows(view, keys, 50)
+	scanOnce := func(keys kv.Range, rowLimit int) (int, error) {
+		_, err := scanRows(view, keys, rowLimit)
 		return 1, err
 	}
 	fmt.Printf("%2d runs        concurrency    reads   cpu-us latency-us\n", r.engine.GetStats().MaxReadAmplification)
 	for _, concurrency := range []int{1, *readerCount} {
 		err = errors.Join(err,
 			r.measure("existing row", concurrency, *probeDuration, func() (int, error) { return r.lookUp(view, shipment) }),
-			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(drawKey(event))) }),
-			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}) }))
+			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(drawKey(event)), 50) }),
+			r.measure("scan of 4 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 4) }),
+			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 50) }))
 	}
 	return errors.Join(err,
 		r.measure("absent key", *readerCount, *probeDuration, func() (int, error) { return r.lookUp(view, declaration) }),

@@ -1,0 +1,62 @@
+package tiers
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
+)
+
+const (
+	// maxCheckedRunBytes is more than two ordinary blocks. The index overestimates a smaller run, so that is read.
+	maxCheckedRunBytes = 32 << 10
+	// With these overheads, the size of a checked run is at least its share of the blocks.
+	entryOverheadBytes = 16
+	runOverheadBytes   = 64
+)
+
+// run is the part of a table that lies in one partition.
+type run struct {
+	*file
+	byteCount int64
+}
+
+func sumBytes(runs []run) (total int64) {
+	for _, r := range runs {
+		total += r.byteCount
+	}
+	return total
+}
+
+// runMeter measures the runs of one table in ascending ranges. They share an iterator, which reads ahead for neighbouring ones.
+type runMeter struct {
+	file     *file
+	iterator *table.Iterator
+}
+
+func newRunMeter(f *file) runMeter { return runMeter{f, f.NewIterator(nil, table.RandomAccess)} }
+
+func (meter runMeter) close() { meter.iterator.Close() }
+
+// measureRun returns the part of the table in keys. Its size is zero only if it has no entry.
+func (meter runMeter) measureRun(keys kv.Range) (run, error) {
+	f, iterator := meter.file, meter.iterator
+	if err := f.LoadIndex(); err != nil {
+		return run{}, err
+	}
+	measured := run{file: f, byteCount: f.EstimateBytes(keys)}
+	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) && keys.Contains(lastKey) {
+		return measured, nil
+	}
+	var batch table.Batch
+	batch.Add(iterator, keys.Start)
+	if err := batch.Read(); err != nil {
+		return run{}, err
+	}
+	var entryBytes int64
+	for isValid := iterator.Seek(keys.Start); isValid && keys.Contains(iterator.GetKey()) && entryBytes < measured.byteCount; isValid = iterator.Next() {
+		entryBytes += int64(len(iterator.GetKey()) + len(iterator.GetChange().Value) + entryOverheadBytes)
+	}
+	if measured.byteCount = min(measured.byteCount, entryBytes+runOverheadBytes); entryBytes == 0 {
+		measured.byteCount = 0
+	}
+	return measured, iterator.Err()
+}
