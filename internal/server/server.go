@@ -253,6 +253,11 @@ func (s *server) openStorage(options Options) error {
 		CacheBytes: s.budgets.blockCacheBytes, DiffBudgetPercent: diffBudgetPercent, Logger: s.logger, OnFailure: s.runtime.Abort,
 		FS:          fsutil.WithSpaceWaits(s.runtime.Context(), vfs.Default, tiers.CompactionWrites, s.logger),
 		WaitToWrite: pacer.WaitToWrite, Gate: s.directory.gate,
+		WaitToCompact: func(byteCount int, urgency float64) {
+			if !s.log.GetStats().LowSpace {
+				pacer.WaitToCompact(byteCount, urgency)
+			}
+		},
 		// The default budget leaves as much memory again to the operating system.
 		PageCacheBytes: int64(s.budgets.Memory),
 		// Half of the descriptors are left to connections and the log.

@@ -139,3 +139,11 @@ func (b *base) getCompactionDebt() (debtBytes int64, isUrgent bool) {
 	}
 	return tree.DebtBytes + min(source.diskBytes, maxMigrationDebtBytes), tree.IsBehind
 }
+
+// getCompactionUrgency is 1 or more if compactions must not yield the disk to the log.
+func (b *base) getCompactionUrgency() float64 {
+	if b.closing.Load() || b.state.Load().FormatVersion == levelsFormatVersion && b.levels.Load().getMetrics().isBehind {
+		return 1
+	}
+	return b.tree.GetStats().Urgency
+}

@@ -36,7 +36,12 @@ func (engine *Engine) admitCompactionWrite(byteCount int) {
 	limiter := engine.compactionLimiter
 	limiter.SetLimit(engine.computeCompactionRate())
 	time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, limiter.Burst())).Delay())
-	engine.admitWrite(byteCount)
+	urgency := 0.0
+	for _, b := range engine.listOpenBases() {
+		urgency = max(urgency, b.getCompactionUrgency())
+	}
+	engine.options.WaitToCompact(byteCount, urgency)
+	engine.writtenBytes.Add(uint64(byteCount))
 	engine.compactedBytes.Add(uint64(byteCount))
 }
 

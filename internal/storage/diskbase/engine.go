@@ -76,8 +76,10 @@ type Options struct {
 	// OnFailure is called from any goroutine when background work fails or finds
 	// corruption. It must not block; the node should stop.
 	OnFailure func(error)
-	// WaitToWrite may delay a write of byteCount bytes to a table or key list.
+	// WaitToWrite may delay a batch's write of byteCount bytes to a table or key list.
 	WaitToWrite func(byteCount int)
+	// WaitToCompact does so for a compaction, less the nearer urgency is to 1. The default is WaitToWrite.
+	WaitToCompact func(byteCount int, urgency float64)
 	// FS replaces the operating system's file system in tests.
 	FS vfs.FS
 }
@@ -114,6 +116,9 @@ func Open(directory string, options Options) (*Engine, error) {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.WaitToWrite == nil {
 		options.WaitToWrite = func(int) {}
+	}
+	if options.WaitToCompact == nil {
+		options.WaitToCompact = func(byteCount int, _ float64) { options.WaitToWrite(byteCount) }
 	}
 	if options.FS == nil {
 		options.FS = vfs.Default
@@ -259,7 +264,7 @@ func (engine *Engine) chooseReadMode() {
 	}
 }
 
-// admitWrite paces and counts a write to a table or key list.
+// admitWrite paces and counts a batch's write to a table or key list.
 func (engine *Engine) admitWrite(byteCount int) {
 	engine.options.WaitToWrite(byteCount)
 	engine.writtenBytes.Add(uint64(byteCount))

@@ -6,8 +6,11 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 )
 
 // openDirectBase returns a base with one row, whose reads bypass the page cache.
@@ -81,5 +84,46 @@ func TestPendingLookupDoesNotBlockClose(t *testing.T) {
 	requireNoError(t, b.Close())
 	if status := running.RunStep(func() {}, visit); status != storage.LookupWouldBlock {
 		t.Errorf("the status after Close is %d, expected LookupWouldBlock", status)
+	}
+}
+
+// The runs are large enough for a merge to read ahead.
+func TestMergeWithDirectReadsKeepsAllRows(t *testing.T) {
+	engine, b := openDirectBase(t)
+	reference, err := membase.NewEngine().OpenBase(0)
+	requireNoError(t, err)
+	for range 15 {
+		indexes := slices.Compact(slices.Sorted(slices.Values(append(rand.Perm(30_000)[:6000], 0))))
+		putRows(t, b, indexes)
+		putRows(t, reference, indexes)
+	}
+	waitUntilCompacted(t, engine)
+	describe := func(b storage.Base) []string { return describeReads(t, openView(t, b), kv.Range{}, 30_000, nil) }
+	if compactedBytes := engine.GetStats().CompactedBytes; compactedBytes == 0 || !slices.Equal(describe(b), describe(reference)) {
+		t.Errorf("after merges of %d bytes, the rows differ from those in memory", compactedBytes)
+	}
+}
+
+// Each of the upper runs has a thousandth of the keys.
+func TestShortScansSkipSparseRuns(t *testing.T) {
+	const rowCount, upperRunCount, scanCount = 100_000, 10, 2000
+	engine, b := openTestBase(t, Options{FS: vfs.NewMem()})
+	putRows(t, b, slices.Sorted(slices.Values(rand.Perm(rowCount))))
+	random := rand.New(rand.NewPCG(1, 2))
+	for range upperRunCount {
+		var changes []storage.Change
+		for _, index := range slices.Sorted(slices.Values(random.Perm(rowCount)[:rowCount/1000])) {
+			changes = append(changes, newRowPut(index, make([]byte, 5000)))
+		}
+		requireNoError(t, commitChanges(b, 2, changes))
+	}
+	// A merge would add its own reads.
+	b.(*base).compactor.client.unregister()
+	v, initialReadCount := openView(t, b), engine.GetStats().DiskReadCount
+	for range scanCount {
+		describeReads(t, v, kv.Range{Start: newRowPut(random.IntN(rowCount), nil).Key}, 4, nil)
+	}
+	if actual := engine.GetStats().DiskReadCount - initialReadCount; actual > 3*scanCount {
+		t.Errorf("%d scans of %d runs made %d reads, expected at most 3 each", scanCount, upperRunCount+1, actual)
 	}
 }

@@ -1,15 +1,13 @@
 // Package diskpacer gives the write-ahead log priority on a node's disk.
 //
-// Every commit waits for the log, but nothing waits for a checkpoint or a
-// compaction until memory runs short. So while log writes are slow, a Pacer
-// lowers the rate of the other writes, and afterwards raises it again. It never
-// starves them: their lowest rate rises as memory fills, and when the log stays slow
-// regardless. It rises gradually, because a burst on a slow disk stalls the log.
+// Every commit waits for the log, but nothing waits for a checkpoint until memory runs short, or
+// for a compaction until runs accumulate. So while log writes are slow, a Pacer lowers the rates of
+// both. Afterwards it raises that of checkpoints, and only then that of compactions. It never starves
+// them: each has a lowest rate that rises with its urgency, gradually, because a burst on a slow disk stalls the log.
 // The measurements are in journal/disk-priority.md.
 package diskpacer
 
 import (
-	"math"
 	"sync"
 	"time"
 )
@@ -28,8 +26,10 @@ const (
 	minRate, maxRate = 4 << 20, 1 << 30
 	rateIncrease     = 2 << 20
 	rateGrowthFactor = 1.05
+	// compactionRateIncrease is 25 MiB/s per second, so compactions that exceed the disk congest it only every few seconds.
+	compactionRateIncrease = 1 << 20
 
-	// The lowest rate grows exponentially from minRate to maxRate between these shares of the deltas' budget,
+	// The urgency of checkpoints grows from 0 to 1 between these shares of the deltas' budget,
 	minPressure, maxPressure = 0.5, 0.9
 	// and between these times of congestion. Time without congestion offsets that at 1/recoveryDivisor of the rate.
 	minCongestionTime, maxCongestionTime = 20 * time.Second, 50 * time.Second
@@ -38,26 +38,24 @@ const (
 
 // Pacer is safe for concurrent use.
 type Pacer struct {
-	getPressure func() float64
-	// queue is held by the one background writer that waits for nextWrite.
-	queue sync.Mutex
+	getPressure              func() float64
+	checkpoints, compactions throttle
 
 	mutex sync.Mutex
 	// fastestWrite is the shortest log write so far.
 	fastestWrite time.Duration
-	// excess and byteCount are the sums since intervalStart.
-	intervalStart time.Time
-	excess        time.Duration
-	byteCount     int
-
-	rate           float64
-	nextWrite      time.Time
+	// excess is the sum since intervalStart.
+	intervalStart  time.Time
+	excess         time.Duration
 	congestionTime time.Duration
 }
 
 // New returns a Pacer. getPressure returns the share of their budget that the deltas use.
 func New(getPressure func() float64) *Pacer {
-	return &Pacer{getPressure: getPressure, fastestWrite: time.Hour, intervalStart: time.Now(), rate: maxRate}
+	return &Pacer{
+		getPressure: getPressure, fastestWrite: time.Hour, intervalStart: time.Now(),
+		checkpoints: throttle{rate: maxRate}, compactions: throttle{rate: maxRate},
+	}
 }
 
 // RecordLogWrite reports that the log took duration to make byteCount bytes durable.
@@ -67,62 +65,59 @@ func (p *Pacer) RecordLogWrite(duration time.Duration, byteCount int) {
 	p.fastestWrite = min(p.fastestWrite, duration)
 	expected := 2*p.fastestWrite + latencyMargin + computeTransferTime(byteCount, transferRate)
 	p.excess += max(duration-expected, 0)
-	p.adjustRate(time.Now())
+	p.adjustRates(time.Now())
 }
 
-// WaitToWrite returns when a background write of byteCount bytes may start.
+// WaitToWrite returns when a checkpoint or a row diff may write byteCount bytes.
 func (p *Pacer) WaitToWrite(byteCount int) {
-	p.queue.Lock()
-	defer p.queue.Unlock()
-	for delay := p.reserveBytes(byteCount); delay > 0; delay = p.reserveBytes(byteCount) {
-		time.Sleep(min(delay, adjustmentInterval))
-	}
+	p.checkpoints.waitToWrite(byteCount, func() float64 {
+		return max((p.getPressure()-minPressure)/(maxPressure-minPressure), float64(p.getCongestionTime()-minCongestionTime)/float64(maxCongestionTime-minCongestionTime))
+	})
 }
 
-// reserveBytes charges byteCount and returns zero, or returns how long to wait first.
-func (p *Pacer) reserveBytes(byteCount int) time.Duration {
-	pressure := p.getPressure()
+// WaitToCompact returns when a compaction may write byteCount bytes. At an urgency of 1 it does not wait.
+func (p *Pacer) WaitToCompact(byteCount int, urgency float64) {
+	p.compactions.waitToWrite(byteCount, func() float64 {
+		p.endIdleInterval()
+		return urgency
+	})
+}
+
+func (p *Pacer) getCongestionTime() time.Duration {
+	p.endIdleInterval()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	now := time.Now()
-	// Only the log ends a congested interval, so that a write in progress is counted first.
-	if now.Sub(p.intervalStart) > 10*adjustmentInterval {
-		p.adjustRate(now)
-	}
-	urgency := max((pressure-minPressure)/(maxPressure-minPressure), float64(p.congestionTime-minCongestionTime)/float64(maxCongestionTime-minCongestionTime))
-	rate := max(p.rate, minRate*math.Pow(maxRate/minRate, urgency))
-	if urgency >= 1 {
-		p.nextWrite = now
-	} else if delay := p.nextWrite.Sub(now); delay > 0 {
-		return delay
-	}
-	// A sleep overshoots by about a millisecond, which the next write may make up.
-	if earliest := now.Add(-time.Millisecond); p.nextWrite.Before(earliest) {
-		p.nextWrite = earliest
-	}
-	p.nextWrite = p.nextWrite.Add(computeTransferTime(byteCount, rate))
-	p.byteCount += byteCount
-	return 0
+	return p.congestionTime
 }
 
-// adjustRate ends the interval if it is due.
-func (p *Pacer) adjustRate(now time.Time) {
+// endIdleInterval is late, so that the log ends a congested interval, and a write in progress is counted first.
+func (p *Pacer) endIdleInterval() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if now := time.Now(); now.Sub(p.intervalStart) > 10*adjustmentInterval {
+		p.adjustRates(now)
+	}
+}
+
+// adjustRates ends the interval if it is due.
+func (p *Pacer) adjustRates(now time.Time) {
 	elapsed := now.Sub(p.intervalStart)
 	if elapsed < adjustmentInterval {
 		return
 	}
 	if p.excess.Seconds() > maxExcessShare*elapsed.Seconds() {
-		// The rate in use may be far below the limit, and halving the limit would then change nothing.
-		usedRate := max(float64(p.byteCount)/elapsed.Seconds(), p.rate/8)
-		p.rate = max(min(p.rate, usedRate)/2, minRate)
+		p.checkpoints.halveRate(elapsed)
+		p.compactions.halveRate(elapsed)
 		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
 	} else {
 		for range min(elapsed/adjustmentInterval, 100) {
-			p.rate = min(p.rate*rateGrowthFactor+rateIncrease, maxRate)
+			if hasDelayed := p.checkpoints.raiseRate(rateGrowthFactor, rateIncrease); !hasDelayed {
+				p.compactions.raiseRate(1, compactionRateIncrease)
+			}
 		}
 		p.congestionTime = max(p.congestionTime-elapsed/recoveryDivisor, 0)
 	}
-	p.intervalStart, p.excess, p.byteCount = now, 0, 0
+	p.intervalStart, p.excess = now, 0
 }
 
 func computeTransferTime(byteCount int, rate float64) time.Duration {

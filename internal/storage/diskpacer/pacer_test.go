@@ -32,12 +32,14 @@ func drawBusyMachineLatency(random *rand.Rand) time.Duration {
 // simulatedDisk has a log that writes without pause, and a background writer that tries 250 MiB/s.
 type simulatedDisk struct {
 	logLatency, backgroundBytes, pressurePercent atomic.Int64
+	pacer                                        *Pacer
 }
 
 func startDisk(ctx context.Context, logLatency time.Duration) *simulatedDisk {
 	disk := &simulatedDisk{}
 	disk.logLatency.Store(int64(logLatency))
 	pacer := New(func() float64 { return float64(disk.pressurePercent.Load()) / 100 })
+	disk.pacer = pacer
 	go func() {
 		random := rand.New(rand.NewPCG(1, 2))
 		for ctx.Err() == nil {
@@ -113,4 +115,39 @@ func TestBackgroundRateFollowsLogLatency(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestCompactionsYieldToCheckpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		disk := startDisk(ctx, fastWrite)
+		for _, step := range []struct {
+			name            string
+			logLatency      time.Duration
+			urgency         float64
+			settlingTime    time.Duration
+			lowMiB, highMiB int
+		}{
+			{"before", fastWrite, 0, time.Second, 249, 251},
+			{"congested", slowWrite, 0, maxCongestionTime, 3, 5},
+			{"many runs", slowWrite, 0.5, time.Second, 60, 68},
+			{"stalled", slowWrite, 1, time.Second, 249, 251},
+			{"just after", fastWrite, 0, 0, 5, 20},
+			{"after", fastWrite, 0, 20 * time.Second, 249, 251},
+		} {
+			disk.logLatency.Store(int64(step.logLatency))
+			disk.pressurePercent.Store(90)
+			time.Sleep(step.settlingTime)
+			byteCount := 0
+			for start := time.Now(); time.Since(start) < time.Second; time.Sleep(time.Millisecond) {
+				disk.pacer.WaitToCompact(chunkBytes, step.urgency)
+				byteCount += chunkBytes
+			}
+			if rate := byteCount / mebibyte; rate < step.lowMiB || rate > step.highMiB {
+				t.Errorf("%s: beside urgent checkpoints, compactions write %d MiB/s, expected %d to %d", step.name, rate, step.lowMiB, step.highMiB)
+			}
+		}
+		cancel()
+		time.Sleep(time.Second)
+	})
 }

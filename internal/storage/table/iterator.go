@@ -40,6 +40,8 @@ type Iterator struct {
 
 	// window is the last read of the file.
 	window diskread.Request
+	// next may be nil.
+	next *readAhead
 	// block is the frame that cursor is in, or that is to be opened. In that case its size may be a lower bound.
 	block       extent
 	isBlockOpen bool
@@ -66,6 +68,7 @@ func (t *Table) NewIterator(end []byte, access Access) *Iterator {
 
 // Close invalidates the Iterator and all slices that it returned.
 func (it *Iterator) Close() {
+	it.finishReadAhead()
 	it.window.Release()
 	if cap(it.decoded) > 2*maxCachedBlockBytes {
 		it.decoded = nil
@@ -210,10 +213,16 @@ func (it *Iterator) CacheBlock() {
 // readBlock returns the stored bytes of the current block.
 func (it *Iterator) readBlock() ([]byte, error) {
 	if !it.isBlockInWindow() {
+		it.finishReadAhead()
+	}
+	if !it.isBlockInWindow() {
 		it.planRead()
 		if err := it.table.reader.Read(&it.window); err != nil {
 			return nil, err
 		}
+	}
+	if it.access == SequentialAccess {
+		it.maybeReadAhead()
 	}
 	return it.window.Data[it.block.offset-it.window.Offset:][:it.block.byteCount], nil
 }

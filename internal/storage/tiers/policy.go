@@ -48,6 +48,8 @@ const (
 	stallRunCount    = 48
 	// maxRunCount stalls a Tree whatever the age of the runs.
 	maxRunCount = 112
+	// urgentRunMargin is the number of runs before a stall at which merges begin to be urgent.
+	urgentRunMargin = 20
 
 	// mergedBytesPerSeek is what a merge rewrites in the CPU time of one seek, and mergeOverheadBytes in its fixed cost.
 	mergedBytesPerSeek = 400
@@ -131,8 +133,11 @@ func (version *Version) getExcessBytes(bottomBytes int64) int64 {
 			}
 		}
 	}
-	scale := version.tree.environment.ScaleSize
-	return max(upperBytes-min(openEpochBytes, scale(maxOpenEpochBytes))-max(bottomBytes*upperPercent/100, scale(minUpperBudgetBytes)), 0)
+	return max(upperBytes-min(openEpochBytes, version.tree.environment.ScaleSize(maxOpenEpochBytes))-version.getUpperBudget(bottomBytes), 0)
+}
+
+func (version *Version) getUpperBudget(bottomBytes int64) int64 {
+	return max(bottomBytes*upperPercent/100, version.tree.environment.ScaleSize(minUpperBudgetBytes))
 }
 
 func (l *layout) computeAverageRowBytes() float64 {
@@ -164,8 +169,12 @@ func (version *Version) computeStats() Stats {
 	// Only a merge that is due can end a stall.
 	stats.IsStalled = stats.DebtBytes > 0 && (maxRecentRunCount >= stallRunCount || stats.MaxRunCount >= maxRunCount)
 	stats.IsBehind = stats.IsStalled || stats.DebtBytes > 0 && maxRecentRunCount >= behindRunCount
+	excessBytes := version.getExcessBytes(stats.BottomBytes)
+	if stats.Urgency = float64(excessBytes) / float64(version.getUpperBudget(stats.BottomBytes)); stats.DebtBytes > 0 {
+		stats.Urgency = max(stats.Urgency, 1-float64(min(stallRunCount-maxRecentRunCount, maxRunCount-stats.MaxRunCount))/urgentRunMargin)
+	}
 	// A partition's upper runs are twice the average when it is merged.
-	stats.DebtBytes += version.getExcessBytes(stats.BottomBytes) * (100 + 2*upperPercent) / (2 * upperPercent)
+	stats.DebtBytes += excessBytes * (100 + 2*upperPercent) / (2 * upperPercent)
 	return stats
 }
 

@@ -33,6 +33,8 @@ type Stats struct {
 	DebtBytes int64
 	// IsBehind asks for merges at full speed. IsStalled asks that no batch be added before they have run.
 	IsBehind, IsStalled bool
+	// Urgency grows from 0 to 1 as the Tree approaches a stall, or twice its budget for upper runs.
+	Urgency float64
 }
 
 func (tree *Tree) newVersion(content layout) *Version {
