@@ -24,7 +24,7 @@ type heartbeatResponse struct {
 	// isCurrent is cleared when the response no longer proves that the follower can apply its log.
 	isCurrent          bool
 	heartbeatCount     int
-	loadPercent        uint32
+	load               NodeLoad
 	declinesLeadership bool
 }
 
@@ -38,7 +38,8 @@ func newFollowerTracker() followerTracker {
 }
 
 func (t *followerTracker) recordResponse(response *wire.Raft) {
-	t.responses[response.From] = heartbeatResponse{true, t.heartbeatCount, response.LoadPercent, response.DeclinesLeadership}
+	load := NodeLoad{PeakPercent: response.LoadPercent, MeanPercent: response.MeanLoadPercent}
+	t.responses[response.From] = heartbeatResponse{true, t.heartbeatCount, load, response.DeclinesLeadership}
 }
 
 // invalidateResponse keeps follower from counting as synchronized at the next heartbeat, unless it responds again.

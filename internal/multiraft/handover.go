@@ -21,17 +21,17 @@ func (r *Replica) IsOfferedLeadership() bool {
 // SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.
 func (r *Replica) SetDeclinesLeadership(isDeclined bool) { r.offer.isDeclined = isDeclined }
 
-// SetLoad sets the node's sustained load, and its recent peak, which heartbeat responses carry to the leaders.
-func (h *Host) SetLoad(percent, peakPercent uint32) {
-	h.site.loadPercent, h.site.peakLoadPercent = percent, peakPercent
-}
+// SetLoad sets the node's load, which heartbeat responses carry to the leaders.
+func (h *Host) SetLoad(load NodeLoad) { h.site.load = load }
 
 // ShedCount returns how many leaderships this host's replicas have given up through ShedLeadership.
 func (h *Host) ShedCount() uint64 { return h.shedCount }
 
-// ShedLeadership offers the leadership to a follower, for as long as that one's peak load
-// is well below this node's. It returns false if there is no such follower, or already an offer.
-func (r *Replica) ShedLeadership() bool { return r.IsLeading() && r.members.startShedding() }
+// ShedLeadership offers the leadership to a follower, for as long as that one's load is well
+// below this node's. It returns false if there is no such follower, or already an offer.
+func (r *Replica) ShedLeadership(reason ShedReason) bool {
+	return r.IsLeading() && r.members.startShedding(reason)
+}
 
 func (r *Replica) maybeTransferLeadership() {
 	now := r.host.env.Now()

@@ -15,8 +15,7 @@ import (
 // siteView is what a host knows about the nodes of the deployment.
 type siteView struct {
 	recovery.Site
-	// loadPercent is this node's sustained load. Other nodes compare theirs with peakLoadPercent.
-	loadPercent, peakLoadPercent uint32
+	load NodeLoad
 }
 
 // canLead reports whether node is alive and not draining.
@@ -45,6 +44,7 @@ type memberSet struct {
 	applicant uint64
 	// sheddingTarget, unless it is zero, is offered the leadership to lower this node's load.
 	sheddingTarget uint64
+	shedReason     ShedReason
 	announcement   announcement
 }
 

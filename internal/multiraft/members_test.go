@@ -86,10 +86,10 @@ func TestSheddingNeedsAMuchLessLoadedFollower(t *testing.T) {
 	m := newLeadingMemberSet(1, 2, 3)
 	m.followers.recordResponse(&wire.Raft{From: replica2, LoadPercent: 70})
 	m.followers.recordResponse(&wire.Raft{From: replica3, LoadPercent: 65})
-	m.site.loadPercent = 90
-	requireEqual(t, "startShedding at 90%", m.startShedding(), true)
+	m.site.load.SustainedPercent = 90
+	requireEqual(t, "startShedding at 90%", m.startShedding(ShedForOverload), true)
 	requireEqual(t, "successor at 90%", m.selectSuccessor(timing.RebalanceDelay), replica2)
-	m.site.loadPercent = 84
+	m.site.load.SustainedPercent = 84
 	m.maybeCancelShedding()
 	requireEqual(t, "successor at 84%", m.selectSuccessor(timing.RebalanceDelay), 0)
 }

@@ -8,13 +8,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-const (
-	// minLoadDifference is by how many percentage points a follower's load must be lower to be offered a shed leadership.
-	minLoadDifference = 20
-	// A preferred follower is not offered its leadership while its load is above both maxReturnPercent and the leader's.
-	maxReturnPercent = 60
-)
-
 func (m *memberSet) getPlacementRank(replicaID uint64) int {
 	if rank := slices.Index(m.placement, uint32(kv.NodeOfReplica(replicaID))); rank >= 0 {
 		return rank
@@ -66,11 +59,11 @@ func (m *memberSet) offersLeadershipTo(replicaID uint64) bool {
 
 // isTooBusyToLead reports whether a preferred follower would only shed the leadership again.
 func (m *memberSet) isTooBusyToLead(replicaID uint64) bool {
-	return m.isPlaced(m.self) && m.getLoad(replicaID) > max(maxReturnPercent, m.site.loadPercent)
+	return m.isPlaced(m.self) && !m.site.load.mayReturnTo(m.getLoad(replicaID))
 }
 
-func (m *memberSet) getLoad(follower uint64) uint32 {
-	return m.followers.responses[follower].loadPercent
+func (m *memberSet) getLoad(follower uint64) NodeLoad {
+	return m.followers.responses[follower].load
 }
 
 // isEligibleSuccessor keeps the leadership inside the placement even if every node there is
@@ -87,10 +80,11 @@ func (m *memberSet) isEligibleSuccessor(replicaID uint64) bool {
 }
 
 // startShedding selects the sheddingTarget. It returns false if there is none, or already a target.
-func (m *memberSet) startShedding() bool {
+func (m *memberSet) startShedding(reason ShedReason) bool {
 	if m.sheddingTarget != 0 {
 		return false
 	}
+	m.shedReason = reason
 	for _, follower := range m.followers.synchronized {
 		if m.mayShedTo(follower.id) && (m.sheddingTarget == 0 || m.isBetterTarget(follower.id, m.sheddingTarget)) {
 			m.sheddingTarget = follower.id
@@ -101,14 +95,14 @@ func (m *memberSet) startShedding() bool {
 
 // isBetterTarget follows the placement, whose first follower has warm caches, unless the loads differ much.
 func (m *memberSet) isBetterTarget(left, right uint64) bool {
-	if leftLoad, rightLoad := m.getLoad(left), m.getLoad(right); max(leftLoad, rightLoad)-min(leftLoad, rightLoad) >= minLoadDifference {
+	if leftLoad, rightLoad := m.getLoad(left).PeakPercent, m.getLoad(right).PeakPercent; max(leftLoad, rightLoad)-min(leftLoad, rightLoad) >= minLoadDifference {
 		return leftLoad < rightLoad
 	}
 	return m.isPreferred(left, right)
 }
 
 func (m *memberSet) mayShedTo(replicaID uint64) bool {
-	return m.isEligibleSuccessor(replicaID) && m.isPlaced(replicaID) && m.getLoad(replicaID)+minLoadDifference <= m.site.loadPercent
+	return m.isEligibleSuccessor(replicaID) && m.isPlaced(replicaID) && m.site.load.mayShedTo(m.getLoad(replicaID), m.shedReason)
 }
 
 func (m *memberSet) maybeCancelShedding() {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 )
 
 const (
@@ -33,9 +34,12 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 		// A worker that is about to be full too must not get the leaderships.
 		peakPercent = max(peakPercent, loadmeter.SaturationPercent)
 	}
-	w.host.SetLoad(percent, peakPercent)
-	if mayShed && percent >= sheddingPercent {
-		w.shedLeadership(percent, isBusiest)
+	w.host.SetLoad(multiraft.NodeLoad{SustainedPercent: percent, PeakPercent: peakPercent, MeanPercent: load.MeanPercent})
+	switch {
+	case mayShed && percent >= sheddingPercent:
+		w.shedLeadership(multiraft.ShedForOverload, percent, isBusiest)
+	case load.MayBalance:
+		w.shedLeadership(multiraft.ShedForBalance, percent, isBusiest)
 	}
 	for _, r := range w.replicas {
 		if r.leader != nil {
@@ -44,7 +48,7 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 	}
 }
 
-func (w *Worker) shedLeadership(percent uint32, isBusiest bool) {
+func (w *Worker) shedLeadership(reason multiraft.ShedReason, percent uint32, isBusiest bool) {
 	leading := slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return r.leader == nil })
 	slices.SortStableFunc(leading, func(left, right *replica) int {
 		return cmp.Compare(right.leader.requestCount, left.leader.requestCount)
@@ -55,7 +59,7 @@ func (w *Worker) shedLeadership(percent uint32, isBusiest bool) {
 		leading = leading[1:]
 	}
 	for _, r := range leading {
-		if r.raft.ShedLeadership() {
+		if r.raft.ShedLeadership(reason) {
 			return
 		}
 	}

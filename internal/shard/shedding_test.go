@@ -74,3 +74,26 @@ func TestShardThatSaturatesItsWorkerAloneMoves(t *testing.T) {
 	c.reportLoads(time.Second, 95, 30, 50)
 	c.requireLeaderCounts([3]int64{0, 1, 0})
 }
+
+func TestSlowMachineShedsAndRegainsLeadershipsWithHysteresis(t *testing.T) {
+	c := newCluster(t, 1)
+	for _, step := range []struct {
+		meanPercents [3]uint32
+		leaderCounts [3]int64
+	}{
+		{[3]uint32{40, 30, 30}, [3]int64{1, 0, 0}},
+		{[3]uint32{19, 5, 5}, [3]int64{1, 0, 0}},
+		{[3]uint32{50, 0, 0}, [3]int64{1, 0, 0}},
+		{[3]uint32{50, 40, 30}, [3]int64{0, 0, 1}},
+		{[3]uint32{36, 36, 30}, [3]int64{0, 0, 1}},
+		{[3]uint32{32, 30, 30}, [3]int64{1, 0, 0}},
+	} {
+		for sample := range 30 {
+			for index, n := range c.primary.nodes {
+				n.worker.Receive(n.id, &wire.Load{MeanPercent: step.meanPercents[index], MayBalance: sample > 2})
+			}
+			c.advance(100 * time.Millisecond)
+		}
+		c.requireLeaderCounts(step.leaderCounts)
+	}
+}

@@ -21,6 +21,8 @@ const (
 	averagedSampleCount = 4
 	// The workers shed round-robin, slowly enough for the load to show the effect.
 	samplesPerSlot = 2
+	// Balancing follows the speed of the machines, so its average is longer and its slots are further apart.
+	balancingSampleCount, samplesPerBalancingSlot = 20, 8
 	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
 	bottleneckMargin = 0.1
 )
@@ -38,14 +40,18 @@ type Meter struct {
 	// These slices are indexed by actor.ID. busyTimes has the totals of the timers at lastTime.
 	timers    []BusyTimer
 	busyTimes []time.Duration
-	shares    []float64
+	// shares are averages over averagedSampleCount samples, and longShares over balancingSampleCount.
+	shares, longShares []float64
 	// sampleCount selects the worker that may shed a leadership.
 	sampleCount int
 }
 
 // New returns a meter for a node of actorCount actors, whose clock starts at zero.
 func New(actorCount int) *Meter {
-	return &Meter{timers: make([]BusyTimer, actorCount), busyTimes: make([]time.Duration, actorCount), shares: make([]float64, actorCount)}
+	return &Meter{
+		timers: make([]BusyTimer, actorCount), busyTimes: make([]time.Duration, actorCount),
+		shares: make([]float64, actorCount), longShares: make([]float64, actorCount),
+	}
 }
 
 // GetTimer returns the timer with which the loop of an actor measures its batches.
@@ -60,7 +66,9 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 	m.lastTime, m.sampleCount = now, m.sampleCount+1
 	for id := range m.shares {
 		busyTime := m.timers[id].GetTotal(now)
-		m.shares[id] += (float64(busyTime-m.busyTimes[id])/float64(elapsed) - m.shares[id]) / averagedSampleCount
+		share := float64(busyTime-m.busyTimes[id]) / float64(elapsed)
+		m.shares[id] += (share - m.shares[id]) / averagedSampleCount
+		m.longShares[id] += (share - m.longShares[id]) / balancingSampleCount
 		m.busyTimes[id] = busyTime
 	}
 	highest := slices.Max(m.shares)
@@ -68,13 +76,32 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 		highest = 0
 	}
 	workerShares := m.shares[actor.FirstWorker:]
+	meanPercent, balancingWorker := m.planBalancing(node)
 	for index, share := range workerShares {
 		// The shards of another worker do not relieve the busiest one.
 		isBottleneck := max(share, slices.Max(m.shares[:actor.FirstWorker])) >= highest-bottleneckMargin
 		send(actor.FirstWorker+actor.ID(index), &wire.Load{
 			Percent:         uint32(100 * min(highest, 1)),
+			MeanPercent:     meanPercent,
+			MayBalance:      index == balancingWorker,
 			IsBusiestWorker: share == highest,
 			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && node.HasManyRequests && isBottleneck,
 		})
 	}
+}
+
+// planBalancing returns wire.Load.MeanPercent, and the index of the worker that may balance now, or -1.
+func (m *Meter) planBalancing(node Node) (meanPercent uint32, worker int) {
+	if node.SiteNodeCount < MinSheddingNodeCount || !node.HasManyRequests {
+		return 0, -1
+	}
+	workerShares, total := m.longShares[actor.FirstWorker:], 0.0
+	for _, share := range workerShares {
+		total += share
+	}
+	worker = m.sampleCount / samplesPerBalancingSlot % len(workerShares)
+	if m.sampleCount%samplesPerBalancingSlot != 0 || workerShares[worker] < total/float64(len(workerShares)) {
+		worker = -1
+	}
+	return uint32(100 * (total + m.longShares[actor.Gateway]) / float64(len(workerShares)+1)), worker
 }

@@ -65,3 +65,13 @@ func TestSmallSiteAndNodeWithFewRequestsDoNotShed(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyWorkerAboveMeanBalances(t *testing.T) {
+	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
+	for worker, expected := range []bool{true, false} {
+		mayBalance, percent := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayBalance), loads[worker][len(loads[worker])-1].MeanPercent
+		if mayBalance != expected || percent < 25 || percent > 33 {
+			t.Errorf("worker %d has MayBalance %v and MeanPercent %d, expected %v and nearly a third", worker, mayBalance, percent, expected)
+		}
+	}
+}

@@ -38,6 +38,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.OffersLeadership = m.OffersLeadership
 	r.DeclinesLeadership = m.DeclinesLeadership
 	r.LoadPercent = m.LoadPercent
+	r.MeanLoadPercent = m.MeanLoadPercent
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -380,6 +381,13 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MeanLoadPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanLoadPercent))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LoadPercent != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LoadPercent))
@@ -1353,6 +1361,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.LoadPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadPercent))
 	}
+	if m.MeanLoadPercent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanLoadPercent))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2002,6 +2013,25 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoadPercent", wireType)
+			}
+			m.MeanLoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanLoadPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4228,6 +4258,25 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LoadPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoadPercent", wireType)
+			}
+			m.MeanLoadPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanLoadPercent |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1709,7 +1709,11 @@ type Load struct {
 	Percent         uint32 `protobuf:"varint,1,opt,name=percent,proto3" json:"percent,omitempty"`
 	IsBusiestWorker bool   `protobuf:"varint,2,opt,name=is_busiest_worker,json=isBusiestWorker,proto3" json:"is_busiest_worker,omitempty"`
 	// Set for one worker at a time, so that a node sheds its leaderships one by one.
-	MayShed       bool `protobuf:"varint,3,opt,name=may_shed,json=mayShed,proto3" json:"may_shed,omitempty"`
+	MayShed bool `protobuf:"varint,3,opt,name=may_shed,json=mayShed,proto3" json:"may_shed,omitempty"`
+	// The mean busy share of the gateway and the workers over the last seconds. It is zero on a node with few requests.
+	MeanPercent uint32 `protobuf:"varint,4,opt,name=mean_percent,json=meanPercent,proto3" json:"mean_percent,omitempty"`
+	// Like may_shed, but slower, and for a node that is only busier than others.
+	MayBalance    bool `protobuf:"varint,5,opt,name=may_balance,json=mayBalance,proto3" json:"may_balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1761,6 +1765,20 @@ func (x *Load) GetIsBusiestWorker() bool {
 func (x *Load) GetMayShed() bool {
 	if x != nil {
 		return x.MayShed
+	}
+	return false
+}
+
+func (x *Load) GetMeanPercent() uint32 {
+	if x != nil {
+		return x.MeanPercent
+	}
+	return 0
+}
+
+func (x *Load) GetMayBalance() bool {
+	if x != nil {
+		return x.MayBalance
 	}
 	return false
 }
@@ -2479,11 +2497,14 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
 	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x122\n" +
-	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"g\n" +
+	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\xab\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
-	"\bmay_shed\x18\x03 \x01(\bR\amayShed\"\x10\n" +
+	"\bmay_shed\x18\x03 \x01(\bR\amayShed\x12!\n" +
+	"\fmean_percent\x18\x04 \x01(\rR\vmeanPercent\x12\x1f\n" +
+	"\vmay_balance\x18\x05 \x01(\bR\n" +
+	"mayBalance\"\x10\n" +
 	"\x0eStateConfirmed\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +

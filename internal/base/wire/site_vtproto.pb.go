@@ -454,6 +454,8 @@ func (m *Load) CloneVT() *Load {
 	r.Percent = m.Percent
 	r.IsBusiestWorker = m.IsBusiestWorker
 	r.MayShed = m.MayShed
+	r.MeanPercent = m.MeanPercent
+	r.MayBalance = m.MayBalance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2052,6 +2054,21 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBalance {
+		i--
+		if m.MayBalance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.MeanPercent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanPercent))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.MayShed {
 		i--
 		if m.MayShed {
@@ -3095,6 +3112,12 @@ func (m *Load) SizeVT() (n int) {
 		n += 2
 	}
 	if m.MayShed {
+		n += 2
+	}
+	if m.MeanPercent != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeanPercent))
+	}
+	if m.MayBalance {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6893,6 +6916,45 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayShed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanPercent", wireType)
+			}
+			m.MeanPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBalance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBalance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11700,6 +11762,45 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.MayShed = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MeanPercent", wireType)
+			}
+			m.MeanPercent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MeanPercent |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBalance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBalance = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -322,7 +322,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a leadership never returns", test: "TestOverloadedSites",
-		original:    `m.getLoad(replicaID) > max(maxReturnPercent, m.site.loadPercent)`,
+		original:    `!m.site.load.mayReturnTo(m.getLoad(replicaID))`,
 		replacement: `true`,
 	},
 	{
