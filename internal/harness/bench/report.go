@@ -71,14 +71,17 @@ type Report struct {
 	StandbyRoundTripMs *float64 `json:"standby_round_trip_ms"`
 	LongestStallMs     float64  `json:"longest_stall_ms"`
 
-	CPUUsPerCommit        *float64 `json:"cpu_us_per_commit"`
-	ClientCPUUsPerCommit  *float64 `json:"client_cpu_us_per_commit"`
-	PrimaryCPUUsPerCommit *float64 `json:"primary_cpu_us_per_commit"`
-	StandbyCPUUsPerCommit *float64 `json:"standby_cpu_us_per_commit"`
-	LinkCPUUsPerCommit    *float64 `json:"link_cpu_us_per_commit"`
-	DiskBytesPerCommit    *float64 `json:"disk_bytes_per_commit"`
-	LogBytesPerCommit     *float64 `json:"log_bytes_per_commit"`
-	DebtBytesPerCommit    *float64 `json:"compaction_debt_bytes_per_commit"`
+	CPUUsPerCommit           *float64 `json:"cpu_us_per_commit"`
+	ClientCPUUsPerCommit     *float64 `json:"client_cpu_us_per_commit"`
+	PrimaryCPUUsPerCommit    *float64 `json:"primary_cpu_us_per_commit"`
+	StandbyCPUUsPerCommit    *float64 `json:"standby_cpu_us_per_commit"`
+	LinkCPUUsPerCommit       *float64 `json:"link_cpu_us_per_commit"`
+	DiskBytesPerCommit       *float64 `json:"disk_bytes_per_commit"`
+	LogBytesPerCommit        *float64 `json:"log_bytes_per_commit"`
+	CheckpointBytesPerCommit *float64 `json:"checkpoint_bytes_per_commit"`
+	CompactionBytesPerCommit *float64 `json:"compaction_bytes_per_commit"`
+	DebtBytesPerCommit       *float64 `json:"compaction_debt_bytes_per_commit"`
+	UnmergedBytesPerCommit   *float64 `json:"unmerged_bytes_per_commit"`
 
 	PrimaryAuditCount      uint64   `json:"primary_audit_count"`
 	StandbyAuditCount      uint64   `json:"standby_audit_count"`
@@ -171,9 +174,13 @@ func (r *Report) setUsage(usage Usage, commitCount float64) {
 	r.PrimaryCPUUsPerCommit = perCommit(usage.PrimaryCPU)
 	r.StandbyCPUUsPerCommit = perCommit(usage.StandbyCPU)
 	r.LinkCPUUsPerCommit = perCommit(usage.LinkCPU)
-	r.DiskBytesPerCommit = new(math.Round(float64(usage.DiskBytes) / commitCount))
-	r.LogBytesPerCommit = new(math.Round(float64(usage.LogBytes) / commitCount))
-	r.DebtBytesPerCommit = new(math.Round(float64(usage.CompactionDebtBytes) / commitCount))
+	divide := func(byteCount int64) *float64 { return new(math.Round(float64(byteCount) / commitCount)) }
+	stored := usage.StorageBytes
+	// The counters of a restarted node begin at zero.
+	r.DiskBytesPerCommit, r.LogBytesPerCommit = divide(usage.DiskBytes), divide(max(stored[logWrittenMetric], 0))
+	r.CheckpointBytesPerCommit = divide(max(stored[baseWrittenMetric]-stored[compactedMetric], 0))
+	r.CompactionBytesPerCommit = divide(max(stored[compactedMetric], 0))
+	r.DebtBytesPerCommit, r.UnmergedBytesPerCommit = divide(stored[compactionDebtMetric]), divide(stored[upperRunMetric])
 }
 
 // computeRate returns count per second of the window.
@@ -222,7 +229,8 @@ func (r Report) String() string {
 	if r.CPUUsPerCommit != nil {
 		addLine("per commit", "%.1f µs of CPU (client %.1f, primary %.1f, standby %.1f, link %.1f), %.0f bytes to disk", *r.CPUUsPerCommit,
 			*r.ClientCPUUsPerCommit, *r.PrimaryCPUUsPerCommit, *r.StandbyCPUUsPerCommit, *r.LinkCPUUsPerCommit, *r.DiskBytesPerCommit)
-		addLine("  disk", "%.0f bytes to logs, and %+.0f bytes of compaction debt", *r.LogBytesPerCommit, *r.DebtBytesPerCommit)
+		addLine("  disk", "%.0f bytes to logs, %.0f to checkpoints, %.0f to compactions", *r.LogBytesPerCommit, *r.CheckpointBytesPerCommit, *r.CompactionBytesPerCommit)
+		addLine("  deferred", "%+.0f bytes of compaction debt, %+.0f of unmerged runs", *r.DebtBytesPerCommit, *r.UnmergedBytesPerCommit)
 	}
 	addLine("within limits", "%t (p99 at most %v, lag at most %v)", r.WithinLimits, latencyLimit, lagLimit)
 	addLine("verified", "%t (%d rows, %d primary and %d standby audits, %d violations)",

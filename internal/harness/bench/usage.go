@@ -15,14 +15,28 @@ type Usage struct {
 	ClientCPU, PrimaryCPU, StandbyCPU, LinkCPU time.Duration
 	// DiskBytes counts what the nodes of both sites wrote to storage.
 	DiskBytes int64
-	// LogBytes is the logs' part of that. CompactionDebtBytes is the compaction work that is due.
-	LogBytes, CompactionDebtBytes int64
+	// StorageBytes has the sums of the nodes' storageMetricNames.
+	StorageBytes [storageMetricCount]int64
+}
+
+// Indexes of Usage.StorageBytes.
+const (
+	logWrittenMetric = iota
+	baseWrittenMetric
+	compactedMetric
+	compactionDebtMetric
+	upperRunMetric
+	storageMetricCount
+)
+
+var storageMetricNames = [storageMetricCount]string{
+	"log_written_bytes_total", "base_written_bytes_total", "base_compacted_bytes_total", "base_compaction_debt_bytes", "base_upper_run_bytes",
 }
 
 // NewLocalUsageReader returns an Options.ReadClusterUsage for cluster, in which primarySite is the primary.
 func NewLocalUsageReader(cluster *localcluster.Cluster, primarySite string) func() Usage {
 	var mutex sync.Mutex
-	lastMetrics := map[kv.NodeID]Usage{}
+	lastMetrics := map[kv.NodeID][storageMetricCount]int64{}
 	return func() Usage {
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -30,14 +44,15 @@ func NewLocalUsageReader(cluster *localcluster.Cluster, primarySite string) func
 		for _, node := range cluster.Config().Nodes {
 			nodeUsage := cluster.GetNodeUsage(node.ID)
 			usage.DiskBytes += nodeUsage.DiskBytesWritten
-			// A node that is down has no metrics.
-			logBytes, _ := cluster.FetchMetric(node.ID, "log_written_bytes_total")
-			debtBytes, _ := cluster.FetchMetric(node.ID, "base_compaction_debt_bytes")
-			if logBytes > 0 {
-				lastMetrics[node.ID] = Usage{LogBytes: int64(logBytes), CompactionDebtBytes: int64(debtBytes)}
+			metrics := lastMetrics[node.ID]
+			for index, name := range storageMetricNames {
+				// A node that is down has no metrics.
+				if value, err := cluster.FetchMetric(node.ID, name); err == nil {
+					metrics[index] = int64(value)
+				}
+				usage.StorageBytes[index] += metrics[index]
 			}
-			usage.LogBytes += lastMetrics[node.ID].LogBytes
-			usage.CompactionDebtBytes += lastMetrics[node.ID].CompactionDebtBytes
+			lastMetrics[node.ID] = metrics
 			if node.Site == primarySite {
 				usage.PrimaryCPU += nodeUsage.CPUTime
 			} else {
@@ -63,14 +78,15 @@ func measureUsage(ctx context.Context, readClusterUsage func() Usage) Usage {
 	first := readUsage()
 	<-ctx.Done()
 	last := readUsage()
+	for index, byteCount := range first.StorageBytes {
+		last.StorageBytes[index] -= byteCount
+	}
 	return Usage{
-		ClientCPU:  last.ClientCPU - first.ClientCPU,
-		PrimaryCPU: last.PrimaryCPU - first.PrimaryCPU,
-		StandbyCPU: last.StandbyCPU - first.StandbyCPU,
-		LinkCPU:    last.LinkCPU - first.LinkCPU,
-		DiskBytes:  last.DiskBytes - first.DiskBytes,
-		LogBytes:   max(last.LogBytes-first.LogBytes, 0),
-
-		CompactionDebtBytes: last.CompactionDebtBytes - first.CompactionDebtBytes,
+		ClientCPU:    last.ClientCPU - first.ClientCPU,
+		PrimaryCPU:   last.PrimaryCPU - first.PrimaryCPU,
+		StandbyCPU:   last.StandbyCPU - first.StandbyCPU,
+		LinkCPU:      last.LinkCPU - first.LinkCPU,
+		DiskBytes:    last.DiskBytes - first.DiskBytes,
+		StorageBytes: last.StorageBytes,
 	}
 }
