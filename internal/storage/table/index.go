@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/crlib/crbytes"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/sys/prefetch"
 )
 
 // An index takes about five bytes per block, in memory as on disk. It is the table's last key,
@@ -70,6 +71,10 @@ type index struct {
 	// firstKey is also the first separator.
 	firstKey, lastKey []byte
 	groups, entries   []byte
+	// abbreviations has, for each group, the eight bytes of its first separator that follow the
+	// prefixBytes that all keys share. Searching those takes a third of the cache misses.
+	abbreviations []uint64
+	prefixBytes   int
 }
 
 // decodeIndex retains data, whose checksum has been verified.
@@ -77,7 +82,24 @@ func decodeIndex(data []byte) (decoded index) {
 	decoded.lastKey, data, _ = kv.CutField(data)
 	decoded.groups, decoded.entries, _ = kv.CutField(data)
 	_, decoded.firstKey, _ = cutSeparator(decoded.entries)
+	decoded.prefixBytes = crbytes.CommonPrefix(decoded.firstKey, decoded.lastKey)
+	decoded.abbreviations = make([]uint64, len(decoded.groups)/groupBytes)
+	for groupIndex := range decoded.abbreviations {
+		decoded.abbreviations[groupIndex] = decoded.abbreviateKey(decoded.getFirstSeparator(groupIndex))
+	}
 	return decoded
+}
+
+// abbreviateKey keeps the order of keys within the bounds of the table, except that it may make them equal.
+func (x *index) abbreviateKey(key []byte) uint64 {
+	var padded [8]byte
+	copy(padded[:], key[x.prefixBytes:])
+	return binary.BigEndian.Uint64(padded[:])
+}
+
+func (x *index) getFirstSeparator(groupIndex int) []byte {
+	_, separator, _ := cutSeparator(x.entries[x.getEntryOffset(groupIndex):])
+	return separator
 }
 
 // cutSeparator splits an entry before the size of its block.
@@ -102,15 +124,20 @@ func (x *index) getEntryOffset(groupIndex int) int {
 func (x *index) findBlock(key []byte) extent {
 	if bytes.Compare(key, x.firstKey) < 0 {
 		key = x.firstKey
+	} else if bytes.Compare(key, x.lastKey) > 0 {
+		key = x.lastKey
 	}
-	groupIndex := sort.Search(len(x.groups)/groupBytes-1, func(previousIndex int) bool {
-		_, separator, _ := cutSeparator(x.entries[x.getEntryOffset(previousIndex+1):])
-		return bytes.Compare(separator, key) > 0
+	abbreviation := x.abbreviateKey(key)
+	groupIndex := sort.Search(len(x.abbreviations)-1, func(previousIndex int) bool {
+		next := x.abbreviations[previousIndex+1]
+		return next > abbreviation || next == abbreviation && bytes.Compare(x.getFirstSeparator(previousIndex+1), key) > 0
 	})
+	entries := x.entries[x.getEntryOffset(groupIndex):x.getEntryOffset(groupIndex+1)]
+	prefetch.Slice(entries)
 	found := extent{offset: int64(binary.LittleEndian.Uint32(x.groups[groupIndex*groupBytes+4:])) * frameUnit}
 	// The separator of found has separatorBytes, of which matchedBytes are a prefix of key.
 	var separatorBytes, matchedBytes int
-	for entries := x.entries[x.getEntryOffset(groupIndex):x.getEntryOffset(groupIndex+1)]; len(entries) > 0; {
+	for len(entries) > 0 {
 		droppedBytes, suffix, rest := cutSeparator(entries)
 		sharedBytes := separatorBytes - droppedBytes
 		// A separator that shares more than matchedBytes is below key for the same reason as the previous one.

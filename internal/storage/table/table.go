@@ -44,7 +44,7 @@ func Open(reader *diskread.Reader, cache *Cache, fs vfs.FS, path string, byteCou
 func (t *Table) Close() {
 	t.DropFilter()
 	if t.hasIndex.Load() {
-		t.cache.indexBytes.Add(-int64(t.footer.index.byteCount))
+		t.cache.indexBytes.Add(-t.measureIndexBytes())
 	}
 	t.file.Close()
 }
@@ -104,9 +104,13 @@ func (t *Table) LoadIndex() error {
 		return err
 	}
 	t.index = decodeIndex(data)
-	t.cache.indexBytes.Add(int64(t.footer.index.byteCount))
+	t.cache.indexBytes.Add(t.measureIndexBytes())
 	t.hasIndex.Store(true)
 	return nil
+}
+
+func (t *Table) measureIndexBytes() int64 {
+	return int64(t.footer.index.byteCount + 8*len(t.index.abbreviations))
 }
 
 // GetMissingFilterBytes returns the memory that LoadFilter would add.

@@ -138,7 +138,7 @@ func TestIndexFindsTheBlockOfEveryKey(t *testing.T) {
 		for index, separator := range separators {
 			builder.add([]byte(separator), extent{int64(index * frameUnit), frameUnit})
 		}
-		decoded := decodeIndex(builder.encode(nil))
+		decoded := decodeIndex(builder.encode([]byte(separators[len(separators)-1] + keys.Draw(t, "suffix"))))
 		for _, key := range append(rapid.SliceOfN(keys, 20, 20).Draw(t, "keys"), separators...) {
 			aboveIndex, _ := slices.BinarySearch(separators, key+"\x00")
 			if actual, expected := decoded.findBlock([]byte(key)).offset/frameUnit, int64(max(aboveIndex-1, 0)); actual != expected {

@@ -63,25 +63,6 @@ func (r *replica) measure(name string, concurrency int, duration time.Duration, 
 	return err
 }
 
-// lookUp reads a uniformly random row. For a declaration, it reads an absent key among existing ones.
-func (r *replica) lookUp(view storage.View, kind rowKind) (int, error) {
-	id := rand.IntN(r.workload.ShipmentCount)
-	if kind == account {
-		id = rand.IntN(r.workload.AccountCount)
-	}
-	var rowErr error
-	key, isFound := appendKey(make([]byte, 0, 64), kind, id), false
-	err := view.Get([][]byte{key}, func(_ int, row kv.Row) {
-		if isFound = true; kind != account {
-			rowErr = checkRow(row)
-		}
-	})
-	if isFound == (kind == declaration) {
-		rowErr = fmt.Errorf("key %q exists: %t, expected the opposite", key, isFound)
-	}
-	return 1, errors.Join(err, rowErr)
-}
-
 func scanRows(view storage.View, keys kv.Range, rowLimit int) (rowCount int, err error) {
 	var rowErr error
 	err = view.Scan(keys, func(row kv.Row) bool {
@@ -122,14 +103,15 @@ func (r *replica) measureReads() error {
 	fmt.Printf("%2d runs        concurrency    reads   cpu-us latency-us\n", r.engine.GetStats().MaxReadAmplification)
 	for _, concurrency := range []int{1, *readerCount} {
 		err = errors.Join(err,
-			r.measure("existing row", concurrency, *probeDuration, func() (int, error) { return r.lookUp(view, shipment) }),
+			r.measure("row, as a job", concurrency, *probeDuration, func() (int, error) { return 1, r.drawLookup(shipment).runBlocking(view) }),
 			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(drawKey(event)), 50) }),
 			r.measure("scan of 4 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 4) }),
 			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 50) }))
 	}
 	return errors.Join(err,
-		r.measure("absent key", *readerCount, *probeDuration, func() (int, error) { return r.lookUp(view, declaration) }),
-		r.measure("counter", *readerCount, *probeDuration, func() (int, error) { return r.lookUp(view, account) }),
+		r.measure("existing row", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, shipment) }),
+		r.measure("absent key", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, declaration) }),
+		r.measure("counter", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, account) }),
 		r.measure("row of a backup", 1, *probeDuration, func() (int, error) { return scanRows(view, kv.Range{Start: drawKey(event)}, 1_000_000) }),
 		r.measure("row of a row diff", 1, 0, func() (count int, err error) {
 			for index := 0; index < len(changedKeys) && err == nil; index++ {
@@ -154,7 +136,7 @@ func (r *replica) measureRestart() error {
 	view, err := r.base.NewView()
 	openDuration := time.Since(startTime)
 	if err == nil {
-		_, err = r.lookUp(view, shipment)
+		err = r.drawLookup(shipment).runBlocking(view)
 	}
 	firstRowDuration := time.Since(startTime)
 	fmt.Printf("restart: open after %.1f ms, first row after %.1f ms, all indexes after %d ms\n",
