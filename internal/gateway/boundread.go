@@ -49,13 +49,13 @@ func (g *Gateway) queryBoundLeader(call *Call) {
 	request := &call.bindingCheck.request
 	request.shard, request.call = kv.ShardID(binding.Shard), call
 	g.router.startExchange(&request.exchange, &wire.Read{
-		Shard: binding.Shard, RequestId: g.assignRequestID(request), LeaderToken: binding.LeaderToken,
+		Shard: binding.Shard, RequestId: g.requests.assignRequestID(request), LeaderToken: binding.LeaderToken,
 		Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(), PendingFetch: binding.PendingFetch,
 	})
 }
 
 func (g *Gateway) finishBindingCheck(check *bindingCheck, result *wire.ReadResult) {
-	g.stopRequest(&check.request)
+	g.requests.stopRequest(&check.request)
 	switch call, failure := check.request.call, result.Failure; {
 	case failure == wire.Failure_FAILURE_CONFLICT:
 		g.finishCall(call, newError(pb.Error_CONFLICT, "the leader of shard %d has changed since the first read", check.request.shard))

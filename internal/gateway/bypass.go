@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -15,10 +16,16 @@ const (
 	maxBypassValueBytes = 16 << 10
 )
 
-// readBypass serves direct reads (T6) of one key without the gateway's loop: the goroutine that has received
+// ReadBypass serves direct reads (T6) of one key without the gateway's loop: the goroutine that has received
 // the request sends it to the worker, and the worker replies to the sink. It handles only successes.
 // The gateway takes over every other read as an ordinary call. All methods are safe for concurrent use.
-type readBypass struct {
+type ReadBypass struct {
+	env              actor.Env
+	node             kv.NodeID
+	epochs           *epochFetcher
+	stats            *Stats
+	getUnsentPercent func() int
+
 	// view is nil while the bypass is closed.
 	view   atomic.Pointer[bypassView]
 	lastID atomic.Uint64
@@ -28,7 +35,7 @@ type readBypass struct {
 	completedCount atomic.Int64
 }
 
-// bypassView is what a readBypass knows of a primary site.
+// bypassView is what a ReadBypass knows of a primary site.
 type bypassView struct {
 	timeline uint64
 	topology *pb.GetTopologyResponse
@@ -73,14 +80,14 @@ func isBypassable(request *pb.Request) bool {
 		request.SizeVT() == newDirectGet(request.Id, get.Keys, get.ReadPoint, get.ReadPendingWrites).SizeVT()
 }
 
-// addRead returns the message for a leader on node, without its fetch, or nil if request needs the gateway.
-func (b *readBypass) addRead(request *pb.Request, node kv.NodeID, sink Sink, arrivalTime time.Duration) *wire.Read {
+// PlanRead returns nil if request needs a call. Otherwise the caller must pass the result to StartReads, and sink runs on any goroutine.
+func (b *ReadBypass) PlanRead(request *pb.Request, sink Sink, arrivalTime time.Duration) *wire.Read {
 	view, get := b.view.Load(), request.Get
 	if view == nil || !isBypassable(request) || get.ReadPoint.GetTimeline() != 0 && get.ReadPoint.Timeline != view.timeline {
 		return nil
 	}
 	shard := kv.ShardOfKey(get.Keys[0], len(view.topology.ShardLeaders))
-	if view.topology.ShardLeaders[shard] != uint32(node) {
+	if view.topology.ShardLeaders[shard] != uint32(b.node) || b.getUnsentPercent() >= 100 {
 		return nil
 	}
 	added := &bypassedRead{view: view, sink: sink, arrivalTime: arrivalTime, read: wire.Read{
@@ -94,8 +101,36 @@ func (b *readBypass) addRead(request *pb.Request, node kv.NodeID, sink Sink, arr
 	return &added.read
 }
 
+// StartReads sends reads to the workers, and does not retain the slice. Any goroutine may call it.
+func (b *ReadBypass) StartReads(reads []*wire.Read) {
+	envelopes, fetch := make([]actor.Envelope, len(reads)), b.epochs.getUnsentFetch()
+	for index, read := range reads {
+		read.PendingFetch, read.FetchSequence = uint64(fetch), b.epochs.getSequence(fetch)
+		envelopes[index] = actor.Envelope{To: b.node, Message: read}
+	}
+	// If that fetch starts first, the result of the next one covers it.
+	b.env.Post(func() { b.epochs.requestAnnouncedFetch() })
+	b.env.PostMessages(envelopes)
+}
+
+// FinishRead runs on a worker's loop. It returns false if result must be sent to the gateway.
+func (b *ReadBypass) FinishRead(result *wire.ReadResult, now time.Duration) bool {
+	if len(result.Values) != 1 {
+		return false
+	}
+	r := b.removeRead(result.RequestId)
+	if r == nil {
+		return false
+	}
+	b.completedCount.Add(1)
+	b.stats.ReadCount.Add(1)
+	b.stats.ReadLatency.Record(now-r.arrivalTime, 1)
+	r.sendResponse(result)
+	return true
+}
+
 // removeRead returns nil unless the read with requestID is in flight.
-func (b *readBypass) removeRead(requestID uint64) *bypassedRead {
+func (b *ReadBypass) removeRead(requestID uint64) *bypassedRead {
 	slot := &b.slots[requestID%bypassSlotCount]
 	if r := slot.Load(); r != nil && r.read.RequestId == requestID && slot.CompareAndSwap(r, nil) {
 		return r
@@ -104,7 +139,7 @@ func (b *readBypass) removeRead(requestID uint64) *bypassedRead {
 }
 
 // listReads iterates over the reads in flight, which may be removed meanwhile.
-func (b *readBypass) listReads(yield func(*bypassedRead) bool) {
+func (b *ReadBypass) listReads(yield func(*bypassedRead) bool) {
 	for index := range b.slots {
 		if r := b.slots[index].Load(); r != nil && !yield(r) {
 			return
@@ -113,7 +148,7 @@ func (b *readBypass) listReads(yield func(*bypassedRead) bool) {
 }
 
 // getEpoch returns the highest that a read has returned, or zero.
-func (b *readBypass) getEpoch() kv.Epoch {
+func (b *ReadBypass) getEpoch() kv.Epoch {
 	if view := b.view.Load(); view != nil {
 		return kv.Epoch(view.epoch.Load())
 	}

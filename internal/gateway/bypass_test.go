@@ -22,7 +22,7 @@ func newBypassRequest() *pb.Request {
 
 func (h *harness) startBypass() (*reply, *wire.Read) {
 	result, sink := h.newReply()
-	h.gateway.StartBypass([]*wire.Read{h.gateway.PlanBypass(newBypassRequest(), sink, h.env.Now())})
+	h.gateway.Bypass.StartReads([]*wire.Read{h.gateway.Bypass.PlanRead(newBypassRequest(), sink, h.env.Now())})
 	sent := takeMessages[*wire.Read](h, 1)[0]
 	h.env.Flush(h.gateway)
 	return result, sent.Message
@@ -42,7 +42,7 @@ func TestBypassedReadHasTheResponseOfAnOrdinaryOne(t *testing.T) {
 	ordinary.deliver(1, newDirectResult(takeMessages[*wire.Read](ordinary, 1)[0].Message, timestamp))
 
 	actual, read := h.startBypass()
-	requireEqual(t, "FinishBypass", h.gateway.FinishBypass(newDirectResult(read, timestamp), h.env.Now()), true)
+	requireEqual(t, "FinishRead", h.gateway.Bypass.FinishRead(newDirectResult(read, timestamp), h.env.Now()), true)
 	requireEqual(t, "response", actual.String(), expected.String())
 
 	_, commit := h.newCommit(0)
@@ -67,7 +67,7 @@ func TestGatewayTakesOverABypassedReadThatDoesNotSucceed(t *testing.T) {
 		"new leader": func(h *harness, _ *wire.Read) { h.deliver(2, &wire.Leaders{Shards: []uint32{0}, Terms: []uint64{3}}) },
 		"large value": func(h *harness, read *wire.Read) {
 			result := &wire.ReadResult{RequestId: read.RequestId, NextBytes: read.ByteLimit + 1}
-			requireEqual(t, "FinishBypass", h.gateway.FinishBypass(result, h.env.Now()), false)
+			requireEqual(t, "FinishRead", h.gateway.Bypass.FinishRead(result, h.env.Now()), false)
 			h.deliver(1, result)
 		},
 	} {
@@ -76,7 +76,7 @@ func TestGatewayTakesOverABypassedReadThatDoesNotSucceed(t *testing.T) {
 			result, read := h.startBypass()
 			interrupt(h, read)
 			h.advance(2 * timing.TickInterval)
-			requireEqual(t, "FinishBypass after the takeover", h.gateway.FinishBypass(newDirectResult(read, h.epoch.Timestamp()), h.env.Now()), false)
+			requireEqual(t, "FinishRead after the takeover", h.gateway.Bypass.FinishRead(newDirectResult(read, h.epoch.Timestamp()), h.env.Now()), false)
 			h.requirePending(result)
 			repeated := takeMessages[*wire.Read](h, 1)[0]
 			h.deliver(repeated.To, newDirectResult(repeated.Message, h.epoch.Timestamp()))
@@ -113,6 +113,6 @@ func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 	} {
 		h, request := newBypassHarness(t), newBypassRequest()
 		change(h, request)
-		requireEqual(t, "read with "+name, h.gateway.PlanBypass(request, nil, h.env.Now()), nil)
+		requireEqual(t, "read with "+name, h.gateway.Bypass.PlanRead(request, nil, h.env.Now()), nil)
 	}
 }

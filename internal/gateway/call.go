@@ -155,7 +155,9 @@ func (g *Gateway) Submit(call *Call) {
 	if call.rejection == nil && call.operation != nil {
 		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
 		if call.rejection = g.checkSite(call); call.rejection == nil {
-			call.rejection = g.checkOverload(call)
+			if call.rejection = g.overload.checkCall(call, g.env.Now()); call.rejection != nil {
+				g.stats.OverloadRefusalCount.Add(1)
+			}
 		}
 	}
 	if call.rejection != nil || call.operation == nil {
@@ -180,10 +182,10 @@ func (g *Gateway) finishCall(call *Call, err *pb.Error) {
 	call.timeoutLink.unlink()
 	call.waitLink.unlink()
 	for index := range call.requests {
-		g.cancelRequest(&call.requests[index])
+		g.requests.cancelRequest(&call.requests[index])
 	}
 	if call.bindingCheck != nil {
-		g.stopRequest(&call.bindingCheck.request)
+		g.requests.stopRequest(&call.bindingCheck.request)
 	}
 	if get, isGet := call.operation.(*getOperation); isGet && get.lock.phase != lockPhaseDone {
 		get.lock.setPhase(g, call, lockPhaseDone)

@@ -76,7 +76,7 @@ func (digest *digestOperation) start(g *Gateway, call *Call) {
 func (digest *digestOperation) resume(g *Gateway, call *Call) {
 	for index := range call.requests {
 		if request := &call.requests[index]; request.isPending() && g.isDead(request.replica) {
-			g.cancelRequest(request)
+			g.requests.cancelRequest(request)
 			digest.digests[index].Failure = "the node is down"
 		}
 	}
@@ -91,7 +91,7 @@ func (digest *digestOperation) handleResult(g *Gateway, request *shardRequest, r
 		return
 	}
 	g.router.startExchange(&request.exchange, &wire.Digest{
-		Shard: uint32(request.shard), RequestId: g.registerRequest(request), Timestamp: uint64(request.call.timestamp),
+		Shard: uint32(request.shard), RequestId: g.requests.registerRequest(request), Timestamp: uint64(request.call.timestamp),
 		StartKey: digest.nextKeys[request.index], PreviousDigest: digest.digests[request.index].Digest,
 	})
 }
@@ -116,12 +116,12 @@ func (digest *digestOperation) recordResult(g *Gateway, request *shardRequest, r
 }
 
 func (g *Gateway) handleDigestResult(result *wire.DigestResult) {
-	request := g.requests[result.RequestId]
+	request := g.requests.byID[result.RequestId]
 	if request == nil {
 		return
 	}
 	if digest, isDigest := request.call.operation.(*digestOperation); isDigest {
-		g.cancelRequest(request)
+		g.requests.cancelRequest(request)
 		digest.recordResult(g, request, result)
 	}
 }

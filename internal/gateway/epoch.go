@@ -56,6 +56,8 @@ type epochFetcher struct {
 	// The fetches in (finished, started] are in flight. One that another timeline's sequencer answers finishes unserved.
 	requested, started, finished, served fetchNumber
 	fetches                              [maxFetchCount]epochFetch
+	// announced is the newest fetch for which direct reads wait, or zero.
+	announced fetchNumber
 	// sharedStarted is started for other goroutines. It rises before the fetch is sent.
 	sharedStarted atomic.Uint64
 	// requestCount counts the calls of requestFetch since a fetch last started, and requestTimes has the first ones.
@@ -90,6 +92,23 @@ func (f *epochFetcher) requestFetch() fetchNumber {
 		f.requestTimes = append(f.requestTimes, f.env.Now())
 	}
 	return f.requested
+}
+
+// requestAnnouncedFetch is requestFetch for direct reads, whose workers get the result.
+func (f *epochFetcher) requestAnnouncedFetch() fetchNumber {
+	f.announced = f.requestFetch()
+	return f.announced
+}
+
+// announceResult follows every served fetch.
+func (f *epochFetcher) announceResult(epoch kv.Epoch) {
+	if f.announced == 0 {
+		return
+	}
+	f.env.Send(f.self, &wire.FetchResult{Number: uint64(f.served), Epoch: uint64(epoch), Timeline: f.site.GetMode().GetTimeline()})
+	if f.isServed(f.announced) {
+		f.announced = 0
+	}
 }
 
 // getUnsentFetch returns the number of a fetch that has not been sent yet. Any goroutine may call it.

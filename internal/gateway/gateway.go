@@ -19,12 +19,11 @@
 // or sent to a former leader, and any request may reach several gateways.
 //
 // Gateway owns the calls. Its parts know nothing of it: epochFetcher, router,
-// coordinator, admissionControl, overloadLimiter and readBypass.
+// coordinator, admissionControl, overloadLimiter and ReadBypass.
 package gateway
 
 import (
 	"cmp"
-	"sync/atomic"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -55,6 +54,9 @@ type Config struct {
 
 // Gateway is an actor.Actor. Its methods run on its loop unless they say otherwise.
 type Gateway struct {
+	Bypass ReadBypass
+	publishedTopology
+
 	env    actor.Env
 	config Config
 	stats  Stats
@@ -68,12 +70,9 @@ type Gateway struct {
 	overload    overloadLimiter
 	reads       readBudget
 	largeWrites largeWriteWindow
-	bypass      readBypass
 
 	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
 	upgradeFetch fetchNumber
-	// directReadFetch is the newest for which direct reads wait, or zero.
-	directReadFetch fetchNumber
 	// boundReadShards has the shards of the bound reads that wait for the next fetch.
 	boundReadShards shardSet
 
@@ -84,14 +83,9 @@ type Gateway struct {
 	// followUps has the resolutions of repeatable commits, until the next Flush.
 	followUps list[Call]
 
-	requests      map[uint64]*shardRequest
-	nextRequestID uint64
+	requests requestTable
 	// woundableCalls has the Gets that are requesting several locks, by lock owner.
 	woundableCalls map[uint64]*Call
-
-	topology        atomic.Pointer[pb.GetTopologyResponse]
-	topologyVersion atomic.Uint64
-	publishedEpoch  atomic.Uint64
 }
 
 // New returns a gateway that serves requests once it has received a wire.SiteState.
@@ -111,12 +105,12 @@ func New(env actor.Env, config Config) *Gateway {
 		calls:          timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
 		pinCalls:       timeoutQueue[Call]{timeout: timing.PinTimeout},
 		digestCalls:    timeoutQueue[Call]{timeout: timing.DigestTimeout},
-		requests:       make(map[uint64]*shardRequest),
 		woundableCalls: make(map[uint64]*Call),
 		// A random starting value keeps answers to an earlier process from matching.
-		nextRequestID: env.Random(),
+		requests: requestTable{byID: make(map[uint64]*shardRequest), lastID: env.Random()},
 	}
-	g.bypass.lastID.Store(g.nextRequestID + 1<<63)
+	g.Bypass = ReadBypass{env: env, node: config.NodeID, epochs: g.epochs, stats: &g.stats, getUnsentPercent: g.reads.getUnsentPercent}
+	g.Bypass.lastID.Store(g.requests.lastID + 1<<63)
 	g.coordinator = newCoordinator(env, g.router, &g.stats)
 	g.admission = newAdmissionControl(env, config, &g.stats)
 	g.topologyVersion.Store(env.Random() >> 32)
@@ -181,7 +175,7 @@ func (g *Gateway) Tick() {
 		g.resumeLagWaiters()
 	}
 	g.expireBypassedReads()
-	g.overload.completedCount += int(g.bypass.completedCount.Swap(0))
+	g.overload.completedCount += int(g.Bypass.completedCount.Swap(0))
 	g.overload.adjustLimit(now)
 }
 

@@ -100,7 +100,7 @@ func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 			read = get.newBoundRead(g, call)
 			g.registerRead(request, read)
 		case len(keys) > 0:
-			g.registerRequest(request)
+			g.requests.registerRequest(request)
 		default:
 			continue
 		}
@@ -164,7 +164,7 @@ func (g *Gateway) handleWound(wound *wire.Wound) {
 func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, failure wire.Failure, key []byte) {
 	call := request.call
 	for index := range call.requests {
-		g.cancelRequest(&call.requests[index])
+		g.requests.cancelRequest(&call.requests[index])
 	}
 	if get.lock.phase != lockPhaseQueued && get.lock.keyCount > 1 {
 		get.releaseLocks(g, call)
@@ -179,7 +179,7 @@ func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, fa
 		return
 	}
 	get.lock.setPhase(g, call, lockPhaseQueued)
-	g.registerRequest(request)
+	g.requests.registerRequest(request)
 	g.router.startExchange(&request.exchange, get.lock.newMessage(g, request, [][]byte{key}))
 }
 

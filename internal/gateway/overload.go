@@ -135,24 +135,21 @@ func (l *overloadLimiter) getLimits(priority callPriority) (callLimit, byteLimit
 	}
 }
 
-// checkOverload returns a THROTTLED error if call must not start.
-func (g *Gateway) checkOverload(call *Call) (err *pb.Error) {
-	callLimit, byteLimit := g.overload.getLimits(call.priority)
+// checkCall returns a THROTTLED error if call must not start.
+func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
+	callLimit, byteLimit := l.getLimits(call.priority)
 	if call.byteCount <= maxSmallCallBytes {
 		byteLimit *= 2
 	}
-	switch queueDelay := g.env.Now() - call.arrivalTime; {
-	case g.overload.callCount >= callLimit:
-		err = errTooManyCalls
-	case g.overload.byteCount >= byteLimit:
-		err = errTooManyBytes
-	case call.priority == newWork && queueDelay > maxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
-		err = errQueueDelay
-	default:
-		return nil
+	switch {
+	case l.callCount >= callLimit:
+		return errTooManyCalls
+	case l.byteCount >= byteLimit:
+		return errTooManyBytes
+	case call.priority == newWork && now-call.arrivalTime > maxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
+		return errQueueDelay
 	}
-	g.stats.OverloadRefusalCount.Add(1)
-	return err
+	return nil
 }
 
 // The refusals are shared, because they must be cheaper than the work they refuse.

@@ -41,29 +41,35 @@ func (call *Call) allocateRequests(shards []kv.ShardID) {
 	}
 }
 
-// registerRequest returns the request ID for the message that the caller sends next.
-func (g *Gateway) registerRequest(request *shardRequest) uint64 {
-	request.call.pendingCount++
-	return g.assignRequestID(request)
+// requestTable holds the shardRequests that await an answer.
+type requestTable struct {
+	byID   map[uint64]*shardRequest
+	lastID uint64
 }
 
-func (g *Gateway) assignRequestID(request *shardRequest) uint64 {
-	g.nextRequestID++
-	request.id = g.nextRequestID
-	g.requests[request.id] = request
+// registerRequest returns the request ID for the message that the caller sends next.
+func (t *requestTable) registerRequest(request *shardRequest) uint64 {
+	request.call.pendingCount++
+	return t.assignRequestID(request)
+}
+
+func (t *requestTable) assignRequestID(request *shardRequest) uint64 {
+	t.lastID++
+	request.id = t.lastID
+	t.byID[request.id] = request
 	return request.id
 }
 
-func (g *Gateway) cancelRequest(request *shardRequest) {
+func (t *requestTable) cancelRequest(request *shardRequest) {
 	if request.isPending() {
 		request.call.pendingCount--
-		g.stopRequest(request)
+		t.stopRequest(request)
 	}
 }
 
-func (g *Gateway) stopRequest(request *shardRequest) {
+func (t *requestTable) stopRequest(request *shardRequest) {
 	request.stop()
-	delete(g.requests, request.id)
+	delete(t.byID, request.id)
 }
 
 // startRead completes read with its call's read point and sends it.
@@ -75,14 +81,14 @@ func (g *Gateway) startRead(request *shardRequest, read *wire.Read) {
 // registerRead completes read with its call's read point and a request ID.
 func (g *Gateway) registerRead(request *shardRequest, read *wire.Read) {
 	call := request.call
-	read.Shard, read.RequestId = uint32(request.shard), g.registerRequest(request)
+	read.Shard, read.RequestId = uint32(request.shard), g.requests.registerRequest(request)
 	read.Timestamp, read.Timeline = uint64(call.timestamp), g.getTimeline()
 	read.StrictByteLimit, request.isLarge = true, call.reservation.isLarge()
 	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
 }
 
 func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
-	request := g.requests[result.RequestId]
+	request := g.requests.byID[result.RequestId]
 	if request == nil {
 		g.resubmitBypassedRead(result.RequestId)
 		return
@@ -104,7 +110,7 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 		g.finishBindingCheck(check, result)
 		return
 	}
-	g.cancelRequest(request)
+	g.requests.cancelRequest(request)
 	if isGet && len(result.FailedKey) > 0 {
 		get.handleLockRefusal(g, request, result.Failure, result.FailedKey)
 		return

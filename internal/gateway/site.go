@@ -41,7 +41,7 @@ func (g *Gateway) leaveTimeline() {
 	g.abandonCalls(err)
 	g.coordinator.abandonTransactions(err.Message)
 	g.epochs.reset()
-	g.bypass.view.Store(nil)
+	g.Bypass.view.Store(nil)
 	g.publishedEpoch.Store(0)
 	g.admission.reset()
 	g.isCutOff = false

@@ -74,7 +74,7 @@ func (pin *pinOperation) resume(g *Gateway, call *Call) {
 
 func (pin *pinOperation) send(g *Gateway, request *shardRequest) {
 	g.router.startExchange(&request.exchange, &wire.Pin{
-		Shard: uint32(request.shard), RequestId: g.registerRequest(request),
+		Shard: uint32(request.shard), RequestId: g.requests.registerRequest(request),
 		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
 		IsRenewal: request.call.readPoint.GetPinned(), Holder: pin.holder,
 	})

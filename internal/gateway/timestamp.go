@@ -13,7 +13,7 @@ import (
 func (g *Gateway) acquireTimestamp(call *Call) {
 	requested := kv.Timestamp(call.readPoint.GetTimestamp())
 	if requested.Epoch() > g.epochs.newest {
-		g.epochs.newest = max(g.epochs.newest, g.bypass.getEpoch())
+		g.epochs.newest = max(g.epochs.newest, g.Bypass.getEpoch())
 	}
 	switch {
 	case call.readPoint.GetStandby():
@@ -40,7 +40,7 @@ func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
 	g.isCutOff = false
 	g.publishedEpoch.Store(uint64(g.epochs.newest))
 	g.admission.lag.addSample(sample)
-	g.announceFetchResult(sample.epoch)
+	g.epochs.announceResult(sample.epoch)
 	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
 	for g.epochWaiters.Len() > 0 && g.epochs.isServed(g.epochWaiters.peekFront().fetch) {
 		g.useFreshEpoch(g.epochWaiters.popFront(), sample.epoch)

@@ -2,27 +2,35 @@ package gateway
 
 import (
 	"slices"
+	"sync/atomic"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 )
 
+// publishedTopology is what a gateway's loop tells other goroutines of its site.
+type publishedTopology struct {
+	topology        atomic.Pointer[pb.GetTopologyResponse]
+	topologyVersion atomic.Uint64
+	publishedEpoch  atomic.Uint64
+}
+
 // GetEpoch returns the newest epoch that this node has seen in its timeline, or
 // zero. On a standby it is the epoch of the visible cut. Any goroutine may call it.
-func (g *Gateway) GetEpoch() kv.Epoch { return kv.Epoch(g.publishedEpoch.Load()) }
+func (p *publishedTopology) GetEpoch() kv.Epoch { return kv.Epoch(p.publishedEpoch.Load()) }
 
 // GetTopologyVersion returns BatchResponse.topology_version. Any goroutine may call it.
-func (g *Gateway) GetTopologyVersion() uint64 { return g.topologyVersion.Load() }
+func (p *publishedTopology) GetTopologyVersion() uint64 { return p.topologyVersion.Load() }
 
 // GetTopology answers a GetTopologyRequest. The slices of the result are shared
 // and must not be modified. Any goroutine may call it.
-func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
-	epoch := g.GetEpoch()
-	topology := g.topology.Load()
+func (p *publishedTopology) GetTopology() *pb.GetTopologyResponse {
+	epoch := p.GetEpoch()
+	topology := p.topology.Load()
 	return &pb.GetTopologyResponse{
-		DeploymentId:  g.config.DeploymentID,
-		NodeId:        uint32(g.config.NodeID),
+		DeploymentId:  topology.DeploymentId,
+		NodeId:        topology.NodeId,
 		Site:          topology.Site,
 		Role:          topology.Role,
 		Timelines:     topology.Timelines,
@@ -35,6 +43,8 @@ func (g *Gateway) GetTopology() *pb.GetTopologyResponse {
 
 func (g *Gateway) publishTopology() {
 	topology := &pb.GetTopologyResponse{
+		DeploymentId: g.config.DeploymentID,
+		NodeId:       uint32(g.config.NodeID),
 		Site:         g.site.GetSite(),
 		Role:         g.getRole().ToSiteRole(),
 		ShardLeaders: make([]uint32, g.config.ShardCount),

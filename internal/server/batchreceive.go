@@ -101,7 +101,7 @@ func (b *batchStream) addRequest(group *callGroup, encoded []byte, messageReserv
 	var sink gateway.Sink = b
 	if reservation != (requestReservation{}) {
 		sink = &releasingSink{b, reservation}
-	} else if read := b.frontend.gateway.PlanBypass(request, (*bypassSink)(b), options.ArrivalTime); read != nil {
+	} else if read := b.frontend.gateway.Bypass.PlanRead(request, (*bypassSink)(b), options.ArrivalTime); read != nil {
 		group.reads = append(group.reads, read)
 		return
 	}
@@ -124,7 +124,7 @@ func (b *batchStream) submitGroup(group callGroup) error {
 	b.unansweredCount.Add(int64(group.countRequests()))
 	if len(group.reads) > 0 {
 		b.frontend.countRequests(len(group.reads))
-		b.frontend.gateway.StartBypass(group.reads)
+		b.frontend.gateway.Bypass.StartReads(group.reads)
 	}
 	if len(group.answered) > 0 {
 		b.publish(group.answered)

@@ -140,7 +140,7 @@ func (n *Node) createWorker(config Config, host Host, index int) (err error) {
 	n.Workers[index], err = shard.NewWorker(host.GetEnv(id), host.Log, host.Engine, shard.Config{
 		Node: config.Self, Actor: id, Assignment: config.Assignment, Terms: &n.Terms, Encoder: host.Encoder, DeliverRelay: host.DeliverRelay,
 		MemoryBytes: config.WorkerMemoryBytes / int64(config.WorkerCount), Stats: n.ShardStats, GetMemoryLimit: config.GetWorkerMemoryLimit,
-		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.FinishBypass, Appender: n.Appender,
+		RowCacheBytes: config.RowCacheBytes, DeliverReadResult: n.Gateway.Bypass.FinishRead, Appender: n.Appender,
 	})
 	if err != nil {
 		return fmt.Errorf("restore shard worker %d: %w", index, err)
