@@ -44,7 +44,11 @@ func TestPromises(t *testing.T) {
 		injectFault(r)
 		r.waitForRecovery()
 	}
-	if counts := r.finish(); counts.LostAcknowledged == 0 || counts.AppliedEntries == 0 {
+	counts := r.finish()
+	if counts.ExpiredFeeds > 0 || counts.FeedTransactions == 0 {
+		t.Errorf("a feed did not cover the whole run: %+v", counts)
+	}
+	if counts.LostAcknowledged == 0 || counts.AppliedEntries == 0 {
 		t.Errorf("the failover left nothing to check for P7 and P8: %+v", counts)
 	}
 	if r.backup.gapCount > 0 {

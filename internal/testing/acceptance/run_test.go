@@ -47,6 +47,7 @@ type run struct {
 	timeline         history.TimelineID
 	removedNodes     []kv.NodeID
 	stopWorkload     func()
+	feeds            *feedConsumers
 	backup           continuousBackup
 }
 
@@ -73,6 +74,7 @@ func startRun(t *testing.T, options runOptions) *run {
 	}
 	r.timeline = r.waitForStandby().Timeline
 	r.history.FirstTimeline = r.timeline
+	r.feeds = r.startFeeds()
 	r.stopWorkload = startWorkload(record, databases, r.sites, sessionGroups, options.seed, options.rate)
 	t.Cleanup(r.stopWorkload)
 	r.startBackup()
@@ -202,7 +204,9 @@ func (r *run) finish() history.Counts {
 	r.checkGuardedEntriesWereSkipped(pendingEntries)
 	r.applyRemainingEntries()
 	r.logStep("reading the final state")
-	r.history.FinalTimeline = r.waitForStandby().Timeline
+	last := r.waitForStandby()
+	r.finishFeeds(last)
+	r.history.FinalTimeline = last.Timeline
 	r.history.FinalRows, r.history.FinalStandbyRows = r.readAllRows(r.database, false), r.readAllRows(r.database, true)
 	finalEntries := r.exportEntries()
 	r.checkApplyOrder(finalEntries)

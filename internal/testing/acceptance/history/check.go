@@ -24,6 +24,7 @@ const (
 	Reconciliation
 	IncrementalCatchUp
 	NodeFailures
+	ChangeFeed
 )
 
 // Violation is one observation that breaks a promise.
@@ -45,6 +46,7 @@ type Counts struct {
 	Commits, UnknownOutcomes, UnknownCommitted, FailedConditions int
 	PrimaryReads, RetriedAttemptReads, StandbyReads, Restores    int
 	Timelines, LostCommits, LostAcknowledged, AppliedEntries     int
+	FeedTransactions, ExpiredFeeds, DivergedFeeds                int
 	LongestProbe                                                 time.Duration
 	// MaxCatchUpPercent is the largest share of its byte limit that a catch-up has used.
 	MaxCatchUpPercent int64
@@ -57,7 +59,7 @@ type checker struct {
 	models  map[TimelineID]*model
 }
 
-// Check returns the violations of P1 to P10 in history.
+// Check returns the violations of P1 to P11 in history.
 func Check(history *History) Report {
 	c := &checker{History: history, models: map[TimelineID]*model{}}
 	c.determineOutcomes()
@@ -70,6 +72,7 @@ func Check(history *History) Report {
 	c.checkProbes()
 	c.checkLossWindows()
 	c.checkCatchUps()
+	c.checkFeeds()
 	for _, problem := range c.NodeProblems {
 		c.addViolation(NodeFailures, "%s", problem)
 	}

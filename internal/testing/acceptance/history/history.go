@@ -1,5 +1,5 @@
 // Package history describes what the clients and the operator of a deployment
-// observed, and checks it against the promises P1 to P10 of docs/operate/guarantees.md.
+// observed, and checks it against the promises P1 to P11 of docs/operate/guarantees.md.
 //
 // The package imports nothing from the system that it checks. It uses reported
 // timestamps only as a proposed serial order: it replays that order in a model,
@@ -55,6 +55,7 @@ type History struct {
 	StandbyOutages []Interval
 	Probes         []Probe
 	CatchUps       []CatchUp
+	Feeds          []Feed
 
 	// ApplyTimestamp is a read timestamp on FinalTimeline from before the first `reconcile apply`.
 	ApplyTimestamp Timestamp
