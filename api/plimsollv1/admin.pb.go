@@ -448,6 +448,8 @@ type NodeStatus struct {
 	CommitCount   uint64 `protobuf:"varint,3,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	ElectionCount uint64 `protobuf:"varint,4,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	CatchUpBytes  uint64 `protobuf:"varint,5,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
+	// Every replica on the node has the change history since this wall time of the primary. Zero if that is unknown.
+	HistoryStartUnixMs int64 `protobuf:"varint,120,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
 	// The node's log is much slower than its peers', so it hands over its leaderships.
 	SlowDisk bool `protobuf:"varint,6,opt,name=slow_disk,json=slowDisk,proto3" json:"slow_disk,omitempty"`
 	// The same for its round trips to them.
@@ -530,6 +532,13 @@ func (x *NodeStatus) GetElectionCount() uint64 {
 func (x *NodeStatus) GetCatchUpBytes() uint64 {
 	if x != nil {
 		return x.CatchUpBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHistoryStartUnixMs() int64 {
+	if x != nil {
+		return x.HistoryStartUnixMs
 	}
 	return 0
 }
@@ -1391,14 +1400,15 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x13other_site_conflict\x18! \x01(\tR\x11otherSiteConflict\"9\n" +
 	"\vPeerRefusal\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xf1\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xa4\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05alive\x18\x02 \x01(\bR\x05alive\x12!\n" +
 	"\fcommit_count\x18\x03 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x04 \x01(\x04R\relectionCount\x12$\n" +
-	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x12\x1b\n" +
+	"\x0ecatch_up_bytes\x18\x05 \x01(\x04R\fcatchUpBytes\x121\n" +
+	"\x15history_start_unix_ms\x18x \x01(\x03R\x12historyStartUnixMs\x12\x1b\n" +
 	"\tslow_disk\x18\x06 \x01(\bR\bslowDisk\x12!\n" +
 	"\fslow_network\x182 \x01(\bR\vslowNetwork\x12%\n" +
 	"\x0ebinary_version\x18\n" +

@@ -139,6 +139,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.CommitCount = m.CommitCount
 	r.ElectionCount = m.ElectionCount
 	r.CatchUpBytes = m.CatchUpBytes
+	r.HistoryStartUnixMs = m.HistoryStartUnixMs
 	r.SlowDisk = m.SlowDisk
 	r.SlowNetwork = m.SlowNetwork
 	r.BinaryVersion = m.BinaryVersion
@@ -815,6 +816,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryStartUnixMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartUnixMs))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ExpiringCertificates) > 0 {
 		for iNdEx := len(m.ExpiringCertificates) - 1; iNdEx >= 0; iNdEx-- {
@@ -1874,6 +1882,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HistoryStartUnixMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartUnixMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3523,6 +3534,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartUnixMs", wireType)
+			}
+			m.HistoryStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6902,6 +6932,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryStartUnixMs", wireType)
+			}
+			m.HistoryStartUnixMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HistoryStartUnixMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

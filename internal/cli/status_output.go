@@ -72,6 +72,9 @@ func writeSiteSummary(w io.Writer, site *plimsollv1.SiteStatus) {
 	if standby.GetCut() != 0 {
 		writeField("Cut", "%v, visible up to %v", kv.Timestamp(standby.GetCut()), kv.Timestamp(standby.GetVisibleCut()))
 	}
+	if start, isKnown := health.FindHistoryStart(site); isKnown {
+		writeField("Change history", "%v, since %s", max(time.Since(start), 0).Round(time.Second), formatCommitTime(start.UnixMilli()+1))
+	}
 	if cause := health.DescribePin(standby); cause != "" {
 		writeField("Cut pinned", "%s", cause)
 	}

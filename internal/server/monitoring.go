@@ -18,7 +18,7 @@ func (s *server) addMonitoringRoutes(mux *http.ServeMux) {
 	s.addReadinessRoutes(mux)
 
 	sources := metrics.Sources{
-		Gateway: s.node.Gateway.GetStats(), Shards: s.node.ShardStats, Log: s.log, Engine: s.engine,
+		Gateway: s.node.Gateway.GetStats(), Feeds: s.node.Feeds.GetStats(), Shards: s.node.ShardStats, Log: s.log, Engine: s.engine,
 		Transport: s.transport, Runtime: s.runtime, GetStatus: s.getSiteStatus, GetHeldCommitCount: s.commitHolder.HeldCount.Load,
 	}
 	if s.credentials != nil {

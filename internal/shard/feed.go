@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"sync"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -29,8 +32,42 @@ func (w *Worker) reserveLogReader() bool {
 
 // maintainChangeHistory runs every timing.MarkInterval.
 func (r *replica) maintainChangeHistory() {
-	r.state.UpdateLogIndex(r.raft.GetAppliedLog().GetFirstIndex(), r.raft.AppliedPosition().Index)
+	log := r.raft.GetAppliedLog()
+	r.state.UpdateLogIndex(log.GetFirstIndex(), r.raft.AppliedPosition().Index)
+	_, r.historyStart = r.changes.GetStart(log)
 	r.changes.RemoveIdleCursors(timing.FeedCursorTimeout)
+}
+
+func (w *Worker) findHistoryStart() (wallTime int64) {
+	for _, r := range w.replicas {
+		wallTime = max(wallTime, r.historyStart)
+	}
+	return wallTime
+}
+
+// HistoryStarts holds the wall time at which each worker's change history starts.
+type HistoryStarts struct {
+	mutex    sync.Mutex
+	byWorker map[actor.ID]int64
+}
+
+func (h *HistoryStarts) setStart(worker actor.ID, wallTime int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.byWorker == nil {
+		h.byWorker = map[actor.ID]int64{}
+	}
+	h.byWorker[worker] = wallTime
+}
+
+// GetStart returns the latest of them in Unix nanoseconds, or zero.
+func (h *HistoryStarts) GetStart() (wallTime int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, start := range h.byWorker {
+		wallTime = max(wallTime, start)
+	}
+	return wallTime
 }
 
 func (w *Worker) measureLogReaders() (byteCount int) {

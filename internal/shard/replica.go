@@ -43,6 +43,8 @@ type replica struct {
 	awaitingApplied []appliedWaiter
 	subscription    changestream.Subscription
 	changes         *changehistory.Source
+	// historyStart is the wall time of the oldest commits that changes can serve, or zero.
+	historyStart int64
 	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
 	diffSource *rowdiff.Source
 	catchUp    *catchUp

@@ -16,23 +16,26 @@ type Stats struct {
 	IndexedCount atomic.Int64
 	// UrgentWorkerCount is the number of workers that need checkpoints to free memory or disk space soon.
 	UrgentWorkerCount atomic.Int64
+	// LogReaderBytes is the memory of the replays for change feeds.
+	LogReaderBytes atomic.Int64
+	History        HistoryStarts
 }
 
 // GetUsedBytes returns the memory that counts against the workers' budgets.
 func (s *Stats) GetUsedBytes() int64 {
-	return s.DeltaBytes.Load() + s.BacklogBytes.Load() + s.RetainedBytes.Load() + s.OutcomeBytes.Load() + s.RowCacheBytes.Load()
+	return s.DeltaBytes.Load() + s.BacklogBytes.Load() + s.RetainedBytes.Load() + s.OutcomeBytes.Load() + s.RowCacheBytes.Load() + s.LogReaderBytes.Load()
 }
 
 // publishedStats is one worker's present contribution to Stats.
 type publishedStats struct {
 	electionCount, shedCount                                                         uint64
 	replicaCount, leaderCount, inDoubtCount, deltaBytes, backlogBytes, retainedBytes int
-	outcomeBytes, rowCacheBytes, urgentCount                                         int
+	outcomeBytes, rowCacheBytes, urgentCount, logReaderBytes                         int
 	successorCount, successorCacheBytes, indexedCount, deltaLimitBytes               int
 }
 
 func (w *Worker) publishStats() {
-	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas)}
+	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), logReaderBytes: w.measureLogReaders()}
 	current.shedCount, current.deltaLimitBytes = w.host.ShedCount(), w.budgets.deltaBytes
 	for _, r := range w.retired {
 		current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
@@ -59,6 +62,8 @@ func (w *Worker) publishStats() {
 		}
 	}
 	stats, previous := w.config.Stats, w.published
+	stats.History.setStart(w.config.Actor, w.findHistoryStart())
+	stats.LogReaderBytes.Add(int64(current.logReaderBytes - previous.logReaderBytes))
 	stats.ElectionCount.Add(current.electionCount - previous.electionCount)
 	stats.ShedCount.Add(current.shedCount - previous.shedCount)
 	stats.ReplicaCount.Add(int64(current.replicaCount - previous.replicaCount))

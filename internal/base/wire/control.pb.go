@@ -303,6 +303,8 @@ type Heartbeat struct {
 	CommitCount   uint64 `protobuf:"varint,5,opt,name=commit_count,json=commitCount,proto3" json:"commit_count,omitempty"`
 	ElectionCount uint64 `protobuf:"varint,6,opt,name=election_count,json=electionCount,proto3" json:"election_count,omitempty"`
 	CatchUpBytes  uint64 `protobuf:"varint,7,opt,name=catch_up_bytes,json=catchUpBytes,proto3" json:"catch_up_bytes,omitempty"`
+	// As in plimsoll.v1.NodeStatus.
+	HistoryStartUnixMs int64 `protobuf:"varint,120,opt,name=history_start_unix_ms,json=historyStartUnixMs,proto3" json:"history_start_unix_ms,omitempty"`
 	// The nodes that the sender considers dead.
 	Dead []uint32 `protobuf:"varint,8,rep,packed,name=dead,proto3" json:"dead,omitempty"`
 	// The sender's verdict on the receiver.
@@ -412,6 +414,13 @@ func (x *Heartbeat) GetElectionCount() uint64 {
 func (x *Heartbeat) GetCatchUpBytes() uint64 {
 	if x != nil {
 		return x.CatchUpBytes
+	}
+	return 0
+}
+
+func (x *Heartbeat) GetHistoryStartUnixMs() int64 {
+	if x != nil {
+		return x.HistoryStartUnixMs
 	}
 	return 0
 }
@@ -1574,7 +1583,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\x8e\b\n" +
+	"\x16ControlSnapshotRequest\"\xc1\b\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1582,7 +1591,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12!\n" +
 	"\fcommit_count\x18\x05 \x01(\x04R\vcommitCount\x12%\n" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12$\n" +
-	"\x0ecatch_up_bytes\x18\a \x01(\x04R\fcatchUpBytes\x12\x12\n" +
+	"\x0ecatch_up_bytes\x18\a \x01(\x04R\fcatchUpBytes\x121\n" +
+	"\x15history_start_unix_ms\x18x \x01(\x03R\x12historyStartUnixMs\x12\x12\n" +
 	"\x04dead\x18\b \x03(\rR\x04dead\x12C\n" +
 	"\x0epartition_role\x18\t \x01(\x0e2\x1c.plimsoll.wire.PartitionRoleR\rpartitionRole\x12(\n" +
 	"\x10hears_other_site\x18\n" +

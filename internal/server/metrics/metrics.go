@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
+	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
 	"github.com/jinhai-freight/plimsoll/internal/server/transport"
 	"github.com/jinhai-freight/plimsoll/internal/shard"
@@ -33,6 +34,7 @@ const (
 // Sources are the parts of a node that have counters.
 type Sources struct {
 	Gateway   *gateway.Stats
+	Feeds     *feed.Stats
 	Shards    *shard.Stats
 	Log       wal.Log
 	Engine    *diskbase.Engine
@@ -65,7 +67,8 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	s.collectLog(c.sources.Log.GetStats())
 	engine := c.sources.Engine.GetStats()
 	s.collectEngine(engine)
-	s.collectResidentMemory(c.sources.Shards, engine.IndexBytes+engine.FilterBytes+engine.BlockCacheBytes)
+	s.collectResidentMemory(c.sources.Shards, engine.IndexBytes+engine.FilterBytes+engine.BlockCacheBytes, c.sources.Feeds.BufferedBytes.Load())
+	s.addGauge("feeds", "Change feeds that this node serves.", float64(c.sources.Feeds.FeedCount.Load()))
 	s.collectTransport(c.sources.Transport)
 	s.collectLoops(c.sources.Runtime)
 	s.collectStages(c.sources)

@@ -162,7 +162,7 @@ func (n *Node) getCounters() control.Counters {
 	return control.Counters{
 		CommitCount:   stats.OneShardCommitCount.Load() + stats.CrossShardCommitCount.Load(),
 		ElectionCount: n.ShardStats.ElectionCount.Load(), CatchUpBytes: n.ShardStats.CatchUpBytes.Load(),
-		Admission: n.admission.getStatus(),
+		Admission: n.admission.getStatus(), HistoryStartUnixMs: n.ShardStats.History.GetStart() / int64(time.Millisecond),
 	}
 }
 

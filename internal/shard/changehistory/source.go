@@ -11,6 +11,7 @@
 package changehistory
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -64,7 +65,8 @@ func NewSource(env actor.Env, state *shardstate.State, runJob JobRunner) *Source
 func (s *Source) GetStart(log Log) (kv.Timestamp, int64) {
 	start := max(s.state.CheckpointTimestamp(), s.getChain().GetOldestProvable())
 	if points := s.listSeekPoints(log); len(points) > 0 && kv.Timestamp(points[0].Timestamp) <= start {
-		return kv.Timestamp(points[0].Timestamp), points[0].WallTime
+		// The first point of a new shard has no wall time.
+		return kv.Timestamp(points[0].Timestamp), cmp.Or(points[0].WallTime, points[min(1, len(points)-1)].WallTime, s.state.GetWallTime(start))
 	}
 	return start, s.state.GetWallTime(start)
 }

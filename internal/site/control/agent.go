@@ -55,6 +55,7 @@ type Config struct {
 // Counters are a node's totals since its process started, and what it refuses.
 type Counters struct {
 	CommitCount, ElectionCount, CatchUpBytes uint64
+	HistoryStartUnixMs                       int64
 	Admission                                *pb.AdmissionStatus
 }
 

@@ -120,7 +120,7 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 		certificates := a.expiringCertificates
 		if p := a.detector.findPeer(node); p != nil {
 			settings, build, uptime = p.getSettings(), p.last.GetBuild(), p.last.GetUptimeMs()
-			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), nil}
+			counters = Counters{p.last.GetCommitCount(), p.last.GetElectionCount(), p.last.GetCatchUpBytes(), p.last.GetHistoryStartUnixMs(), nil}
 			if !a.detector.isDead(node) {
 				counters.Admission, certificates = p.last.GetAdmission(), p.last.GetExpiringCertificates()
 			}
@@ -130,7 +130,7 @@ func (a *Agent) listNodeStatuses() []*pb.NodeStatus {
 		nodes = append(nodes, &pb.NodeStatus{
 			Id: uint32(node), Alive: !a.detector.isDead(node), SlowDisk: hasSlowDisk, SlowNetwork: hasSlowNetwork,
 			Admission: counters.Admission, UptimeMs: uptime, ExpiringCertificates: certificates,
-			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes,
+			CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
 			BinaryVersion: settings.GetBinaryVersion(), Build: build, LagLimitMs: settings.GetLagLimitMs(),
 		})
 	}

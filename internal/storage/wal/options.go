@@ -8,10 +8,12 @@ import (
 )
 
 const (
-	defaultSegmentBytes   = 64 << 20
-	defaultRetentionBytes = 1 << 30
-	defaultMinFreeBytes   = 1 << 30
-	defaultReserveBytes   = 64 << 20
+	defaultSegmentBytes = 64 << 20
+	defaultMinFreeBytes = 1 << 30
+	defaultReserveBytes = 64 << 20
+
+	minDefaultRetentionBytes = 1 << 30
+	maxDefaultRetentionBytes = 64 << 30
 
 	maxSegmentBytes = 1 << 30
 )
@@ -22,8 +24,8 @@ type Options struct {
 	// or a quarter of RetentionBytes if that is less. The first segments of a log are smaller.
 	SegmentBytes uint64
 	// RetentionBytes is the total size up to which released segments are kept for
-	// catch-up; default 1 GiB. They are deleted earlier when less than twice
-	// MinFreeBytes is free. Unreleased entries are never deleted.
+	// catch-up and change feeds; default 5% of the file system, from 1 to 64 GiB. They are
+	// deleted earlier when less than twice MinFreeBytes is free. Unreleased entries are never deleted.
 	RetentionBytes uint64
 	// MinFreeBytes is the free space below which Stats.LowSpace is set; default
 	// 1 GiB or 5% of the file system, whichever is less.
@@ -42,7 +44,7 @@ type Options struct {
 
 // applyDefaults validates o and fills its zero fields for a file system of totalBytes.
 func (o *Options) applyDefaults(totalBytes uint64) error {
-	o.RetentionBytes = cmp.Or(o.RetentionBytes, defaultRetentionBytes)
+	o.RetentionBytes = cmp.Or(o.RetentionBytes, min(max(totalBytes/20, minDefaultRetentionBytes), maxDefaultRetentionBytes))
 	// The log shrinks by whole segments, so a small budget needs small ones.
 	o.SegmentBytes = cmp.Or(o.SegmentBytes, min(defaultSegmentBytes, max(o.RetentionBytes/4/blockSize*blockSize, initialSegmentBytes)))
 	o.MinFreeBytes = cmp.Or(o.MinFreeBytes, min(defaultMinFreeBytes, totalBytes/20))
