@@ -129,6 +129,8 @@ func (c *Checkpoint) write() error {
 
 // FinishCheckpoint switches reads to the new base and frees the commits it holds.
 func (s *Store) FinishCheckpoint(c *Checkpoint) {
+	// The total of a later Add must include the commits that the base is taking over.
+	s.updateIndex()
 	s.view.release()
 	s.view = newSharedView(c.view)
 	s.delta.trim(s.view.timestamp)

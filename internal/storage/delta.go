@@ -55,9 +55,8 @@ type delta struct {
 	byteCount int
 }
 
-// append copies commit and returns the location of its end, which is also the
-// end of its mutations.
-func (d *delta) append(commit kv.Commit) location {
+// append copies commit.
+func (d *delta) append(commit kv.Commit) {
 	tail := d.reserve(commit.MaxEncodedBytes())
 	tailNumber, start := d.firstSegmentNumber+len(d.segments)-1, len(tail.data)
 	tail.data = kv.AppendCommit(tail.data, commit)
@@ -67,7 +66,6 @@ func (d *delta) append(commit kv.Commit) location {
 
 	reference := commitReference{commit.Timestamp, newLocation(tailNumber, start)}
 	d.commits = slices.Insert(d.commits, d.findInsertionIndex(commit), reference)
-	return newLocation(tailNumber, len(tail.data))
 }
 
 // reserve returns the last segment, with room for byteCount more bytes.

@@ -128,7 +128,10 @@ func (index *hashIndex) get(key []byte) (reference uint64, ok bool) {
 
 // swap sets the reference of key and returns the previous one, or emptyReference.
 func (index *hashIndex) swap(key []byte, reference uint64) (previous uint64) {
-	hash := hashKey(key)
+	return index.swapHashed(hashKey(key), key, reference)
+}
+
+func (index *hashIndex) swapHashed(hash uint64, key []byte, reference uint64) (previous uint64) {
 	table := &index.tables[hash%hashTableCount]
 	if int(table.usedCount)*4 >= len(table.slots)*3 {
 		index.rebuild(table)

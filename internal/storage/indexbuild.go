@@ -36,13 +36,6 @@ func (s *Store) FinishIndexBuild(build *IndexBuild) {
 	if s.indexBuild = nil; s.view != build.view || s.versions != nil {
 		return
 	}
-	indexed := build.delta.segments
 	s.versions, s.versionsUsed, build.versions.delta = build.versions, true, &s.delta
-	for position := max(len(indexed)-1, 0); position < len(s.delta.segments); position++ {
-		start := 0
-		if position < len(indexed) {
-			start = len(indexed[position].data)
-		}
-		s.versions.addSegment(position, start, s.view.timestamp)
-	}
+	s.versions.addNewCommits(s.view.timestamp)
 }

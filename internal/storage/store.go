@@ -43,6 +43,8 @@ type Store struct {
 	// interval without one, so followers avoid its cost.
 	versions     *versionIndex
 	versionsUsed bool
+	// unindexedBytes bounds the newest mutations that versions lacks.
+	unindexedBytes int
 	// indexBuild is the running build whose segments are still the delta's, or nil.
 	indexBuild *IndexBuild
 	cache      *rowCache
@@ -143,9 +145,9 @@ func (s *Store) Apply(commit kv.Commit) {
 	if commit.Timestamp <= s.checkpointTimestamp {
 		return
 	}
-	end := s.delta.append(commit)
-	if s.versions != nil {
-		s.versions.addCommit(commit, end)
+	s.delta.append(commit)
+	if s.unindexedBytes += len(commit.Mutations); s.unindexedBytes >= maxUnindexedBytes {
+		s.updateIndex()
 	}
 }
 
@@ -177,7 +179,7 @@ func (s *Store) HasChangedSince(key []byte, since kv.Timestamp) bool {
 }
 
 func (s *Store) getVersions() *versionIndex {
-	if s.versions == nil {
+	if s.updateIndex(); s.versions == nil {
 		s.versions = newVersionIndex(&s.delta, s.view.timestamp)
 	}
 	s.versionsUsed = true

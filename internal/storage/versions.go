@@ -28,6 +28,8 @@ func (v *version) isSelfContained() bool { return v.kind != kv.Add || v.hasTotal
 // versionIndex finds the versions of a key in the delta.
 type versionIndex struct {
 	delta *delta
+	// end is where the commits start that are not indexed yet.
+	end location
 	// Element i of versions has the reference newest.floor+i.
 	versions chunkedQueue[version]
 	newest   *hashIndex
@@ -35,49 +37,12 @@ type versionIndex struct {
 
 // newVersionIndex indexes the commits of d that are above after.
 func newVersionIndex(d *delta, after kv.Timestamp) *versionIndex {
-	index := &versionIndex{delta: d}
+	index := &versionIndex{delta: d, end: newLocation(d.firstSegmentNumber, 0)}
 	index.newest = newHashIndex(len(d.commits), func(reference uint64, key []byte) bool {
 		return bytes.Equal(index.getMutation(index.getVersion(reference)).Key, key)
 	})
-	var hashes []uint64
-	for position, segment := range d.segments {
-		hashes = hashes[:0]
-		for commit := range readCommits(segment.data, 0) {
-			for mutation := range commit.Mutations.All() {
-				hashes = append(hashes, hashKey(mutation.Key))
-			}
-		}
-		index.newest.prefetch(hashes)
-		index.addSegment(position, 0, after)
-	}
+	index.addNewCommits(after)
 	return index
-}
-
-// addSegment indexes the commits above after in the delta's segment at position, from the offset start.
-func (index *versionIndex) addSegment(position, start int, after kv.Timestamp) {
-	for commit, end := range readCommits(index.delta.segments[position].data, start) {
-		if commit.Timestamp > after {
-			index.addCommit(commit, newLocation(index.delta.firstSegmentNumber+position, end))
-		}
-	}
-}
-
-// addCommit indexes commit, whose copy in the delta ends at end.
-func (index *versionIndex) addCommit(commit kv.Commit, end location) {
-	for rest := commit.Mutations; len(rest) > 0; {
-		added := version{timestamp: commit.Timestamp, maxTimestamp: commit.Timestamp, location: end - location(len(rest))}
-		var mutation kv.Mutation
-		mutation, rest, _ = rest.Cut()
-		added.kind = mutation.Kind
-		added.previous = index.newest.swap(mutation.Key, index.newest.floor+uint64(index.versions.length))
-		if previous := index.getVersion(added.previous); previous != nil {
-			added.maxTimestamp = max(added.maxTimestamp, previous.maxTimestamp)
-			if added.kind == kv.Add && previous.isSelfContained() {
-				added.total, added.hasTotal = index.getInteger(previous)+mutation.Operand().Amount, true
-			}
-		}
-		index.versions.append(added)
-	}
 }
 
 // getVersion returns nil if reference is empty or has been trimmed.
@@ -166,4 +131,5 @@ func (index *versionIndex) trim() {
 	})
 	index.versions.dropPrefix(count)
 	index.newest.floor += uint64(count)
+	index.end = max(index.end, newLocation(index.delta.firstSegmentNumber, 0))
 }

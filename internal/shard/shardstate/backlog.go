@@ -86,7 +86,9 @@ func splitCommits(commits []kv.Commit, timestamp kv.Timestamp) (upTo, above []kv
 
 func (s *State) storeCommits(commits []kv.Commit) {
 	for group := range slices.Chunk(commits, prefetchedRecordCount) {
-		s.prefetchCommits(group)
+		for _, commit := range group {
+			s.prefetchStatus(commit.ID)
+		}
 		for _, commit := range group {
 			s.storeCommit(commit)
 		}

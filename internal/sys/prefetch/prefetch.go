@@ -7,11 +7,6 @@ import "unsafe"
 // maxBytes bounds one request. The hardware follows a longer sequential access by itself.
 const maxBytes = 1024
 
-// Depth is a position in a chain of dependent loads. A batch is prefetched in one pass per
-// depth, from zero. Each pass reads what the earlier ones have requested, and requests the next link.
-// A function that takes a Depth does nothing if its chain has no such position.
-type Depth int
-
 // Value prefetches *pointer. pointer may be nil.
 func Value[T any](pointer *T) {
 	if pointer != nil {
