@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -30,7 +29,7 @@ func newRecoverCommand(a *app) *cobra.Command {
 	r := &recoverCommand{app: a}
 	var lost []string
 	command := &cobra.Command{
-		Use:   "recover --lost ID,... --force",
+		Use:   "recover [--lost ID,...] --force",
 		Short: "Restart groups that have lost their majority for good, although commits may be lost",
 		Long: `Restart groups that have lost their majority for good, although commits may be lost.
 
@@ -41,8 +40,8 @@ If the standby works, "plimsoll promote --force" is safer: it keeps
 whole transactions and names the loss.
 
 A lost node must never start with its old disk again. Wipe it, or remove it with
-"plimsoll node remove". A node that is already running with an empty disk may be
-listed too.`,
+"plimsoll node remove". Omit --lost if all nodes are running, some of them with
+empty or rolled-back disks.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			ids, err := parseNodeIDs(lost)
@@ -62,9 +61,6 @@ listed too.`,
 }
 
 func (r *recoverCommand) run(ctx context.Context) (err error) {
-	if len(r.lostNodes) == 0 {
-		return errors.New("--lost must name at least one node")
-	}
 	if r.clientConfig, err = r.loadClientConfig(); err != nil {
 		return err
 	}
@@ -78,6 +74,9 @@ func (r *recoverCommand) run(ctx context.Context) (err error) {
 	}
 	site := survivors[0].Status
 	outcome := fmt.Sprintf("site %q is available. Wipe or remove node %s, and run `plimsoll verify`", site.Site, health.FormatIDs(r.lostNodes))
+	if len(r.lostNodes) == 0 {
+		outcome = fmt.Sprintf("site %q is available. Run `plimsoll verify`", site.Site)
+	}
 	nextStep := "Use `plimsoll node remove` to replace the lost replicas"
 	if len(plan.DestroyedShards) > 0 && site.Role != pb.SiteRole_STANDBY {
 		if !r.isSuperseded(ctx, site) {
@@ -125,6 +124,9 @@ func (r *recoverCommand) describeRecovery(plan *pb.ReformGroupsResponse) string 
 	}
 	if plan.ControlGroup {
 		groups = append(groups, "the control group")
+	}
+	if len(r.lostNodes) == 0 {
+		groups = append(groups, "each group that has no majority although all of its nodes answer")
 	}
 	if len(groups) == 0 {
 		return ""

@@ -106,7 +106,7 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 	case *wire.Removal:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
 			r.endDelegation()
-			r.receiveRemoval(message)
+			r.receiveRemoval(from, message)
 		}
 	case *wire.LogTruncated:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
@@ -163,6 +163,7 @@ func (h *Host) HoldInitialReplicas(isHeld bool) { h.holdsInitialReplicas = isHel
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
 	h.site.Nodes, h.site.RemoteNodes, h.site.StateVersion = state.ListLocalNodes(), state.ListRemoteNodes(), state.Version
+	h.site.IsStandby = state.Mode.GetRole().IsStandby()
 }
 
 // AddRemoteNode adds a node of the other site that the state may not list, until the next state.

@@ -86,18 +86,21 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	case r.members.isPlaced(request.From):
 		r.members.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
-		r.host.env.Send(kv.NodeOfReplica(request.From), &wire.Removal{Shard: request.Shard, To: request.From, Term: r.Term(), LastIndex: r.last.Index})
+		r.host.env.Send(kv.NodeOfReplica(request.From), &wire.Removal{
+			Shard: request.Shard, To: request.From, Term: r.Term(), LastIndex: r.last.Index, Applied: r.AppliedPosition(),
+		})
 	}
 }
 
-func (r *Replica) receiveRemoval(removal *wire.Removal) {
+func (r *Replica) receiveRemoval(from kv.NodeID, removal *wire.Removal) {
 	if removal.Diverged {
-		if r.recovery.ReceiveRebuildOrder(new(r.getView()), removal) {
+		isObeyed, effects := r.recovery.ReceiveRebuildOrder(new(r.getView()), from, removal)
+		if r.applyEffects(effects); isObeyed {
 			r.host.env.Logger().Warn("the replica has diverged from its group and is rebuilt", "group", r.group, "order", removal)
 		}
 		return
 	}
-	if removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.members.placement) > 0 && !r.members.isPlaced(r.id) {
+	if removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.members.placement) > 0 && !r.members.isPlaced(r.id) && r.mayDiscard(from, removal.Applied) {
 		r.joining.removedAt = recovery.EntryID{Term: removal.Term, Index: removal.LastIndex}
 	}
 }

@@ -59,6 +59,10 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 	if effects.YieldsToMajority {
 		r.host.env.Logger().Warn("most voters have committed entries that this replica lacks, so it is rebuilt", "group", r.group)
 	}
+	if effects.KeepsHistory {
+		r.host.env.Logger().Error("most voters of this replica have committed entries that a leader may lack, so it keeps its data; "+
+			"empty the disks of the history that is to be given up", "group", r.group, "voters", r.ListMembers().Voters)
+	}
 	for _, envelope := range effects.Messages {
 		r.host.env.Send(envelope.To, envelope.Message)
 	}
@@ -66,6 +70,15 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 
 // MayAnswer reports whether the replica may vouch for its term.
 func (r *Replica) MayAnswer() bool { return r.recovery.MayAnswer() }
+
+// IsSplit reports whether the group has a second majority, which has committed other entries.
+func (r *Replica) IsSplit() bool { return r.recovery.IsSplit(r.host.env.Now()) }
+
+func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool {
+	isAllowed, effects := r.recovery.MayDiscard(new(r.getView()), leader, position)
+	r.applyEffects(effects)
+	return isAllowed
+}
 
 func (r *Replica) answerLogQuery(query *wire.LogQuery) {
 	report := r.recovery.BuildLogReport(new(r.getView()), query)

@@ -86,11 +86,9 @@ func (r *Replica) superviseLaggingFollowers() {
 			r.holds.removeHold(node)
 		case r.host.IsDead(node):
 		case progress.Next < r.log.first:
-			notice := &wire.LogTruncated{Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first}
-			if r.members.isVoter(id) {
-				notice.Applied = r.AppliedPosition()
-			}
-			r.host.env.Send(node, notice)
+			r.host.env.Send(node, &wire.LogTruncated{
+				Shard: uint32(r.group), From: r.id, To: id, Term: r.Term(), FirstIndex: r.log.first, Applied: r.AppliedPosition(), IsForLearner: !r.members.isVoter(id),
+			})
 		case progress.State == tracker.StateReplicate:
 			r.holds.advanceHold(node, progress.Match, r.host.env.Now())
 		}
@@ -101,8 +99,10 @@ func (r *Replica) receiveLogTruncated(notice *wire.LogTruncated) {
 	if !r.MayAnswer() || notice.Term != r.Term() || len(r.writes) > 0 {
 		return
 	}
-	if r.applied.Index+1 < notice.FirstIndex && !recovery.AreDivergent(r.applied, notice.Applied) {
-		r.truncation = truncationNotice{kv.NodeOfReplica(notice.From), r.host.env.Now() + timing.TruncationNoticeExpiry, notice.Applied == nil}
+	if r.applied.Index+1 < notice.FirstIndex && (notice.IsForLearner || !recovery.AreDivergent(r.applied, notice.Applied)) {
+		if leader := kv.NodeOfReplica(notice.From); r.mayDiscard(leader, notice.Applied) {
+			r.truncation = truncationNotice{leader, r.host.env.Now() + timing.TruncationNoticeExpiry, notice.IsForLearner || notice.Applied == nil}
+		}
 		return
 	}
 	// Either a snapshot has been installed, or this shows the leader that the two have diverged.

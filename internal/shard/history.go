@@ -17,10 +17,7 @@ func (w *Worker) requiresHistoryProof() bool {
 }
 
 func (r *replica) newIncarnation() *wire.Incarnation {
-	w, checkpoint := r.worker, uint64(r.state.CheckpointTimestamp())
-	if r.state.IsStale() {
-		checkpoint = 0
-	}
+	w, checkpoint := r.worker, uint64(r.state.GetUnloggedCheckpoint())
 	return &wire.Incarnation{Id: w.env.Random() | 1, Site: w.site.Site, IsAlwaysRecorded: w.site.Allows(version.V2), CheckpointTimestamp: checkpoint}
 }
 
@@ -84,6 +81,13 @@ func (l *primaryLeader) tickStream() {
 	if l.sender.SetTokens(tokens); !r.isShippingHeld() {
 		l.sender.Tick()
 	}
+}
+
+func (l *primaryLeader) getHistoryVerdict() wire.HistoryCheck {
+	if l.replica.raft.IsSplit() {
+		return wire.HistoryCheck_HISTORY_SPLIT
+	}
+	return l.historyChecker.GetVerdict()
 }
 
 // receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.

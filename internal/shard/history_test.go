@@ -5,7 +5,10 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
 // Another shard may yet find that the standby has a different history, or has found it (H3).
@@ -91,5 +94,112 @@ func TestChallengeDoesNotRestartTheStream(t *testing.T) {
 	}
 	if len(streamIDs) != 1 {
 		t.Errorf("the standby has used %d streams, expected 1", len(streamIDs))
+	}
+}
+
+func TestMajorityKeepsItsRowsAgainstALogThatIsTooLongToCompare(t *testing.T) {
+	c := newCluster(t, 1)
+	returning, majority := c.getNode(1), c.primary.nodes[1:]
+	restores := []func(bool){c.saveDisk(majority[0]), c.saveDisk(majority[1])}
+	// Each start without a leader skips terms, so the lost history gets the higher ones.
+	for range 20 {
+		for _, n := range c.primary.nodes {
+			c.crash(n)
+			c.start(n)
+		}
+		c.advance(time.Second)
+	}
+	const electionCount = 1100
+	for lastTerm := c.findLeader(c.primary).report.Term + electionCount; returning.report.GetTerm() < lastTerm; {
+		for _, nodes := range [][]uint32{{2, 1, 3}, {1, 2, 3}} {
+			c.updateSite(c.primary, func(state *wire.SiteState) { state.Shards[0].Nodes = nodes })
+			c.waitUntil("the handover", 10*time.Second, func() bool { return c.findLeader(c.primary) == c.getNode(kv.NodeID(nodes[0])) })
+		}
+	}
+	c.advance(2 * timing.IdleCheckpointInterval)
+	returning.log.Compact()
+	c.crash(returning)
+	for index, n := range majority {
+		restores[index](false)
+		c.start(n)
+	}
+	c.advance(time.Second)
+	c.commit(newPut("key", "kept"))
+
+	// With one node of the majority down, the returning replica wins the election.
+	c.crash(majority[1])
+	c.start(returning)
+	c.advance(10 * time.Second)
+	c.requireCatchUpBytes(majority[0], 0)
+}
+
+// saveLog returns a function that crashes n, and leaves its base without the later log, as a row diff does.
+func (c *testCluster) saveLog(n *testNode) (restore func()) {
+	log := n.log.Clone().Crash()
+	return func() {
+		c.crash(n)
+		n.log = log
+	}
+}
+
+func TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks(t *testing.T) {
+	c := newClusterWithDurablePins(t)
+	follower, leader := c.getNode(2), c.getNode(3)
+	restoreLog := c.saveLog(follower)
+	prepare := c.newCrossShardPrepare(newPut("key", "unlogged"))
+	vote := c.requireVote(c.requestVote(prepare), wire.TxnState_TXN_STATE_PREPARED, noFailure)
+	c.advance(2 * timing.MarkInterval)
+	restoreDisk := c.saveDisk(leader)
+	closed := uint64(c.issueTimestamp())
+	c.isCutFrozen = true
+	c.decide(prepare, vote)
+	c.advance(time.Second)
+	c.standby.progress.Cut = closed
+	c.advance(2 * timing.IdleCheckpointInterval)
+
+	c.crash(c.getNode(1))
+	restoreLog()
+	restoreDisk(false)
+	c.start(follower)
+	c.start(leader)
+	c.advance(time.Second)
+	c.decide(prepare, 0)
+	c.commit(newPut("other", "1"))
+	c.advance(2 * timing.MarkInterval)
+	c.standby.progress.Cut = uint64(c.issueTimestamp())
+	c.advance(timing.IdleCheckpointInterval)
+	c.requireEqualReplicas(1, follower.id, leader.id)
+}
+
+func TestLeaderVotesAboveItsUnloggedCheckpoint(t *testing.T) {
+	c := newClusterWithDurablePins(t)
+	majority := c.primary.nodes[1:]
+	restores := []func(){c.saveLog(majority[0]), c.saveLog(majority[1])}
+	c.advance(2 * timing.IdleCheckpointInterval)
+	c.crash(c.getNode(1))
+
+	// A pinned snapshot moves the checkpoint, but not its position. The sequencer is rolled back too.
+	engine := c.getNode(1).engine
+	base, _ := engine.OpenBase(0) // It never fails.
+	store, metadata, err := storage.Open(base, storage.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	state, _, err := shardstate.Open(store, metadata, &wire.Scratch{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	checkpoint, _ := state.BeginCheckpoint((c.epoch + 500).Timestamp())
+	if err := checkpoint.Run(); err != nil {
+		t.Fatal(err)
+	}
+	for index, n := range majority {
+		restores[index]()
+		n.engine = engine.Clone()
+		c.start(n)
+	}
+	c.advance(time.Second)
+	if timestamp := c.commit(newPut("key", "1")); timestamp <= state.CheckpointTimestamp() {
+		t.Fatalf("the commit at %v is not above the checkpoint at %v, so its write is skipped", timestamp, state.CheckpointTimestamp())
 	}
 }

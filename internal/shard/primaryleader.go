@@ -65,7 +65,7 @@ func newPrimaryLeader(r *replica) *primaryLeader {
 		leader:         newLeader(r),
 		token:          w.env.Random() | 1,
 		timeline:       r.state.Mode().Timeline,
-		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit()),
+		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit(), r.state.GetUnloggedCheckpoint()),
 		locks:          locks.NewTable[*transaction](),
 		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),

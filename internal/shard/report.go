@@ -72,7 +72,7 @@ type roleProgress struct {
 
 func (r *replica) getRoleProgress() roleProgress {
 	if l := r.primary; l != nil {
-		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.historyChecker.GetVerdict(), historyChallenge: l.fencingTokens.GetAnsweredChallenge()}
+		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.getHistoryVerdict(), historyChallenge: l.fencingTokens.GetAnsweredChallenge()}
 	}
 	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress()}
 }

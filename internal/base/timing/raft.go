@@ -30,6 +30,8 @@ const (
 	LogHoldTimeout = 10 * time.Second
 	// TruncationNoticeExpiry ends a follower's need for a snapshot once the leader stops reporting it.
 	TruncationNoticeExpiry = time.Second
+	// SplitNoticeExpiry is how long a leader reports that another majority has refused its history.
+	SplitNoticeExpiry = 2 * time.Second
 	// QuorumRecoveryOrderLifetime is how long a wire.QuorumRecoveryOrder is obeyed.
 	QuorumRecoveryOrderLifetime = 10 * time.Second
 

@@ -36,6 +36,8 @@ const (
 	HistoryCheck_HISTORY_LOST HistoryCheck = 4
 	// The same, because of `node recover`.
 	HistoryCheck_HISTORY_LOST_BY_RECOVERY HistoryCheck = 5
+	// Within the primary, the shard has a second majority with another history.
+	HistoryCheck_HISTORY_SPLIT HistoryCheck = 6
 )
 
 // Enum value maps for HistoryCheck.
@@ -47,6 +49,7 @@ var (
 		3: "HISTORY_DIVERGED",
 		4: "HISTORY_LOST",
 		5: "HISTORY_LOST_BY_RECOVERY",
+		6: "HISTORY_SPLIT",
 	}
 	HistoryCheck_value = map[string]int32{
 		"HISTORY_ASSUMED":          0,
@@ -55,6 +58,7 @@ var (
 		"HISTORY_DIVERGED":         3,
 		"HISTORY_LOST":             4,
 		"HISTORY_LOST_BY_RECOVERY": 5,
+		"HISTORY_SPLIT":            6,
 	}
 )
 
@@ -103,8 +107,8 @@ type Incarnation struct {
 	Site string `protobuf:"bytes,6,opt,name=site,proto3" json:"site,omitempty"`
 	// Every commit from start up to this timestamp is an inherited one.
 	InheritedUpTo uint64 `protobuf:"varint,7,opt,name=inherited_up_to,json=inheritedUpTo,proto3" json:"inherited_up_to,omitempty"`
-	// The leader's checkpoint, or zero if its base is stale. It can be above start after a row diff,
-	// and the commits up to it are then live even if their records never arrive.
+	// The leader's checkpoint if that is above start, which takes a row diff, or else zero.
+	// The commits up to it are then live even if their records never arrive.
 	CheckpointTimestamp uint64 `protobuf:"varint,8,opt,name=checkpoint_timestamp,json=checkpointTimestamp,proto3" json:"checkpoint_timestamp,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -250,6 +254,69 @@ func (x *History) GetEnd() uint64 {
 	return 0
 }
 
+// CheckpointOrigin is stored with a base, and identifies the log that leads from its position to its timestamp.
+type CheckpointOrigin struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"varint,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The timeline that has resolved timestamp.
+	Timeline uint64 `protobuf:"fixed64,2,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// They include all incarnations in that part of the log.
+	IncarnationIds []uint64 `protobuf:"fixed64,3,rep,packed,name=incarnation_ids,json=incarnationIds,proto3" json:"incarnation_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CheckpointOrigin) Reset() {
+	*x = CheckpointOrigin{}
+	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckpointOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckpointOrigin) ProtoMessage() {}
+
+func (x *CheckpointOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckpointOrigin.ProtoReflect.Descriptor instead.
+func (*CheckpointOrigin) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *CheckpointOrigin) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *CheckpointOrigin) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *CheckpointOrigin) GetIncarnationIds() []uint64 {
+	if x != nil {
+		return x.IncarnationIds
+	}
+	return nil
+}
+
 // HistoryMismatch answers a StreamAck whose sender must roll back. It needs deployment version 2.
 type HistoryMismatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -263,7 +330,7 @@ type HistoryMismatch struct {
 
 func (x *HistoryMismatch) Reset() {
 	*x = HistoryMismatch{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +342,7 @@ func (x *HistoryMismatch) String() string {
 func (*HistoryMismatch) ProtoMessage() {}
 
 func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[2]
+	mi := &file_internal_base_wire_history_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +355,7 @@ func (x *HistoryMismatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HistoryMismatch.ProtoReflect.Descriptor instead.
 func (*HistoryMismatch) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *HistoryMismatch) GetShard() uint32 {
@@ -333,7 +400,7 @@ type Rollback struct {
 
 func (x *Rollback) Reset() {
 	*x = Rollback{}
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +412,7 @@ func (x *Rollback) String() string {
 func (*Rollback) ProtoMessage() {}
 
 func (x *Rollback) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_history_proto_msgTypes[3]
+	mi := &file_internal_base_wire_history_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +425,7 @@ func (x *Rollback) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollback.ProtoReflect.Descriptor instead.
 func (*Rollback) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_wire_history_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rollback) GetCommonTimestamp() uint64 {
@@ -420,6 +487,10 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\aHistory\x12>\n" +
 	"\fincarnations\x18\x01 \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\x04R\x03end\"u\n" +
+	"\x10CheckpointOrigin\x12\x1c\n" +
+	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1a\n" +
+	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
+	"\x0fincarnation_ids\x18\x03 \x03(\x06R\x0eincarnationIds\"u\n" +
 	"\x0fHistoryMismatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x120\n" +
@@ -431,14 +502,15 @@ const file_internal_base_wire_history_proto_rawDesc = "" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
 	"\fshared_up_to\x18\x05 \x01(\x04R\n" +
 	"sharedUpTo\x12+\n" +
-	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits*\x92\x01\n" +
+	"\x11inherited_commits\x18\x06 \x03(\x06R\x10inheritedCommits*\xa5\x01\n" +
 	"\fHistoryCheck\x12\x13\n" +
 	"\x0fHISTORY_ASSUMED\x10\x00\x12\x13\n" +
 	"\x0fHISTORY_PENDING\x10\x01\x12\x12\n" +
 	"\x0eHISTORY_PROVEN\x10\x02\x12\x14\n" +
 	"\x10HISTORY_DIVERGED\x10\x03\x12\x10\n" +
 	"\fHISTORY_LOST\x10\x04\x12\x1c\n" +
-	"\x18HISTORY_LOST_BY_RECOVERY\x10\x05B7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\x18HISTORY_LOST_BY_RECOVERY\x10\x05\x12\x11\n" +
+	"\rHISTORY_SPLIT\x10\x06B7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_history_proto_rawDescOnce sync.Once
@@ -453,13 +525,14 @@ func file_internal_base_wire_history_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_history_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_base_wire_history_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_base_wire_history_proto_goTypes = []any{
-	(HistoryCheck)(0),       // 0: plimsoll.wire.HistoryCheck
-	(*Incarnation)(nil),     // 1: plimsoll.wire.Incarnation
-	(*History)(nil),         // 2: plimsoll.wire.History
-	(*HistoryMismatch)(nil), // 3: plimsoll.wire.HistoryMismatch
-	(*Rollback)(nil),        // 4: plimsoll.wire.Rollback
+	(HistoryCheck)(0),        // 0: plimsoll.wire.HistoryCheck
+	(*Incarnation)(nil),      // 1: plimsoll.wire.Incarnation
+	(*History)(nil),          // 2: plimsoll.wire.History
+	(*CheckpointOrigin)(nil), // 3: plimsoll.wire.CheckpointOrigin
+	(*HistoryMismatch)(nil),  // 4: plimsoll.wire.HistoryMismatch
+	(*Rollback)(nil),         // 5: plimsoll.wire.Rollback
 }
 var file_internal_base_wire_history_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.History.incarnations:type_name -> plimsoll.wire.Incarnation
@@ -482,7 +555,7 @@ func file_internal_base_wire_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_history_proto_rawDesc), len(file_internal_base_wire_history_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

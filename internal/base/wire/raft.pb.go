@@ -624,9 +624,13 @@ type LogReport struct {
 	// The replica has applied an entry that it lacked when it was opened.
 	HasAdvanced bool `protobuf:"varint,20,opt,name=has_advanced,json=hasAdvanced,proto3" json:"has_advanced,omitempty"`
 	// The replica's applied entries exclude the committed entry of the query.
-	IsDivergent   bool `protobuf:"varint,21,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDivergent bool `protobuf:"varint,21,opt,name=is_divergent,json=isDivergent,proto3" json:"is_divergent,omitempty"`
+	// The replica provably has the committed entry of the query.
+	HasEntry bool `protobuf:"varint,22,opt,name=has_entry,json=hasEntry,proto3" json:"has_entry,omitempty"`
+	// In place of obeying a leader: most of the replica's voters have a committed entry that the leader's log excludes.
+	KeepsOtherHistory bool `protobuf:"varint,23,opt,name=keeps_other_history,json=keepsOtherHistory,proto3" json:"keeps_other_history,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LogReport) Reset() {
@@ -743,6 +747,20 @@ func (x *LogReport) GetIsDivergent() bool {
 	return false
 }
 
+func (x *LogReport) GetHasEntry() bool {
+	if x != nil {
+		return x.HasEntry
+	}
+	return false
+}
+
+func (x *LogReport) GetKeepsOtherHistory() bool {
+	if x != nil {
+		return x.KeepsOtherHistory
+	}
+	return false
+}
+
 // JoinRequest is sent by a replica that hears from no leader. The leader adds it
 // as a learner if the placement lists its node, and otherwise sends a Removal.
 type JoinRequest struct {
@@ -829,6 +847,8 @@ type Removal struct {
 	ContradictedTerm  uint64 `protobuf:"varint,7,opt,name=contradicted_term,json=contradictedTerm,proto3" json:"contradicted_term,omitempty"`
 	// With diverged: the term in which the replica has led a competing group.
 	CompetingTerm uint64 `protobuf:"varint,8,opt,name=competing_term,json=competingTerm,proto3" json:"competing_term,omitempty"`
+	// The leader's applied position. The first release does not send it.
+	Applied       *LogPosition `protobuf:"bytes,9,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -919,6 +939,13 @@ func (x *Removal) GetCompetingTerm() uint64 {
 	return 0
 }
 
+func (x *Removal) GetApplied() *LogPosition {
+	if x != nil {
+		return x.Applied
+	}
+	return nil
+}
+
 // LogTruncated tells a follower that the leader's log starts at first_index,
 // after the entry that the follower needs next.
 type LogTruncated struct {
@@ -928,8 +955,10 @@ type LogTruncated struct {
 	To         uint64                 `protobuf:"fixed64,3,opt,name=to,proto3" json:"to,omitempty"`
 	Term       uint64                 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	FirstIndex uint64                 `protobuf:"varint,5,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
-	// For a voter: the leader's applied position. A voter with another history fetches no snapshot.
-	Applied       *LogPosition `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The leader's applied position. The first release does not send it.
+	Applied *LogPosition `protobuf:"bytes,6,opt,name=applied,proto3" json:"applied,omitempty"`
+	// The follower is no voter. A voter with another history fetches no snapshot.
+	IsForLearner  bool `protobuf:"varint,7,opt,name=is_for_learner,json=isForLearner,proto3" json:"is_for_learner,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1004,6 +1033,13 @@ func (x *LogTruncated) GetApplied() *LogPosition {
 		return x.Applied
 	}
 	return nil
+}
+
+func (x *LogTruncated) GetIsForLearner() bool {
+	if x != nil {
+		return x.IsForLearner
+	}
+	return false
 }
 
 // QuorumRecoveryOrder is an operator's order to a node's actors: for a limited time,
@@ -1219,7 +1255,7 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x12%\n" +
 	"\x0ecommitted_term\x18\x04 \x01(\x04R\rcommittedTerm\x12'\n" +
-	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\"\x82\x03\n" +
+	"\x0fcommitted_index\x18\x05 \x01(\x04R\x0ecommittedIndex\"\xcf\x03\n" +
 	"\tLogReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x14\n" +
@@ -1235,12 +1271,14 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"is_suspect\x18\n" +
 	" \x01(\bR\tisSuspect\x12!\n" +
 	"\fhas_advanced\x18\x14 \x01(\bR\vhasAdvanced\x12!\n" +
-	"\fis_divergent\x18\x15 \x01(\bR\visDivergent\"\x7f\n" +
+	"\fis_divergent\x18\x15 \x01(\bR\visDivergent\x12\x1b\n" +
+	"\thas_entry\x18\x16 \x01(\bR\bhasEntry\x12.\n" +
+	"\x13keeps_other_history\x18\x17 \x01(\bR\x11keepsOtherHistory\"\x7f\n" +
 	"\vJoinRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12#\n" +
 	"\rapplied_index\x18\x03 \x01(\x04R\fappliedIndex\x12!\n" +
-	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\x81\x02\n" +
+	"\fapplied_term\x18\x04 \x01(\x04R\vappliedTerm\"\xb7\x02\n" +
 	"\aRemoval\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x06R\x02to\x12\x12\n" +
@@ -1250,7 +1288,8 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12-\n" +
 	"\x12contradicted_index\x18\x06 \x01(\x04R\x11contradictedIndex\x12+\n" +
 	"\x11contradicted_term\x18\a \x01(\x04R\x10contradictedTerm\x12%\n" +
-	"\x0ecompeting_term\x18\b \x01(\x04R\rcompetingTerm\"\xb3\x01\n" +
+	"\x0ecompeting_term\x18\b \x01(\x04R\rcompetingTerm\x124\n" +
+	"\aapplied\x18\t \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"\xd9\x01\n" +
 	"\fLogTruncated\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x06R\x04from\x12\x0e\n" +
@@ -1258,7 +1297,8 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x1f\n" +
 	"\vfirst_index\x18\x05 \x01(\x04R\n" +
 	"firstIndex\x124\n" +
-	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\"4\n" +
+	"\aapplied\x18\x06 \x01(\v2\x1a.plimsoll.wire.LogPositionR\aapplied\x12$\n" +
+	"\x0eis_for_learner\x18\a \x01(\bR\fisForLearner\"4\n" +
 	"\x13QuorumRecoveryOrder\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x01 \x03(\rR\tlostNodes\"G\n" +
@@ -1303,12 +1343,13 @@ var file_internal_base_wire_raft_proto_depIdxs = []int32{
 	1, // 0: plimsoll.wire.Raft.entries:type_name -> plimsoll.wire.RaftEntry
 	5, // 1: plimsoll.wire.LogPosition.term_ends:type_name -> plimsoll.wire.TermEnd
 	4, // 2: plimsoll.wire.LogReport.applied:type_name -> plimsoll.wire.LogPosition
-	4, // 3: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 3: plimsoll.wire.Removal.applied:type_name -> plimsoll.wire.LogPosition
+	4, // 4: plimsoll.wire.LogTruncated.applied:type_name -> plimsoll.wire.LogPosition
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_raft_proto_init() }

@@ -1025,8 +1025,10 @@ type Fence struct {
 	WallTime int64 `protobuf:"varint,6,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The site has not checked its history since it started, so there may be later commits that it has lost.
 	IsHistoryUnchecked bool `protobuf:"varint,100,opt,name=is_history_unchecked,json=isHistoryUnchecked,proto3" json:"is_history_unchecked,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With LOST_HISTORY: the shards, or the control group, with HISTORY_SPLIT.
+	SplitShards   []uint32 `protobuf:"varint,101,rep,packed,name=split_shards,json=splitShards,proto3" json:"split_shards,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Fence) Reset() {
@@ -1106,6 +1108,13 @@ func (x *Fence) GetIsHistoryUnchecked() bool {
 		return x.IsHistoryUnchecked
 	}
 	return false
+}
+
+func (x *Fence) GetSplitShards() []uint32 {
+	if x != nil {
+		return x.SplitShards
+	}
+	return nil
 }
 
 // SiteSummary is the part of a SiteState that the other site acts on.
@@ -2426,7 +2435,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fannounced_ms\x18\x02 \x01(\x04R\vannouncedMs\x12\"\n" +
 	"\fannouncement\x18\x03 \x01(\x04R\fannouncement\x12:\n" +
 	"\x19auto_suspension_announced\x18\x04 \x01(\bR\x17autoSuspensionAnnounced\x126\n" +
-	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\"\x85\x03\n" +
+	"\x17auto_suspension_enabled\x18\x05 \x01(\bR\x15autoSuspensionEnabled\"\xa8\x03\n" +
 	"\x05Fence\x120\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x1a.plimsoll.wire.Fence.CauseR\x05cause\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12!\n" +
@@ -2434,7 +2443,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\adrained\x18\x04 \x01(\bR\adrained\x122\n" +
 	"\x15last_commit_timestamp\x18\x05 \x01(\x04R\x13lastCommitTimestamp\x12\x1b\n" +
 	"\twall_time\x18\x06 \x01(\x03R\bwallTime\x120\n" +
-	"\x14is_history_unchecked\x18d \x01(\bR\x12isHistoryUnchecked\"z\n" +
+	"\x14is_history_unchecked\x18d \x01(\bR\x12isHistoryUnchecked\x12!\n" +
+	"\fsplit_shards\x18e \x03(\rR\vsplitShards\"z\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -16,14 +16,15 @@ type logConflict struct {
 	term, nonce uint64
 	// voters is the membership at the start of the conflict. A rebuild changes it.
 	voters []uint64
-	// divergentVoters have such entries.
+	// divergentTerm is that of the first such entry, and divergentVoters have any.
+	divergentTerm   uint64
 	divergentVoters []uint64
 	// clearedVoters have reported an entry of term since the conflict began, or no longer exist.
 	clearedVoters []uint64
 }
 
-// resolveConflict handles the proof that replicaID has diverged, and reports whether it may be rebuilt.
-func (m *Machine) resolveConflict(v *View, replicaID uint64, effects *Effects) bool {
+// resolveConflict handles the proof that replicaID has diverged in divergentTerm, and reports whether it may be rebuilt.
+func (m *Machine) resolveConflict(v *View, replicaID, divergentTerm uint64, effects *Effects) bool {
 	// A disk from before a voter was created has another replica ID, and speaks for that voter in its report.
 	if !slices.ContainsFunc(v.Applied.Voters, func(voter uint64) bool { return kv.NodeOfReplica(voter) == kv.NodeOfReplica(replicaID) }) {
 		return true
@@ -35,7 +36,7 @@ func (m *Machine) resolveConflict(v *View, replicaID uint64, effects *Effects) b
 		voters = slices.Concat(voters, v.Applied.Learners)
 	}
 	if c.term != v.Term || !slices.Equal(c.voters, voters) {
-		*c = logConflict{term: v.Term, nonce: m.random(), voters: voters}
+		*c = logConflict{term: v.Term, nonce: m.random(), voters: voters, divergentTerm: divergentTerm}
 	}
 	if v.isVoter(replicaID) {
 		m.addDivergentVoter(v, replicaID, effects)
@@ -69,10 +70,12 @@ func (m *Machine) recordConflictReport(v *View, from kv.NodeID, report *wire.Log
 		return
 	}
 	precedesRecovery := report.Applied.GetTerm()+orderedTermGap <= v.Term
+	// A replica that has just started has not applied its log yet.
+	hasDivergentTail := report.LastTerm >= c.divergentTerm && excludesEntry(v.Applied, EntryID{report.LastTerm, report.LastIndex})
 	for _, voter := range c.listUndecidedVoters(v) {
 		switch {
 		case kv.NodeOfReplica(voter) != from:
-		case v.isDivergentFrom(report) && (v.isVoter(report.From) || !report.IsSuspect && !precedesRecovery):
+		case (v.isDivergentFrom(report) || report.From != voter && hasDivergentTail) && (v.isVoter(report.From) || !report.IsSuspect && !precedesRecovery):
 			m.addDivergentVoter(v, voter, effects)
 		case report.From != voter || report.LastTerm == v.Term:
 			c.clearedVoters = append(c.clearedVoters, voter)
@@ -85,9 +88,7 @@ func (c *logConflict) isMajority(voterCount int) bool { return voterCount > len(
 // listUndecidedVoters omits the dead voters that an operator has given up.
 func (c *logConflict) listUndecidedVoters(v *View) []uint64 {
 	return slices.DeleteFunc(slices.Clone(c.voters), func(voter uint64) bool {
-		node := uint32(kv.NodeOfReplica(voter))
-		isLost := v.IsOnDeadNode(voter) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
-		return voter == v.ID || isLost || slices.Contains(c.divergentVoters, voter) || slices.Contains(c.clearedVoters, voter)
+		return voter == v.ID || v.isGivenUp(voter) || slices.Contains(c.divergentVoters, voter) || slices.Contains(c.clearedVoters, voter)
 	})
 }
 

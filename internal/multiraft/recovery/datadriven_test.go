@@ -34,7 +34,7 @@ import (
 //	report         NODE and a wire.LogReport
 //	receive, send  a Raft message type and a wire.Raft
 //	join           a wire.JoinRequest
-//	order          a wire.Removal
+//	order          a wire.Removal from node 4
 //	grant          a wire.QuorumRecoveryTerm
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
@@ -156,6 +156,8 @@ func (s *script) applySetting(setting datadriven.CmdArg) {
 		v.StateVersion = numbers[0]
 	case "leader":
 		v.IsRaftLeader, v.IsLeading = true, true
+	case "standby":
+		v.IsStandby = true
 	case "suspect":
 	default:
 		t.Fatalf("unknown setting %q", setting.Key)
@@ -240,7 +242,8 @@ func (s *script) passMessage(command, line string) {
 	case "order":
 		order := &wire.Removal{}
 		s.parseMessage(line, order)
-		s.machine.ReceiveRebuildOrder(v, order)
+		_, effects := s.machine.ReceiveRebuildOrder(v, 4, order)
+		s.applyEffects(effects)
 		s.addOutput(fmt.Sprint("has diverged: ", s.machine.HasDiverged()))
 	case "grant":
 		answer := &wire.QuorumRecoveryTerm{}
@@ -289,6 +292,9 @@ func (s *script) applyEffects(effects Effects) {
 	}
 	if effects.YieldsToMajority {
 		s.addOutput("yield to the majority")
+	}
+	if effects.KeepsHistory {
+		s.addOutput("keep the history")
 	}
 	for _, envelope := range effects.Messages {
 		switch message := envelope.Message.(type) {

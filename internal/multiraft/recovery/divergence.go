@@ -19,27 +19,31 @@ import (
 func (m *Machine) HasDiverged() bool { return m.hasDiverged }
 
 // ReceiveRebuildOrder handles a wire.Removal with Diverged set, and reports whether it has changed HasDiverged.
-func (m *Machine) ReceiveRebuildOrder(v *View, order *wire.Removal) bool {
-	if m.hasDiverged {
-		return false
+func (m *Machine) ReceiveRebuildOrder(v *View, from kv.NodeID, order *wire.Removal) (isObeyed bool, effects Effects) {
+	if m.hasDiverged || !hasValidEvidence(v, order) {
+		return false, effects
 	}
+	m.hasDiverged, effects = m.MayDiscard(v, from, order.Applied)
+	return m.hasDiverged, effects
+}
+
+func hasValidEvidence(v *View, order *wire.Removal) bool {
 	switch {
 	case order.ContradictedTerm != 0:
 		term, err := v.Log.Term(order.ContradictedIndex)
-		m.hasDiverged = err == nil && term == order.ContradictedTerm && order.ContradictedIndex <= v.Applied.Index
+		return err == nil && term == order.ContradictedTerm && order.ContradictedIndex <= v.Applied.Index
 	case order.CompetingTerm != 0:
 		// Raft cannot tell the entries of two leaders of one term apart, so that evidence never expires.
-		m.hasDiverged = order.CompetingTerm == v.Term || order.CompetingTerm == order.Term
+		return order.CompetingTerm == v.Term || order.CompetingTerm == order.Term
 	default:
 		// The first release sends no evidence.
-		m.hasDiverged = order.Term >= v.Term
+		return order.Term >= v.Term
 	}
-	return m.hasDiverged
 }
 
 // orderRebuild completes and sends order, which has its recipient and its evidence.
 func orderRebuild(v *View, order *wire.Removal, effects *Effects) {
-	order.Shard, order.Term, order.Diverged = uint32(v.Group), v.Term, true
+	order.Shard, order.Term, order.Diverged, order.Applied = uint32(v.Group), v.Term, true, v.Applied.CloneVT()
 	effects.addMessage(order, kv.NodeOfReplica(order.To))
 }
 
@@ -49,7 +53,7 @@ func (m *Machine) verifyEntry(v *View, replicaID uint64, entry EntryID, effects 
 	if v.hasEntry(entry) && (!v.isVoter(replicaID) || !excludesEntry(v.Applied, entry)) {
 		return true
 	}
-	if m.resolveConflict(v, replicaID, effects) {
+	if m.resolveConflict(v, replicaID, entry.Term, effects) {
 		orderRebuild(v, &wire.Removal{To: replicaID, ContradictedIndex: entry.Index, ContradictedTerm: entry.Term}, effects)
 	}
 	return false
@@ -98,7 +102,11 @@ func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Ef
 // recovery. Its replica leads a group of its own, so it never asks to join. Raft deposes
 // a competing leader whose group shares a member with this one, unless both lead in the same term.
 func outranksCompetingLeader(v *View, report *wire.LogReport) bool {
-	isSeparate := !v.Applied.HasMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), v.Applied.HasMember)
-	outranks := v.IsLeading && report.Term < v.Term && isSeparate || v.IsRaftLeader && report.Term == v.Term && report.From < v.ID
+	outranks := v.IsLeading && report.Term < v.Term && v.isSeparateFrom(report) || v.IsRaftLeader && report.Term == v.Term && report.From < v.ID
 	return report.IsLeader && outranks
+}
+
+// isSeparateFrom reports whether the group of report shares no member with this replica's.
+func (v *View) isSeparateFrom(report *wire.LogReport) bool {
+	return !v.Applied.HasMember(report.From) && !slices.ContainsFunc(report.Applied.GetVoters(), v.Applied.HasMember)
 }

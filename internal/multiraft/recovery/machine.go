@@ -6,7 +6,7 @@
 //     best survivor, in a term that the other site grants (termgrant.go).
 //   - Divergence detection (divergence.go) finds the replicas that have committed
 //     entries which their group has lost since, even in compacted logs (termhistory.go).
-//     The history of most voters is kept (conflict.go, rollbackclaim.go).
+//     The history of most voters is kept (conflict.go, rollbackclaim.go, discard.go).
 //
 // Machine is a pure state machine: it does no I/O, reads no clock and never calls the
 // Raft library. Each method takes a View of the replica and an event, and returns
@@ -14,6 +14,8 @@
 package recovery
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -33,6 +35,10 @@ type Machine struct {
 	survey      survey
 	conflict    logConflict
 	hasDiverged bool
+	discard     discardPoll
+	// hasKeptHistory means that Effects.KeepsHistory has been returned.
+	hasKeptHistory bool
+	splitExpiry    time.Duration
 }
 
 // Effects is what the replica must do after an event, in the order of the fields.
@@ -46,7 +52,9 @@ type Effects struct {
 	ClearsSuspicion bool
 	// YieldsToMajority means that HasDiverged has become true, because most voters have another log.
 	YieldsToMajority bool
-	Messages         []Envelope
+	// KeepsHistory means that the replica has begun to refuse a leader, because most of its voters have entries that the leader may lack.
+	KeepsHistory bool
+	Messages     []Envelope
 }
 
 // Envelope is a message with its recipient.
@@ -105,11 +113,12 @@ func (m *Machine) FilterIncoming(v *View, message *wire.Raft) (isAdmitted bool, 
 
 // BuildLogReport returns the replica's answer to query, which may be nil, without AcknowledgedIndex.
 func (m *Machine) BuildLogReport(v *View, query *wire.LogQuery) *wire.LogReport {
+	committed := EntryID{query.GetCommittedTerm(), query.GetCommittedIndex()}
 	return &wire.LogReport{
 		Shard: uint32(v.Group), From: v.ID, Term: v.Term, LastTerm: v.Last.Term, LastIndex: v.Last.Index,
 		Applied:  &wire.LogPosition{Index: v.Applied.Index, Term: v.Applied.Term, Voters: v.Applied.Voters, Learners: v.Applied.Learners},
 		IsLeader: v.IsRaftLeader, IsSuspect: m.IsSuspect() || m.claim != nil, HasAdvanced: v.HasAdvanced,
-		IsDivergent: excludesEntry(v.Applied, EntryID{query.GetCommittedTerm(), query.GetCommittedIndex()}),
+		IsDivergent: excludesEntry(v.Applied, committed), HasEntry: committed.Index != 0 && v.provesEntry(committed),
 	}
 }
 
@@ -121,6 +130,11 @@ func (m *Machine) ReceiveLogReport(v *View, from kv.NodeID, report *wire.LogRepo
 	}
 	m.recordClaimantReport(v, report, &effects)
 	m.recordConflictReport(v, from, report, &effects)
+	m.recordDiscardReport(v, from, report, &effects)
+	if v.IsLeading && report.IsLeader && report.Term > v.Term && v.isSeparateFrom(report) {
+		// That leader has no reason to query this node.
+		effects.addMessage(m.BuildLogReport(v, nil), from)
+	}
 	// A new term ends this replica's leadership.
 	if effects.Term == 0 && outranksCompetingLeader(v, report) {
 		orderRebuild(v, &wire.Removal{To: report.From, CompetingTerm: report.Term}, &effects)

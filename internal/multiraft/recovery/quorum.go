@@ -17,7 +17,7 @@ const (
 	lostSurveyCount     = 2
 	doubtfulSurveyCount = 6
 	// orderedTermGap skips the terms that the lost replicas may have had, if no term was granted.
-	orderedTermGap = 1 << 18
+	orderedTermGap = 1 << 36
 )
 
 // survey asks every node of the site which replica of the group it has.

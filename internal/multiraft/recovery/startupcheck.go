@@ -12,8 +12,9 @@ import (
 // InitialTerm is the term of a bootstrapped log. No leader has it.
 const InitialTerm = 1
 
-// maxSkippedTermCount is far below orderedTermGap, and the distance between two granted terms.
-const maxSkippedTermCount = 1 << 14
+// maxSkippedTermCount lets two histories draw the same term once in a billion pairs of elections.
+// It is far below orderedTermGap, and the distance between two granted terms.
+const maxSkippedTermCount = 1 << 30
 
 // startupCheck keeps a replica whose disk was rolled back from breaking the
 // promises that it has forgotten.

@@ -32,6 +32,8 @@ type Site struct {
 	Liveness     *wire.Liveness
 	// StateVersion is the version of the site's state.
 	StateVersion uint64
+	// IsStandby means that the site's commits are copies of the other site's.
+	IsStandby bool
 	// Until OrderExpiry, an operator allows quorum recovery, and declares that LostNodes will not return.
 	LostNodes   []uint32
 	OrderExpiry time.Duration
@@ -95,6 +97,12 @@ func (v *View) isSoleVoter(membership *wire.LogPosition) bool {
 
 func (v *View) isVoter(replicaID uint64) bool { return slices.Contains(v.Applied.Voters, replicaID) }
 
+// isGivenUp reports whether replicaID is on a dead node that an operator removes, or has declared lost.
+func (v *View) isGivenUp(replicaID uint64) bool {
+	node := uint32(kv.NodeOfReplica(replicaID))
+	return v.IsOnDeadNode(replicaID) && (slices.Contains(v.LeavingNodes, node) || slices.Contains(v.LostNodes, node))
+}
+
 // isMajority reports whether replicas include most of the applied voters.
 func (v *View) isMajority(replicas []uint64) bool {
 	count := 0
@@ -109,6 +117,12 @@ func (v *View) isMajority(replicas []uint64) bool {
 // hasEntry reports whether the durable log has entry. A snapshot replaces what precedes the log.
 func (v *View) hasEntry(entry EntryID) bool {
 	return entry.Index <= v.LastDurableIndex && !v.hasOtherEntry(entry)
+}
+
+// provesEntry is hasEntry, except that it is false if the log and its term ends do not reach back to entry.
+func (v *View) provesEntry(entry EntryID) bool {
+	term, err := v.Log.Term(entry.Index)
+	return err == nil && term == entry.Term || entry.Index <= v.Applied.Index && containsEntry(v.Applied, entry)
 }
 
 // hasOtherEntry reports whether the durable log has another term at the index of entry.

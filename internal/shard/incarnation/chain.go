@@ -70,6 +70,14 @@ func (chain Chain) Describe(first, end kv.Timestamp, commitHashes ...uint64) *wi
 	return &wire.History{Incarnations: covering, End: uint64(end)}
 }
 
+// ListIDsFrom returns the IDs of the incarnations that start at or above first, and false if some may have been dropped.
+func (chain Chain) ListIDsFrom(first kv.Timestamp) (ids []uint64, isComplete bool) {
+	for _, element := range chain[chain.countBelow(first):] {
+		ids = append(ids, element.Id)
+	}
+	return ids, len(ids) < maxChainLength
+}
+
 // Append returns the chain with next as its newest incarnation.
 func (chain Chain) Append(next *wire.Incarnation) Chain {
 	result := slices.Concat(chain[max(len(chain)+1-maxChainLength, 0):], Chain{next})

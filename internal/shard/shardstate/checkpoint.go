@@ -43,6 +43,8 @@ type mark struct {
 // persistedMeta describes the metadata in the base.
 type persistedMeta struct {
 	timeline      uint64
+	resolved      kv.Timestamp
+	origin        *wire.CheckpointOrigin
 	outcomeChunks outcomeChunks
 	lost          []*wire.LostBatch
 }
@@ -57,6 +59,9 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 		switch {
 		case meta.Key == stateKey:
 			position, err = s.restoreState(metadata)
+		case meta.Key == originKey:
+			s.persisted.origin = &wire.CheckpointOrigin{}
+			err = s.persisted.origin.UnmarshalVT(meta.Value)
 		case strings.HasPrefix(meta.Key, outcomesKeyPrefix):
 			err = s.persisted.outcomeChunks.restore(meta, &s.outcomes)
 		case strings.HasPrefix(meta.Key, lostKeyPrefix):
@@ -68,7 +73,7 @@ func Open(store *storage.Store, metadata []storage.Meta, scratch *wire.Scratch) 
 			return nil, nil, fmt.Errorf("checkpoint metadata %q: %w", meta.Key, err)
 		}
 	}
-	s.persisted.timeline, s.persisted.lost = s.mode.Timeline, s.lost
+	s.persisted.timeline, s.persisted.resolved, s.persisted.lost = s.mode.Timeline, s.resolved, s.lost
 	s.UpdateLogIndex(0, max(position.GetIndex(), initialLogIndex))
 	return s, position, nil
 }
@@ -210,10 +215,10 @@ func (s *State) BeginCheckpoint(timestamp kv.Timestamp) (checkpoint *storage.Che
 		s.marks = slices.Delete(s.marks, 0, 1)
 	}
 	if newest == nil {
-		return s.store.BeginCheckpoint(timestamp, nil), 0
+		return s.store.BeginCheckpoint(timestamp, s.updateOrigin(nil, timestamp)), 0
 	}
-	s.persisted.timeline = newest.state.Mode.Timeline
-	metadata := []storage.Meta{EncodeCheckpoint(newest.state)}
+	s.persisted.timeline, s.persisted.resolved = newest.state.Mode.Timeline, kv.Timestamp(newest.state.ResolvedTimestamp)
+	metadata := s.updateOrigin([]storage.Meta{EncodeCheckpoint(newest.state)}, timestamp)
 	metadata = s.persisted.outcomeChunks.removeExpired(metadata, kv.Timestamp(newest.state.GcThreshold))
 	metadata = s.persisted.updateLost(metadata, newest.lost)
 	s.wallTimes = slices.Delete(s.wallTimes, 0, max(s.findWallTimeIndex(timestamp)-1, 0))

@@ -35,6 +35,10 @@ func (s *State) beginIncarnation(announced incarnation.Chain) {
 	}
 	s.updateResolved()
 	predecessors, next := announced[:len(announced)-1], announced[len(announced)-1]
+	if s.differsFromLeader(next) {
+		s.markStale(s.resolved)
+		return
+	}
 	next.Start, next.InheritedUpTo = uint64(s.resolved), uint64(max(s.closed, s.lastCommit))
 	for commit := range s.ListCommits(max(s.resolved, s.CheckpointTimestamp()), kv.MaxTimestamp) {
 		next.InheritedCommits = append(next.InheritedCommits, incarnation.HashCommit(commit))

@@ -11,12 +11,17 @@ const lostStateVersionGap = 1 << 20
 
 // getMinStateVersion returns the version to which next, the successor of current, must rise. After a
 // rollback, the other site and the nodes that were spared would ignore a fence below the versions that they know.
+// The promotion of a split site must also pass the Modes of its second control group.
 func getMinStateVersion(current, next *wire.SiteState) uint64 {
-	if cause := next.Fence.GetCause(); cause == wire.Fence_LOST_HISTORY && cause != current.Fence.GetCause() {
+	endsSplit := isSplit(next) && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
+	if cause := next.Fence.GetCause(); cause == wire.Fence_LOST_HISTORY && cause != current.Fence.GetCause() || endsSplit {
 		return next.Version + lostStateVersionGap
 	}
 	return getPromotionTerm(next)
 }
+
+// isSplit reports whether the site is fenced because some groups have two majorities.
+func isSplit(state *wire.SiteState) bool { return len(state.Fence.GetSplitShards()) > 0 }
 
 // adoptStandbyProgress copies the standby's cuts into a primary's progress. The cut of another history confirms
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.

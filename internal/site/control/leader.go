@@ -127,6 +127,9 @@ func (l *leader) flush() {
 
 func (l *leader) aggregateShards() {
 	l.shards = l.table.aggregate(l.state, l.detector, l.env.Now())
+	if l.group.replica.IsSplit() {
+		l.shards.Histories.AddVerdict(uint32(kv.ControlGroup), wire.HistoryCheck_HISTORY_SPLIT)
+	}
 	l.redundancy = l.assessRedundancy()
 }
 

@@ -71,10 +71,15 @@ func (a *Agent) maybeRecoverQuorum() {
 // isStandby includes a fenced standby, which has issued no epochs either.
 func isStandby(state *wire.SiteState) bool { return state.Mode.Role.IsStandby() }
 
-// maybeProposeAdoptedState brings a standby's group from an old disk up to the state that the
-// site's other nodes have. A primary's group must not do so: it lacks the epochs that were reserved since.
+// mayGroupAdopt reports whether a control group at the state known may continue from newer, which it has not committed.
+// A primary's group lacks the epochs that were reserved since, but a split site serves again only on a new timeline.
+func mayGroupAdopt(known, newer *wire.SiteState) bool {
+	return isStandby(known) && isStandby(newer) || isSplit(newer) && newer.Mode.Timeline == known.Mode.Timeline
+}
+
+// maybeProposeAdoptedState brings a group from an old disk up to the state that the site's other nodes have.
 func (l *leader) maybeProposeAdoptedState() {
-	if known := l.group.machine.State; l.state.Version > known.Version && isStandby(l.state) && isStandby(known) && !l.isProposingState {
+	if known := l.group.machine.State; l.state.Version > known.Version && mayGroupAdopt(known, l.state) && !l.isProposingState {
 		l.isProposingState = l.group.propose(&wire.ControlRecord{RecoversQuorum: true, State: l.state})
 	}
 }

@@ -13,8 +13,8 @@ const (
 	minGrantedTerm = 1 << 42
 	// termsPerEpoch keeps the term of the highest epoch within 64 bits.
 	termsPerEpoch = 1 << 15
-	// epochsPerGrant leaves at least 8 million elections or state versions between two grants.
-	epochsPerGrant      = 256
+	// epochsPerGrant leaves 2^37 terms or state versions between two grants. A start without a leader skips up to 2^30.
+	epochsPerGrant      = epochRangeSize / 4
 	maxTermRequestCount = 1024
 )
 

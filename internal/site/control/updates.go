@@ -44,7 +44,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 		if state.Site != a.state.Site || len(state.Shards) != len(a.state.Shards) || state.Mode == nil {
 			return
 		}
-		if a.leader == nil || isStandby(a.state) && isStandby(state) {
+		if a.leader == nil || mayGroupAdopt(a.state, state) {
 			a.adoptState(state)
 		}
 	}

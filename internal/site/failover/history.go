@@ -2,6 +2,7 @@ package failover
 
 import (
 	"fmt"
+	"slices"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -15,6 +16,8 @@ type HistoryChecks struct {
 	DivergedShards []uint32
 	// LostCount of those have lost a part of the current timeline, RecoveredCount of them by `node recover`.
 	LostCount, RecoveredCount int
+	// SplitShards have two majorities within the primary. They count as lost.
+	SplitShards []uint32
 }
 
 // AddVerdict counts the verdict of shard.
@@ -25,6 +28,9 @@ func (checks *HistoryChecks) AddVerdict(shard uint32, verdict wire.HistoryCheck)
 		checks.AssumedCount++
 	case wire.HistoryCheck_HISTORY_PENDING:
 		checks.PendingCount++
+	case wire.HistoryCheck_HISTORY_SPLIT:
+		checks.LostCount++
+		checks.SplitShards = append(checks.SplitShards, shard)
 	case wire.HistoryCheck_HISTORY_LOST_BY_RECOVERY:
 		checks.RecoveredCount++
 		fallthrough
@@ -38,7 +44,7 @@ func (checks *HistoryChecks) AddVerdict(shard uint32, verdict wire.HistoryCheck)
 
 // IsCommon reports whether every shard has accepted its standby's history.
 func (checks *HistoryChecks) IsCommon() bool {
-	return checks.PendingCount == 0 && len(checks.DivergedShards) == 0
+	return checks.PendingCount == 0 && checks.LostCount == 0 && len(checks.DivergedShards) == 0
 }
 
 // newError says why IsCommon is false.
@@ -73,6 +79,12 @@ func (t *transition) fenceForLostHistory() {
 	checks := &t.Shards.Histories
 	isAccepted := t.state.Fence == nil && t.state.Remote.GetPromotionId() == 0 && checks.LostCount > 0 && checks.LostCount == checks.RecoveredCount
 	t.supersede(wire.Fence_LOST_HISTORY)
+	for _, shard := range checks.SplitShards {
+		if !slices.Contains(t.state.Fence.SplitShards, shard) {
+			fence := t.edit().Fence
+			fence.SplitShards = append(fence.SplitShards, shard)
+		}
+	}
 	if isAccepted {
 		t.beginProcedure(pb.ProcedureKind_PROMOTE, "the site starts a timeline without the commits that `node recover` has given up")
 	}
@@ -85,5 +97,5 @@ func HasPrimaryLostHistory(state *wire.SiteState) bool {
 	if state.Mode.Role.IsStandby() {
 		fence, otherRole = state.Remote.GetFence(), state.Mode.Role
 	}
-	return fence.GetCause() == wire.Fence_LOST_HISTORY || fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
+	return fence.GetCause() == wire.Fence_LOST_HISTORY && len(fence.SplitShards) == 0 || fence.GetCause() == wire.Fence_SUPERSEDED && otherRole.IsStandby()
 }

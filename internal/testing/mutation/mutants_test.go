@@ -176,6 +176,41 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "H4 an inherited prepare is exported", test: "TestRollbackOmitsAPrepareThatBothHistoriesCommitted",
+		original:    `|| isInherited ||`,
+		replacement: `|| isInherited && false ||`,
+	},
+	{
+		name: "H6 replicas keep different unlogged commits", test: "TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks",
+		original:    `if s.differsFromLeader(next) {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "H6 a leader votes below its checkpoint", test: "TestLeaderVotesAboveItsUnloggedCheckpoint",
+		original:    `r.state.LastCommit(), r.state.GetUnloggedCheckpoint())`,
+		replacement: `r.state.LastCommit())`,
+	},
+	{
+		name: "P10 a majority discards its history", test: "TestShardThatMovedInALostHistoryKeepsBothMajorities",
+		original:    `if !v.isMajority(possibleHolders) {`,
+		replacement: `if true {`,
+	},
+	{
+		name: "P10 an unknown history counts as equal", test: "TestMajorityKeepsItsRowsAgainstALogThatIsTooLongToCompare",
+		original:    `!isDivergent && containsEntry(position, entry)`,
+		replacement: `!isDivergent`,
+	},
+	{
+		name: "P10 a shared term counts as a shared history", test: "TestScripts",
+		original:    `|| haveDifferentTermEnds(left, right)`,
+		replacement: ``,
+	},
+	{
+		name: "P10 a starting replica counts for the returning one", test: "TestScripts",
+		original:    `report.From != voter && hasDivergentTail`,
+		replacement: `false && hasDivergentTail`,
+	},
+	{
 		name: "P10 a returning replica overrides a rolled-back majority", test: "TestScripts",
 		original:    `if !c.isMajority(len(c.divergentVoters) + len(undecided)) {`,
 		replacement: `if true {`,

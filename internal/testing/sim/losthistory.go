@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -28,6 +29,8 @@ type historyLoss struct {
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
+	// isSplit means that the first timeline may have two control groups.
+	isSplit bool
 	// thirdNode keeps its disk while a majority is rolled back. endAbsence is nil unless it is absent.
 	thirdNode  *machine
 	endAbsence func()
@@ -123,8 +126,14 @@ func (s *simulation) recoverFromMinority(p *process, machines []*machine, backup
 	request := &pb.ReformGroupsRequest{LostNodes: []uint32{uint32(lost[0].settings.ID), uint32(lost[1].settings.ID)}}
 	for range 4 {
 		p.sleep(time.Second)
-		for _, m := range survivors {
-			i := m.instance
+		s.orderRecovery(survivors, request)
+	}
+}
+
+// orderRecovery sends request to the running ones of machines.
+func (s *simulation) orderRecovery(machines []*machine, request *pb.ReformGroupsRequest) {
+	for _, m := range machines {
+		if i := m.instance; i != nil {
 			i.loops[actor.Agent].Post(func() {
 				if _, err := i.node.Agent.ReformGroups(request); err != nil {
 					s.fail("procedure", "node %d refuses to recover: %v", m.settings.ID, err)
@@ -142,21 +151,23 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	machines := s.listMachines(east)
 	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
-	wipesNode := hasThirdNode && len(s.listMembers(east)) == safeReplicaCount && s.drawChance(0.4)
+	wipesNode := hasThirdNode && s.drawChance(0.4)
 	if wipesNode {
 		s.replaceReplicaIDs(p)
 	}
 	s.runWithCheckpoints(p)
 	healLink := s.network.addRule(&networkRule{lossChance: 1, matches: isBetweenSites})
+	// After a few seconds, the leaders pause their close records.
+	p.sleep(drawElement(s, 0, 0, 4*time.Second))
 	loss := s.stopPrimary(p, hasThirdNode)
 	resumeStream()
 	s.logger.Info("losing history", "kind", kind.name, "survivor", loss.survivor)
 	kind.inject(s, p, machines, backups)
 	if wipesNode {
-		// Until it has committed, a group has one destroyed and one rolled-back replica, and needs `node recover` if that is noticed.
-		p.sleep(2 * time.Second)
+		s.startProcess(s.recoverLostMajorities)
 	}
-	if s.drawChance(0.6) {
+	hasSecondHistory := s.drawChance(0.6)
+	if hasSecondHistory {
 		s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_SUSPEND_STANDBY}, func(state *wire.SiteState) bool { return state.LimitLiftedReason != "" })
 		s.runWithCheckpoints(p)
 		if s.drawChance(0.4) {
@@ -168,6 +179,11 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 		healLink()
 	} else {
 		healLink()
+		if hasSecondHistory && loss.endAbsence != nil && s.drawChance(0.6) {
+			// The third node returns between the first contact of the sites and the fence.
+			p.sleep(s.drawDuration(0, 3*s.scenario.linkLatency))
+			loss.endAbsence()
+		}
 		s.requireFence(p)
 	}
 	s.returnThirdNode(p)
@@ -214,23 +230,28 @@ func (s *simulation) runWithCheckpoints(p *process) {
 
 // stopPrimary crashes the primary, and records what the standby has then. With sparesThirdNode, one node may keep its process.
 func (s *simulation) stopPrimary(p *process, sparesThirdNode bool) *historyLoss {
-	loss := &historyLoss{earlier: map[*transaction]bool{}, survivor: drawElement(s, east, west)}
+	loss := &historyLoss{survivor: drawElement(s, east, west)}
 	for _, m := range s.listMachines(east) {
 		if sparesThirdNode && uint32(m.settings.ID) == s.monitor.siteStates[east].Shards[0].Nodes[0] {
-			loss.thirdNode, loss.endAbsence = m, s.startAbsence(m)
+			loss.thirdNode, loss.endAbsence = m, sync.OnceFunc(s.startAbsence(m))
 		} else {
 			m.crash(true)
 		}
 	}
 	p.sleep(4 * clientTimeout)
 	loss.cut, loss.sequencerTerm = s.monitor.timelineOrder[0].cut, s.monitor.timelineOrder[0].sequencerTerm
+	s.recordHistoryLoss(loss)
+	return loss
+}
+
+func (s *simulation) recordHistoryLoss(loss *historyLoss) {
+	loss.earlier = map[*transaction]bool{}
 	for _, t := range s.history.transactionOrder {
 		loss.earlier[t], t.isFinal = true, true
 	}
 	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
 	s.monitor.timelineOrder[0].epochs = nil
 	maps.DeleteFunc(s.monitor.seenVersions, func(seen siteVersion, _ bool) bool { return seen.site == east })
-	return loss
 }
 
 // precedesHistoryLoss reports whether request could commit a second time, because the primary has lost its outcome.

@@ -170,7 +170,7 @@ func (s *simulation) addTimeline(state *wire.SiteState) {
 func (s *simulation) observeEpoch(response *wire.EpochResponse) {
 	t, epoch := s.monitor.timelines[response.Timeline], kv.Epoch(response.Epoch)
 	// A leader that was paused during the rollback of its majority continues the epochs of the lost history.
-	if loss := s.faults.historyLoss; epoch == 0 || loss != nil && loss.isThirdNodeTerm(response) {
+	if loss := s.faults.historyLoss; epoch == 0 || loss != nil && (loss.isThirdNodeTerm(response) || loss.isSplit && len(t.lineage) == 1) {
 		return
 	}
 	t.sequencerTerm = max(t.sequencerTerm, response.Term)

@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"time"
 
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
@@ -72,4 +74,39 @@ func (s *simulation) returnThirdNode(p *process) {
 	for _, m := range machines {
 		m.start()
 	}
+}
+
+// recoverLostMajorities is an operator who runs `node recover` when most voters of a group are gone for good: one was
+// created on a disk that the rollback has replaced, and another has noticed its own rollback before it committed anything.
+func (s *simulation) recoverLostMajorities(p *process) {
+	reports := map[uint32]map[kv.NodeID]*wire.LogReport{}
+	s.network.addRule(&networkRule{matches: func(from, _ *machine, message wire.Message) bool {
+		if report, _ := message.(*wire.LogReport); report.GetFrom() != 0 && from.settings.Site == east {
+			if reports[report.Shard] == nil {
+				reports[report.Shard] = map[kv.NodeID]*wire.LogReport{}
+			}
+			reports[report.Shard][from.settings.ID] = report
+		}
+		return false
+	}})
+	for {
+		clear(reports)
+		if p.sleep(3 * time.Second); slices.ContainsFunc(slices.Collect(maps.Values(reports)), hasLostMajority) {
+			s.counts["lost majority"]++
+			s.orderRecovery(s.listMachines(east), &pb.ReformGroupsRequest{})
+		}
+	}
+}
+
+// hasLostMajority reports whether reports, which are from a group of three, show a suspect replica and a replaced voter.
+func hasLostMajority(reports map[kv.NodeID]*wire.LogReport) bool {
+	hasSuspect, hasReplaced := false, false
+	for _, report := range reports {
+		hasSuspect = hasSuspect || report.IsSuspect
+		for _, voter := range report.Applied.Voters {
+			other := reports[kv.NodeOfReplica(voter)]
+			hasReplaced = hasReplaced || other != nil && other.From != voter
+		}
+	}
+	return hasSuspect && hasReplaced
 }

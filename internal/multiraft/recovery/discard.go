@@ -1,0 +1,87 @@
+package recovery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// discardPoll keeps a leader from destroying what a majority has committed.
+//
+// A leader judges by its own membership and term ends. Those of a lost history may not include
+// the rolled-back majority, or not reach back to it. So a replica that is to be rebuilt, removed or
+// overwritten decides for itself: unless the leader provably has its last committed entry, it
+// obeys only after most of its own voters have given up that entry. A silent voter still has it.
+type discardPoll struct {
+	nonce     uint64
+	entry     EntryID
+	nextQuery time.Duration
+	// hasEntry holds the answer of each voter.
+	hasEntry map[uint64]bool
+	// rival is the leader's node if its log excludes entry, and zero if that is unknown.
+	rival kv.NodeID
+}
+
+// MayDiscard reports whether the replica may give up its log and state at the request of
+// the leader on node, which has applied position. The first release sends no position.
+func (m *Machine) MayDiscard(v *View, node kv.NodeID, position *wire.LogPosition) (isAllowed bool, effects Effects) {
+	entry := v.getLastCommitted()
+	if v.IsStandby || !v.isVoter(v.ID) || position == nil || isRecoveredAfter(position, entry.Term) {
+		return true, effects
+	}
+	isDivergent := excludesEntry(position, entry) || AreDivergent(position, v.Applied)
+	if !isDivergent && containsEntry(position, entry) {
+		return true, effects
+	}
+	poll := &m.discard
+	if poll.entry != entry {
+		*poll = discardPoll{nonce: m.random(), entry: entry, hasEntry: map[uint64]bool{v.ID: true}}
+	}
+	if poll.rival = 0; isDivergent {
+		poll.rival = node
+	}
+	possibleHolders := slices.DeleteFunc(slices.Clone(v.Applied.Voters), func(voter uint64) bool {
+		hasEntry, hasAnswered := poll.hasEntry[voter]
+		return !hasEntry && (hasAnswered || v.isGivenUp(voter) || !slices.Contains(v.Nodes, kv.NodeOfReplica(voter)))
+	})
+	if !v.isMajority(possibleHolders) {
+		return true, effects
+	}
+	if v.Now >= poll.nextQuery {
+		poll.nextQuery = v.Now + timing.LogQueryInterval
+		effects.addMessage(v.newLogQuery(poll.nonce), v.ListPeerNodes(possibleHolders, false)...)
+	}
+	return false, effects
+}
+
+func (m *Machine) recordDiscardReport(v *View, from kv.NodeID, report *wire.LogReport, effects *Effects) {
+	if report.KeepsOtherHistory {
+		m.splitExpiry = v.Now + timing.SplitNoticeExpiry
+	}
+	poll := &m.discard
+	if poll.hasEntry == nil || report.Nonce != poll.nonce {
+		return
+	}
+	var holders []uint64
+	for _, voter := range v.Applied.Voters {
+		if kv.NodeOfReplica(voter) == from {
+			poll.hasEntry[voter] = report.From == voter && report.HasEntry
+		}
+		if poll.hasEntry[voter] {
+			holders = append(holders, voter)
+		}
+	}
+	if !v.isMajority(holders) {
+		return
+	}
+	effects.KeepsHistory, m.hasKeptHistory = !m.hasKeptHistory, true
+	if poll.rival != 0 {
+		effects.addMessage(&wire.LogReport{Shard: uint32(v.Group), KeepsOtherHistory: true}, poll.rival)
+	}
+}
+
+// IsSplit reports whether a majority of another membership of the group has recently refused this replica's history.
+func (m *Machine) IsSplit(now time.Duration) bool { return now < m.splitExpiry }

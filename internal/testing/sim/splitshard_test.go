@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// The lost history moves shard 0 off two of its nodes, so their rollback leaves it with two majorities.
+func TestShardThatMovedInALostHistoryKeepsBothMajorities(t *testing.T) {
+	options := Options{hasLargePrimary: true, rereplicationDelay: time.Second, standbyShapes: []siteShape{{}}}
+	runSeeds(t, options, (*simulation).splitShard, 4)
+}
+
+func (s *simulation) splitShard(p *process) {
+	p.sleep(3 * time.Second)
+	s.waitForEast(p, "the placement", func(state *wire.SiteState) bool { return state.MembershipTarget == nil && s.checkReplicas(east) == nil })
+	replicas := s.monitor.siteStates[east].Shards[0].Nodes
+	majority := []*machine{s.machines[replicas[1]-1], s.machines[replicas[2]-1]}
+	backups := s.copyDisks(p, majority, false)
+	var replicaIDs []uint64
+	for _, m := range majority {
+		group, _ := m.disk.GetGroup(0)
+		replicaIDs = append(replicaIDs, group.ReplicaID)
+		m.crash(true)
+		s.waitForEast(p, "the move of the shard", func(state *wire.SiteState) bool {
+			return state.MembershipTarget == nil && !slices.Contains(state.Shards[0].Nodes, uint32(m.settings.ID))
+		})
+	}
+	// Without a control group, the rolled-back replicas log a second history but commit no transaction.
+	reconnect := s.dropMessages(func(from, to *machine, message wire.Message) bool {
+		raft, _ := message.(*wire.Raft)
+		isRolledBack := slices.Contains(majority, from)
+		return isRolledBack != slices.Contains(majority, to) || isRolledBack && kv.ShardID(raft.GetShard()) == kv.ControlGroup
+	})
+	loss := &historyLoss{survivor: east, isSplit: true}
+	s.recordHistoryLoss(loss)
+	startFromBackups(majority, diskRolledBack, backups)
+	p.sleep(3 * time.Second)
+	loss.cut = s.monitor.timelineOrder[0].completed
+	reconnect()
+	s.waitForEast(p, "the fence", func(state *wire.SiteState) bool { return slices.Contains(state.Fence.GetSplitShards(), 0) })
+	p.sleep(5 * time.Second)
+	for index, m := range majority {
+		if group, _ := m.disk.GetGroup(0); group.ReplicaID != replicaIDs[index] {
+			s.fail("lost history", "node %d has deleted its replica of shard 0", m.settings.ID)
+		}
+	}
+
+	// The operator gives up the rolled-back majority, with what it has committed between the reconnection and the fence.
+	startFromBackups(majority, diskWiped, backups)
+	s.recordHistoryLoss(loss)
+	p.sleep(3 * time.Second)
+	s.orderRecovery(s.listMembers(east), &pb.ReformGroupsRequest{})
+	s.repeatProcedure(p, east, &pb.ProcedureRequest{Kind: pb.ProcedureKind_PROMOTE, Force: true}, func(state *wire.SiteState) bool { return state.Fence == nil })
+}
+
+func (s *simulation) waitForEast(p *process, event string, hasHappened func(*wire.SiteState) bool) {
+	s.faults.healTime = s.now
+	defer func() { s.faults.healTime = 0 }()
+	s.waitUntil(p, "progress of "+event, func() error {
+		if state := s.monitor.siteStates[east]; !hasHappened(state) {
+			return errors.New(state.String())
+		}
+		return nil
+	})
+}
