@@ -78,11 +78,13 @@ func checkGRPCRoles(t *testing.T, role security.Role, node *endpoint) {
 	check("Resolve", security.RoleWrite, err)
 	_, err = node.GetStatus(ctx, &pb.GetStatusRequest{})
 	check("GetStatus", security.RoleMonitor, err)
+	_, err = node.RecordCommand(ctx, &pb.RecordCommandRequest{Command: "export"})
+	check("RecordCommand", security.RoleRead, err)
 	if role == security.RoleAdmin {
 		return // These calls would change the site.
 	}
 	for _, method := range pb.Admin_ServiceDesc.Methods {
-		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName {
+		if name := "/plimsoll.v1.Admin/" + method.MethodName; name != pb.Admin_GetStatus_FullMethodName && name != pb.Admin_RecordCommand_FullMethodName {
 			check(name, security.RoleAdmin, node.Invoke(ctx, name, &pb.GetStatusRequest{}, &pb.GetStatusRequest{}))
 		}
 	}
