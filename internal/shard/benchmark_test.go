@@ -18,6 +18,8 @@ func BenchmarkHotAccount(b *testing.B) {
 	for _, n := range c.nodes {
 		c.restartWithMemory(n, 2<<30)
 	}
+	// The preferred node takes the leadership back first.
+	c.advance(2 * timing.RebalanceDelay)
 	leader := c.waitForLeader(c.primary)
 	template := c.newCrossShardPrepare(newAdd(fmt.Sprintf("namespace/account/{%010x}", 1), kv.UnboundedOperand(123456)))
 	var undecided [undecidedTickCount][]*wire.Decide
