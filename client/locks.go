@@ -13,7 +13,7 @@ import (
 
 const (
 	// After escalationConflictCount conflicts, an Update locks its contended keys
-	// before it reads, so that it cannot starve.
+	// before it reads, so that it cannot starve. It locks a key that it overwrites after the first.
 	escalationConflictCount = 2
 	maxContendedKeyCount    = 16
 	// A scan that ended early locks only the part that it covered, until wideningConflictCount shows that this moves.
@@ -98,6 +98,12 @@ func (locks *advisoryLocks) recordConflict(key []byte, failed *attempt, priority
 		if len(locks.contended) < maxContendedKeyCount && (len(key) == 0 || bytes.Equal(key, readKey)) {
 			locks.contended = appendMissingKeys(locks.contended, [][]byte{bytes.Clone(readKey)})
 		}
+	}
+	isOverwrite := func(mutation *pb.Mutation) bool {
+		return mutation.Kind != pb.Mutation_ADD && bytes.Equal(mutation.Key, key)
+	}
+	if index := findKey(locks.contended, key); index >= 0 && slices.ContainsFunc(failed.writes.mutations, isOverwrite) {
+		locks.lockSet = appendMissingKeys(locks.lockSet, locks.contended[index:index+1])
 	}
 	if locks.conflictCount++; locks.conflictCount < escalationConflictCount {
 		return

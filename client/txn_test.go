@@ -123,20 +123,26 @@ func TestPartialGetResponseIsContinuedAtSameReadPoint(t *testing.T) {
 }
 
 func TestConflictsEscalateToAdvisoryLocks(t *testing.T) {
+	requireEscalation(t, "hot", 1)
+	requireEscalation(t, "cold", 2)
+}
+
+// requireEscalation requires that a transaction which writes writtenKey locks "hot" after conflictCount conflicts.
+func requireEscalation(t *testing.T, writtenKey string, conflictCount int) {
 	cluster, db := startScriptedClient(t, failCommits(3, &pb.Error{Code: pb.Error_CONFLICT, Key: []byte("hot")}))
 	result, err := db.UpdateWithResult(newTestContext(t), func(txn *Txn) error {
 		_, firstErr := txn.Get([]byte("cold"))
 		_, secondErr := txn.Get([]byte("hot"))
-		txn.Put([]byte("hot"), nil)
+		txn.Put([]byte(writtenKey), nil)
 		return errors.Join(firstErr, secondErr)
 	})
 	requireNoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 4)
-	escalatedCommits := cluster.listRequests(isCommit)[2:]
+	escalatedCommits := cluster.listRequests(isCommit)[conflictCount:]
 	lockingReads := cluster.listRequests(func(request *pb.Request) bool {
 		return request.Get.GetLockOwner() != 0 && !request.Get.Unlock && request.Get.ReadPoint.GetTimestamp() == 0
 	})
-	requireEqual(t, "count of locking reads without a timestamp", len(lockingReads), 2)
+	requireEqual(t, "count of locking reads without a timestamp", len(lockingReads), 4-conflictCount)
 	for index, read := range lockingReads {
 		requireEqual(t, "locked keys", read.Get.Keys, [][]byte{[]byte("hot")})
 		requireEqual(t, "lock owner", read.Get.LockOwner, escalatedCommits[index].Commit.LockOwner)

@@ -26,15 +26,16 @@ const (
 type Appender struct {
 	log          wal.Log
 	sendMessages func([]actor.Envelope)
+	deliverRelay func(*wire.Relay)
 
 	// mutex is held until a batch is queued, so the writes of a replica that has removed its tail follow that batch.
 	mutex sync.Mutex
 	tails map[kv.ShardID]*logTail
 }
 
-// NewAppender returns an Appender that calls sendMessages on the log's goroutine.
-func NewAppender(log wal.Log, sendMessages func([]actor.Envelope)) *Appender {
-	return &Appender{log: log, sendMessages: sendMessages, tails: map[kv.ShardID]*logTail{}}
+// NewAppender returns an Appender that calls sendMessages and deliverRelay on the log's goroutine.
+func NewAppender(log wal.Log, sendMessages func([]actor.Envelope), deliverRelay func(*wire.Relay)) *Appender {
+	return &Appender{log: log, sendMessages: sendMessages, deliverRelay: deliverRelay, tails: map[kv.ShardID]*logTail{}}
 }
 
 // logTail is the end of a follower's log, which its Raft library has not seen yet.
@@ -96,7 +97,7 @@ func (t *logTail) takeEntries(index uint64) *raftpb.Message {
 
 // AppendEntries handles those of the messages from one node that continue a tail, and sets them to nil.
 func (a *Appender) AppendEntries(from kv.NodeID, messages []wire.Message) {
-	first := slices.IndexFunc(messages, isAppend)
+	first := slices.IndexFunc(messages, func(message wire.Message) bool { return isAppend(message) || isRelay(message) })
 	if first < 0 {
 		return
 	}
@@ -118,8 +119,13 @@ func (a *Appender) AppendEntries(from kv.NodeID, messages []wire.Message) {
 		}
 		acknowledgments, messages[first+offset] = append(acknowledgments, acknowledgment{tail, request}), nil
 	}
-	if len(acknowledgments) > 0 {
-		a.log.Append(batch, func() { a.sendAcknowledgments(from, acknowledgments) })
+	if relays := a.takeRelays(messages); len(acknowledgments)+len(relays) > 0 {
+		a.log.Append(batch, func() {
+			a.sendAcknowledgments(from, acknowledgments)
+			for _, relay := range relays {
+				a.deliverRelay(relay)
+			}
+		})
 	}
 }
 

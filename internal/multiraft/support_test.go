@@ -27,6 +27,7 @@ type testNode struct {
 	applied []string
 
 	isLogStalled, isIsolated bool
+	relayed                  []*wire.Relay
 }
 
 func (n *testNode) Receive(from kv.NodeID, message wire.Message) { n.Host.Receive(from, message) }
@@ -73,7 +74,7 @@ func (g *testGroup) startNode(id kv.NodeID, log *memlog.Log) {
 	}
 	n := &testNode{env: actortest.NewEnv(seed), log: log}
 	n.Host = NewHost(n.env, log, id)
-	n.SetAppender(NewAppender(log, n.env.PostMessages))
+	n.SetAppender(NewAppender(log, n.env.PostMessages, func(relay *wire.Relay) { n.relayed = append(n.relayed, relay) }))
 	n.site.Nodes = nodeIDs
 	var err error
 	if n.replica, err = n.OpenReplica(testShard, nil, n); err != nil {

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const batchRelayClientField = 20
@@ -40,10 +41,10 @@ func (r *relayStreams) unregister(stream *batchStream) {
 	delete(r.byStream, stream)
 }
 
-// deliver implements shard.Config.DeliverRelay. It drops response if the client is behind with reading.
-func (r *relayStreams) deliver(client uint64, response *pb.GetResponse) {
+// deliver implements shard.Config.DeliverRelay. It drops relay if the client is behind with reading.
+func (r *relayStreams) deliver(relay *wire.Relay) {
 	r.mutex.Lock()
-	b := r.byClient[client]
+	b := r.byClient[relay.Client]
 	r.mutex.Unlock()
 	if b == nil {
 		return
@@ -53,6 +54,6 @@ func (r *relayStreams) deliver(client uint64, response *pb.GetResponse) {
 	b.mutex.Unlock()
 	if !isBehind {
 		b.unansweredCount.Add(1)
-		b.publish([]sizedResponse{measureResponse(&pb.Response{Get: response})})
+		b.publish([]sizedResponse{measureResponse(&pb.Response{Get: relay.Response})})
 	}
 }

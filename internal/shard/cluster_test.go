@@ -119,7 +119,7 @@ func (c *testCluster) start(n *testNode) {
 	n.worker, err = shard.NewWorker(n.env, n.log, n.engine, shard.Config{
 		Node: n.id, Actor: actor.FirstWorker, Assignment: actor.Assignment{WorkerCount: 1}, MemoryBytes: c.memoryBytes, Stats: n.stats,
 		GetMemoryLimit: func() int64 { return c.memoryLimit },
-		DeliverRelay:   func(_ uint64, response *plimsollv1.GetResponse) { c.relayed = append(c.relayed, response) },
+		DeliverRelay:   func(relay *wire.Relay) { c.relayed = append(c.relayed, relay.Response) },
 	})
 	if err != nil {
 		c.t.Fatalf("start node %d: %v", n.id, err)

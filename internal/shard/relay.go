@@ -104,8 +104,8 @@ func (r *replica) deliverRelays() {
 	r.relays = slices.DeleteFunc(r.relays, func(held heldRelay) bool {
 		copied := held.Response.GetRelay()
 		isProven := copied.GetVoter() == r.raft.ID() && r.raft.HasAcceptedEntry(held.Response.Term, copied.Index)
-		if deliver := r.worker.config.DeliverRelay; isProven && deliver != nil {
-			deliver(held.Client, held.Response)
+		if isProven {
+			r.worker.config.DeliverRelay(held.Relay)
 		}
 		return isProven || r.worker.env.Now() >= held.expiry
 	})

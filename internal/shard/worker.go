@@ -21,7 +21,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
@@ -40,8 +39,8 @@ type Config struct {
 	actor.Assignment
 	// Terms, which may be nil, is shared by the node's workers.
 	Terms *TermTable
-	// DeliverRelay, which may be nil, sends the copy of a relayed read to a client (C8). It must not block.
-	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
+	// DeliverRelay sends the copy of a relayed read to a client (C8). It must not block.
+	DeliverRelay func(*wire.Relay)
 	// DeliverReadResult, which may be nil, returns true if it has consumed a result for the local gateway.
 	DeliverReadResult func(result *wire.ReadResult, now time.Duration) bool
 	// Appender, which may be nil, is shared by the node's workers.

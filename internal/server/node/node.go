@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -64,7 +63,7 @@ type Host struct {
 	Engine storage.Engine
 	// Encoder and DeliverRelay are those of shard.Config.
 	Encoder      wire.BlockEncoder
-	DeliverRelay func(client uint64, response *plimsollv1.GetResponse)
+	DeliverRelay func(*wire.Relay)
 	// RunInParallel, which may be nil, runs the actors' constructors, which block
 	// on the disk, and joins their errors.
 	RunInParallel func(constructors []func() error) error
@@ -100,7 +99,7 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 // New restores a node's actors from its log and bases.
 func New(config Config, host Host) (*Node, error) {
 	n := &Node{Workers: make([]*shard.Worker, config.WorkerCount), ShardStats: cmp.Or(config.ShardStats, &shard.Stats{})}
-	n.Appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages)
+	n.Appender = multiraft.NewAppender(host.Log, host.GetEnv(actor.FirstWorker).PostMessages, host.DeliverRelay)
 	n.Gateway = gateway.New(host.GetEnv(actor.Gateway), gateway.Config{
 		NodeID: config.Self, DeploymentID: config.DeploymentID,
 		ShardCount: len(config.InitialState.Shards), LagLimit: config.LagLimit, MaxInFlightBytes: config.RequestBytes,

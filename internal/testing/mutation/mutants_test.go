@@ -56,6 +56,11 @@ var mutants = []mutant{
 		replacement: `(err != nil || entryTerm == term) &&`,
 	},
 	{
+		name: "C8 the appender relays for a deposed leader", test: "TestAppenderRelaysOnlyForItsSyncedEntries",
+		original:    `&& tail.state.Term == relay.Response.Term`,
+		replacement: ``,
+	},
+	{
 		name: "C8 the leader answers before the commit", test: "TestRelayedReadNeedsSyncedEntryOnMajority",
 		original:    `q.proposed[0].entryIndex <= applied`,
 		replacement: `applied > 0`,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // relayedCall is a locking read that has no response yet.
@@ -28,7 +29,8 @@ func (s *simulation) acceptRelays(request *pb.Request, deliver func(*pb.Response
 }
 
 // deliverRelay implements shard.Config.DeliverRelay.
-func (s *simulation) deliverRelay(_ uint64, response *pb.GetResponse) {
+func (s *simulation) deliverRelay(relay *wire.Relay) {
+	response := relay.Response
 	c := s.history.relayedCalls[response.Relay.Id]
 	if c == nil || s.drawChance(s.faults.clientLossChance) {
 		return
