@@ -23,7 +23,7 @@ func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
 			continue
 		}
 		if writer, found := l.locks.FindWriter(key, voteLimit); found {
-			l.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], rd.extendVoteLimit(key, voteLimit)) })
+			l.waiters.waitForRelease(writer, func() { rd.chooseTimestamp(keys[index:], rd.extendVoteLimit(key, voteLimit)) })
 			return
 		}
 	}

@@ -110,7 +110,7 @@ type directReads struct {
 	// newestFetch is the highest that a direct read has named.
 	newestFetch uint64
 	// waiters are resumed by the next wire.FetchResult.
-	waiters []func()
+	waiters waitList
 }
 
 func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
@@ -120,19 +120,14 @@ func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
 			l.direct.barriers = l.direct.barriers.removeUpTo(result.Number)
 			// The waiting writes go ahead of the next read, which would place a new barrier.
-			l.resumable, l.direct.waiters = append(l.resumable, l.direct.waiters...), nil
-			l.resumeWaiters()
+			l.waiters.wake(&l.direct.waiters)
+			l.waiters.resumeReady()
 		}
 	}
 }
 
 func (l *primaryLeader) getLatestFetch() fetchResult {
 	return l.replica.worker.fetches.getLatest(l.mode.Timeline)
-}
-
-func (l *primaryLeader) waitForFetch(resume func()) {
-	l.waiterCount++
-	l.direct.waiters = append(l.direct.waiters, resume)
 }
 
 // startDirect reads at once if it can place its barriers, and otherwise as a bound read after the fetch.
@@ -151,7 +146,7 @@ func (rd *read) startDirect() {
 	case l.tryPlaceBarriers(request):
 		rd.result.PendingFetch = request.PendingFetch
 	default:
-		l.waitForFetch(rd.startDirect)
+		l.waiters.wait(&l.direct.waiters, rd.startDirect)
 		return
 	}
 	rd.chooseTimestamp(request.Keys, l.maxTimestamp)
@@ -173,7 +168,7 @@ func (rd *read) reportFetchTimestamp() {
 	case fetch > l.direct.newestFetch:
 		rd.fail(wire.Failure_FAILURE_CONFLICT)
 	case fetch > l.getLatestFetch().number:
-		l.waitForFetch(rd.reportFetchTimestamp)
+		l.waiters.wait(&l.direct.waiters, rd.reportFetchTimestamp)
 	default:
 		timestamp, found := rd.replica.worker.fetches.findTimestamp(fetch)
 		if !found {
@@ -194,6 +189,6 @@ func (l *primaryLeader) waitForDirectReads(t *transaction) bool {
 		return false
 	}
 	l.startLockWait(t, nil)
-	l.waitForFetch(func() { l.tryVote(t, nil) })
+	l.waiters.wait(&l.direct.waiters, func() { l.tryVote(t, nil) })
 	return true
 }

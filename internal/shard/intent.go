@@ -46,7 +46,7 @@ func (l *primaryLeader) waitForIntents(t *transaction) bool {
 		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 	default:
 		l.startLockWait(t, key)
-		l.waitForRelease(older, func() { l.tryVote(t, nil) })
+		l.waiters.waitForRelease(older, func() { l.tryVote(t, nil) })
 	}
 	return true
 }

@@ -23,9 +23,9 @@ const maxPipelinedKeyCount = 32
 // passes t's advisory locks to their next owners.
 func (l *primaryLeader) publishPendingWrites(t *transaction, commitTimestamp kv.Timestamp) {
 	t.commitTimestamp = commitTimestamp
-	l.scheduleWaiters(t)
+	l.waiters.wake(&t.waiters)
 	if owner := t.request.GetLockOwner(); owner != 0 {
-		l.waitForRelease(nil, func() { l.advisory.Release(owner, l.env.Now()) })
+		l.advisory.releaseLater(owner)
 	}
 }
 

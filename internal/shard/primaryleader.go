@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
@@ -37,17 +36,14 @@ type primaryLeader struct {
 	closing                           closingState
 
 	// transactions has every transaction that is waiting, proposed or undecided.
-	transactions  kv.TxnMap[*transaction]
-	locks         *locks.Table[*transaction]
-	inDoubt       inDoubtQueue
-	intents       intentTable
-	advisory      *locks.Advisory
-	advisoryWaits advisoryWaitTable
+	transactions kv.TxnMap[*transaction]
+	locks        *locks.Table[*transaction]
+	inDoubt      inDoubtQueue
+	intents      intentTable
+	advisory     *lockService
 	// lockWaits and grantWaits, the cross-shard waits for an advisory lock, are in deadline order.
 	lockWaits, grantWaits []lockWait
-	// resumable has the waiters of released locks. They run after the entry is applied.
-	resumable   []func()
-	waiterCount int
+	waiters               waiterQueue
 
 	confirmations confirmationQueue
 	direct        directReads
@@ -61,17 +57,19 @@ type primaryLeader struct {
 
 func newPrimaryLeader(r *replica) *primaryLeader {
 	w := r.worker
-	return &primaryLeader{
+	l := &primaryLeader{
 		leader:         newLeader(r),
 		token:          w.env.Random() | 1,
 		timeline:       r.state.Mode().Timeline,
 		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit(), r.state.GetUnloggedCheckpoint()),
 		locks:          locks.NewTable[*transaction](),
-		advisory:       locks.NewAdvisory(timing.AdvisoryLockTTL),
+		waiters:        waiterQueue{env: w.env, scheduleResume: r.markDirty},
 		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
 		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.ResolvedTimestamp()),
 		fencingTokens:  changestream.NewTokenHolder(r, w.env.Random),
 	}
+	l.advisory = newLockService(w.env, &l.waiters, l.answerLock)
+	return l
 }
 
 // start takes over the undecided prepares and begins to resolve them.
@@ -109,8 +107,7 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 
 func (l *primaryLeader) tick() {
 	l.reportInDoubt()
-	l.advisory.Expire(l.env.Now())
-	l.expireAdvisoryWaits()
+	l.advisory.tick()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)
 	l.tickStream()
 }

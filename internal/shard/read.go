@@ -73,7 +73,7 @@ func (l *primaryLeader) checkRead(request *wire.Read) wire.Failure {
 	switch {
 	case !l.isInRole(wire.Role_ROLE_PRIMARY) || !l.replica.isOnTimeline(request.Timeline):
 		return wire.Failure_FAILURE_WRONG_MODE
-	case l.waiterCount+len(l.confirmations.reads) >= maxWaiterCount:
+	case l.waiters.count+len(l.confirmations.reads) >= maxWaiterCount:
 		return wire.Failure_FAILURE_OVERLOADED
 	case !l.acceptsToken(request.LeaderToken):
 		return wire.Failure_FAILURE_CONFLICT
@@ -135,7 +135,7 @@ func (rd *read) get(loaded *storage.Load) {
 					continue
 				}
 				rd.markSlow()
-				rd.leader.waitForRelease(writer, rd.run)
+				rd.leader.waiters.waitForRelease(writer, rd.run)
 				return
 			}
 		}

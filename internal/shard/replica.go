@@ -184,7 +184,7 @@ func (r *replica) flush() {
 	r.maybeStartLoad()
 	r.startScans()
 	if r.primary != nil {
-		r.primary.resumeWaiters()
+		r.primary.waiters.resumeReady()
 	}
 	if r.leader != nil {
 		r.leader.maybePropose()

@@ -64,7 +64,7 @@ func (rd *read) scan() {
 	rd.markSlow()
 	if rd.leader != nil {
 		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
-			rd.leader.waitForRelease(writer, rd.run)
+			rd.leader.waiters.waitForRelease(writer, rd.run)
 			return
 		}
 	}

@@ -62,7 +62,7 @@ type transaction struct {
 	// isUnresolvable means that every other participant is prepared or destroyed.
 	isUnresolvable bool
 	// waiters are resumed when commitTimestamp is set, and when the locks are released.
-	waiters []func()
+	waiters waitList
 }
 
 // GetVote implements locks.Holder.
@@ -153,34 +153,5 @@ func (l *primaryLeader) finish(t *transaction) {
 	}
 	l.locks.Release(t.grant)
 	t.grant = nil
-	l.scheduleWaiters(t)
-}
-
-func (l *primaryLeader) scheduleWaiters(t *transaction) {
-	l.resumable = append(l.resumable, t.waiters...)
-	t.waiters = nil
-}
-
-// waitForRelease calls resume after holder has released its locks or, if holder
-// is nil, after the entry that is being applied.
-func (l *primaryLeader) waitForRelease(holder *transaction, resume func()) {
-	l.waiterCount++
-	if holder == nil {
-		l.resumable = append(l.resumable, resume)
-		return
-	}
-	start := l.env.Now()
-	holder.waiters = append(holder.waiters, func() {
-		l.env.RecordStage(stagetime.LockWait, start)
-		resume()
-	})
-}
-
-func (l *primaryLeader) resumeWaiters() {
-	resumable := l.resumable
-	l.resumable = nil
-	l.waiterCount -= len(resumable)
-	for _, resume := range resumable {
-		resume()
-	}
+	l.waiters.wake(&t.waiters)
 }

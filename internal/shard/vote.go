@@ -132,7 +132,7 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 	switch {
 	case !l.isInRole(wire.Role_ROLE_PRIMARY):
 		return wire.Failure_FAILURE_WRONG_MODE
-	case l.entry.Len() >= maxUnproposedBytes || l.waiterCount+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
+	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
 	}
 	return l.replica.worker.budgets.checkMutations(t.request.Mutations)
@@ -163,7 +163,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 // (C1). Its commit also confirms the leadership for a failed condition.
 func (l *primaryLeader) voteNo(t *transaction, failure wire.Failure, key []byte) {
 	l.intents.remove(t)
-	l.scheduleWaiters(t)
+	l.waiters.wake(&t.waiters)
 	// An abort record that waits for a slow log must not retain the request.
 	t.phase, t.failure, t.failedKey, t.request, t.claim = phaseVoting, failure, bytes.Clone(key), nil, locks.Claim{}
 	if !l.isForking() {
@@ -184,7 +184,7 @@ func (l *primaryLeader) waitOrDie(t, holder *transaction, key []byte) {
 		l.intents.add(t)
 	}
 	l.startLockWait(t, key)
-	l.waitForRelease(holder, func() { l.tryVote(t, nil) })
+	l.waiters.waitForRelease(holder, func() { l.tryVote(t, nil) })
 }
 
 func isOlder(t, other *transaction) bool {

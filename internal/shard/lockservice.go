@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
+)
+
+// lockRequest is a wire.Lock in progress.
+type lockRequest struct {
+	from    kv.NodeID
+	request *wire.Lock
+	// round confirms request.Read. It runs while the request is queued.
+	round    uint64
+	deadline time.Duration
+}
+
+// lockService queues, grants and refuses a leader's wire.Lock requests.
+type lockService struct {
+	*locks.Advisory
+	env     actor.Env
+	waits   advisoryWaitTable
+	waiters *waiterQueue
+	// onGrant answers a request that has all of its locks.
+	onGrant func(lockRequest)
+}
+
+func newLockService(env actor.Env, waiters *waiterQueue, onGrant func(lockRequest)) *lockService {
+	return &lockService{Advisory: locks.NewAdvisory(timing.AdvisoryLockTTL), env: env, waiters: waiters, onGrant: onGrant}
+}
+
+// releaseLater frees the locks of owner after the waiters that are ready have run.
+func (s *lockService) releaseLater(owner uint64) {
+	s.waiters.resumeLater(func() { s.Release(owner, s.env.Now()) })
+}
+
+// receiveLock takes or releases the advisory locks of GetForUpdate.
+func (s *lockService) receiveLock(from kv.NodeID, request *wire.Lock, round uint64) {
+	received := lockRequest{from: from, request: request, round: round, deadline: s.env.Now() + time.Duration(request.TimeoutMs)*time.Millisecond}
+	if wait := s.waits.byOwner[request.Owner]; wait != nil {
+		if !request.Unlock && request.HoldsLocks == wait.request.HoldsLocks && slices.EqualFunc(wait.request.Keys, request.Keys, bytes.Equal) {
+			// A retransmission or a client's retry keeps its position in the queue.
+			if from != wait.from || request.RequestId != wait.request.RequestId {
+				wait.lockRequest = received
+				s.waits.put(wait)
+			}
+			return
+		}
+		// The answer ends the gateway's retransmissions.
+		s.cancelWait(wait, wire.Failure_FAILURE_CONFLICT, nil)
+	}
+	switch {
+	case request.Unlock:
+		s.Release(request.Owner, s.env.Now())
+	case s.waiters.count+len(s.waits.byOwner) >= maxWaiterCount:
+		s.refuseLock(received, wire.Failure_FAILURE_OVERLOADED, nil)
+	default:
+		s.acquireLocks(received)
+	}
+}
+
+// acquireLocks takes or renews the locks of received. After a wait it is called again from the start.
+func (s *lockService) acquireLocks(received lockRequest) {
+	request, now := received.request, s.env.Now()
+	owner := locks.Owner{Token: request.Owner, Priority: request.Priority, Gateway: received.from, HoldTime: time.Duration(request.HoldMs) * time.Millisecond}
+	for _, requested := range request.Keys {
+		switch key := s.FindLockName(requested, owner); {
+		case s.TryAcquire(key, requested, owner, now):
+			if !request.HoldsLocks || !s.HasSuccessor(key) {
+				continue
+			}
+			s.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
+		case request.HoldsLocks && s.CanSucceed(key, owner):
+			// Under overload the oldest owner is close to its deadline, and the others have yielded to it.
+			received.deadline = max(received.deadline, now+timing.AdvisoryLockTTL)
+			s.waitAsSuccessor(key, s.startWait(received, owner, key, requested))
+		case kv.ComputeLockTimeout(s.EstimateWait(key, owner)) > received.deadline-now:
+			s.refuseLock(received, wire.Failure_FAILURE_LOCK_QUEUE_FULL, requested)
+		case request.HoldsLocks:
+			s.refuseLock(received, wire.Failure_FAILURE_CONFLICT, requested)
+		default:
+			s.Enqueue(key, &s.startWait(received, owner, key, requested).Waiter)
+		}
+		return
+	}
+	s.onGrant(received)
+}
+
+// waitAsSuccessor wounds the current owner of key, which may be waiting for another lock.
+func (s *lockService) waitAsSuccessor(key []byte, wait *advisoryWait) {
+	if current, replaced := s.SetSuccessor(key, &wait.Waiter); replaced != nil {
+		s.cancelWait(s.waits.byOwner[replaced.Owner.Token], wire.Failure_FAILURE_CONFLICT, replaced.Requested)
+	} else {
+		s.env.Send(current.Gateway, &wire.Wound{Shard: wait.request.Shard, Owner: current.Token, Key: s.GetRequested(key)})
+	}
+}
+
+func (s *lockService) startWait(received lockRequest, owner locks.Owner, key, requested []byte) *advisoryWait {
+	wait := &advisoryWait{lockRequest: received, key: key}
+	wait.Owner, wait.Requested = owner, requested
+	wait.Resume = func() {
+		s.waiters.resumeLater(func() {
+			if s.waits.remove(wait) {
+				s.acquireLocks(wait.lockRequest)
+			}
+		})
+	}
+	s.waits.put(wait)
+	return wait
+}
+
+// cancelWait removes wait from its queue, and answers its request.
+func (s *lockService) cancelWait(wait *advisoryWait, failure wire.Failure, failedKey []byte) {
+	s.Cancel(wait.key, &wait.Waiter)
+	s.waits.remove(wait)
+	s.refuseLock(wait.lockRequest, failure, failedKey)
+}
+
+func (s *lockService) refuseLock(received lockRequest, failure wire.Failure, failedKey []byte) {
+	s.env.Send(received.from, &wire.ReadResult{Shard: received.request.Shard, RequestId: received.request.RequestId, Failure: failure, FailedKey: failedKey})
+}
+
+// tick expires locks, and refuses the waiters whose queue was slower than estimated, so
+// that no lock grant goes to a caller that is about to time out.
+func (s *lockService) tick() {
+	s.Expire(s.env.Now())
+	s.waits.expire(s.env.Now(), func(wait *advisoryWait) {
+		s.cancelWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
+	})
+}
