@@ -11,6 +11,7 @@ package changestream
 
 import (
 	"iter"
+	"sort"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -28,6 +29,9 @@ const (
 	// maxBytesPerSecond spreads a window over about one round trip. Building it in one tick would delay the worker's commits.
 	maxBytesPerSecond = 25 << 20
 )
+
+// maxBatchSpan is the precision of commit times on a standby that is catching up.
+const maxBatchSpan = 100 * time.Millisecond
 
 // Source is the primary replica's state.
 type Source interface {
@@ -169,8 +173,23 @@ func (s *Sender) reportTruncation() {
 	}
 }
 
+// findBatchEnd keeps the commits of a late batch within maxBatchSpan of its wall time, which the standby takes for theirs.
+func (s *Sender) findBatchEnd() kv.Timestamp {
+	resolved := s.source.ResolvedTimestamp()
+	for first := range s.source.ListCommits(s.sent, resolved) {
+		latest := s.source.GetWallTime(first.Timestamp) + int64(maxBatchSpan)
+		if s.source.GetWallTime(resolved) <= latest {
+			break
+		}
+		return first.Timestamp + kv.Timestamp(sort.Search(int(resolved-first.Timestamp), func(offset int) bool {
+			return s.source.GetWallTime(first.Timestamp+kv.Timestamp(offset)+1) > latest
+		}))
+	}
+	return resolved
+}
+
 func (s *Sender) buildBatch() *wire.ChangeBatch {
-	upTo := s.source.ResolvedTimestamp()
+	upTo := s.findBatchEnd()
 	var previous kv.Timestamp
 	for commit := range s.source.ListCommits(s.sent, upTo) {
 		if len(s.buffer) >= s.batchBytes && commit.Timestamp > previous {

@@ -24,13 +24,17 @@ const (
 type fakeSource struct {
 	commits              []kv.Commit
 	resolved, checkpoint kv.Timestamp
+	timePerTimestamp     time.Duration
 }
 
 func (s *fakeSource) ResolvedTimestamp() kv.Timestamp      { return s.resolved }
 func (s *fakeSource) CheckpointTimestamp() kv.Timestamp    { return s.checkpoint }
 func (*fakeSource) IsStale() bool                          { return false }
-func (*fakeSource) GetWallTime(kv.Timestamp) int64         { return 0 }
 func (*fakeSource) GetEarliestWallTime(kv.Timestamp) int64 { return 0 }
+
+func (s *fakeSource) GetWallTime(timestamp kv.Timestamp) int64 {
+	return int64(timestamp) * int64(s.timePerTimestamp)
+}
 
 func (s *fakeSource) DescribeHistory(_, last kv.Timestamp, _ ...uint64) *wire.History {
 	return &wire.History{Incarnations: []*wire.Incarnation{{Id: 1}}, End: uint64(min(last, s.resolved))}
@@ -313,4 +317,14 @@ func TestCatchUpStartsWithSmallBatchesAndSpreadsOverTicks(t *testing.T) {
 	s.requireBatchEnds(t, 188)
 	s.env.Clock += 2 * timing.TickInterval
 	s.requireBatchEnds(t, 252, 316)
+}
+
+func TestLateBatchEndsSoonAfterItsFirstCommit(t *testing.T) {
+	s := newStream(1)
+	s.source.timePerTimestamp = maxBatchSpan / 2
+	for _, commitCount := range []int{0, 0, 0, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0} {
+		s.source.resolveNext(commitCount, 1)
+	}
+	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
+	s.requireBatchEnds(t, 6, 9, 13)
 }
