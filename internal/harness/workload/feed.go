@@ -22,7 +22,7 @@ type FeedLog struct {
 // feedRecord is zero for an operation that the feed has not delivered.
 type feedRecord struct {
 	timestamp client.Timestamp
-	// digest is the sum of a hash of each written row, weighted by its amount for an account.
+	// digest is the sum of a hash of each written row, with its writer or its amount.
 	digest uint64
 }
 
@@ -36,6 +36,14 @@ func (l *FeedLog) GetTransactionCount() uint64 { return l.transactionCount }
 
 func hashRow(row rowID) uint64 { return mixBits(mixBits(row.id, uint64(row.table)), row.serial) | 1 }
 
+// hashPosting ignores amount if the workload writes balances instead.
+func (w *Workload) hashPosting(account uint64, amount int64) uint64 {
+	if w.readModifyWrite {
+		amount = 0
+	}
+	return mixBits(hashRow(rowID{table: accountTable, id: account}), uint64(amount))
+}
+
 // Add checks the next transaction of the feed. It ignores those that write no row of the workload.
 func (l *FeedLog) Add(transaction client.Transaction) {
 	w := l.checker.workload
@@ -47,7 +55,7 @@ func (l *FeedLog) Add(transaction client.Transaction) {
 	delivered := feedRecord{timestamp: transaction.Timestamp}
 	for _, mutation := range transaction.Mutations {
 		if row, isWorkloadRow := w.keys.parseKey(mutation.Key); isWorkloadRow && row.table == accountTable {
-			delivered.digest += hashRow(row) * uint64(mutation.Amount+1)
+			delivered.digest += w.hashPosting(row.id, mutation.Amount)
 		} else if isWorkloadRow {
 			header, _ := l.checker.checkValue(row, mutation.Value)
 			writer, delivered.digest = header.writer, delivered.digest+hashRow(row)*uint64(header.writer)
@@ -96,10 +104,7 @@ func (c *operationChecker) computeFeedDigest(id OperationID) (digest uint64) {
 		digest += hashRow(row) * uint64(id)
 	}
 	for _, entry := range c.plan.postings {
-		if c.readModifyWrite {
-			entry.amount = 0
-		}
-		digest += hashRow(rowID{table: accountTable, id: entry.account}) * uint64(entry.amount+1)
+		digest += c.hashPosting(entry.account, entry.amount)
 	}
 	return digest
 }

@@ -106,6 +106,51 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "F1 a window passes a shard that has not answered", test: "TestChangeFeeds",
+		original:    `min(end.Timestamp, spanEnd), end.Proof+incarnation`,
+		replacement: `min(end.Timestamp, max(spanEnd, f.fetchers[0].fetched)), end.Proof+incarnation`,
+	},
+	{
+		name: "F1 a seek point ignores the prepares before it", test: "TestReplayFromEverySeekPointHasTheReplicasCommits",
+		original:    `if index.lastMissedVote != 0 {`,
+		replacement: `if false {`,
+	},
+	{
+		name: "F1 a replay applies overridden votes", test: "TestReplayFromEverySeekPointHasTheReplicasCommits",
+		original:    `return Status{}, !s.isOverridden(vote)`,
+		replacement: `return Status{}, true`,
+	},
+	{
+		name: "F1 a replay delivers commits that a later fork removes", test: "TestReplayFromEverySeekPointHasTheReplicasCommits",
+		original:    `return min(r.state.applied, r.getNextFork())`,
+		replacement: `return r.state.applied`,
+	},
+	{
+		name: "F2 a feed does not wait for the standby", test: "TestFeedWaitsForStandbyUnlessLimitIsLifted",
+		original:    `min(v.progress.Cut, v.progress.Watermark)`,
+		replacement: `v.progress.Watermark`,
+	},
+	{
+		name: "F3 a token above a fork is accepted", test: "TestTokenMustBelongToSitesHistory",
+		original:    `!timeline.Lossless || s.isPartial()`,
+		replacement: `false`,
+	},
+	{
+		name: "F3 a token of another history is accepted", test: "TestTokenMustBelongToSitesHistory",
+		original:    `window.Start.Proof != f.start.Proof`,
+		replacement: `false`,
+	},
+	{
+		name: "F3 a feed continues on a replica of another history", test: "TestFeedSkipsReplicasThatAreSilentOrOfAnotherHistory",
+		original:    `reply.PreviousIncarnation != f.incarnation`,
+		replacement: `false`,
+	},
+	{
+		name: "F3 the other site fills a gap with another history", test: "TestOtherSiteFillsGapOnlyWithSameHistory",
+		original:    `&& reply.Incarnation == f.gap.Incarnation`,
+		replacement: ``,
+	},
+	{
 		name: "H1 incarnations are not random", test: "TestLostHistory",
 		original:    `wire.Incarnation{Id: w.env.Random() | 1,`,
 		replacement: `wire.Incarnation{Id: 1,`,
