@@ -87,10 +87,10 @@ type watcher struct {
 
 	hasStarted   bool
 	lastWallTime int64
-	// hasExpired means that one site has refused the current position as too old.
-	hasExpired bool
-	// lastProgress is when a node last delivered a batch, or reported that there is none to deliver.
-	lastProgress time.Time
+	// wasRefused means that one site has refused the current position.
+	wasRefused bool
+	// failingSince is the first failure since a node delivered a batch or had none to deliver, or zero.
+	failingSince time.Time
 	failureCount int
 }
 
@@ -99,10 +99,13 @@ func (w *watcher) run(ctx context.Context) *Error {
 	defer cancel()
 	defer context.AfterFunc(w.client.pool.ctx, cancel)()
 	target := destination{standby: w.prefersStandby, shard: anyShard}
-	for w.lastProgress = time.Now(); ; w.failureCount++ {
+	for ; ; w.failureCount++ {
 		selected, failure := w.selectRoute(ctx, &target)
 		if failure == nil {
 			failure = w.receiveStream(ctx, selected.conn.address, target.standby != w.prefersStandby)
+		}
+		if w.failingSince.IsZero() {
+			w.failingSince = time.Now()
 		}
 		switch {
 		case failure == nil:
@@ -111,11 +114,11 @@ func (w *watcher) run(ctx context.Context) *Error {
 			return newClientClosedError()
 		case ctx.Err() != nil:
 			return newContextError(ctx)
-		case failure.is(ErrHistoryExpired) && !w.hasExpired:
-			// The sites may not reach each other.
-			w.hasExpired, target.standby = true, !target.standby
+		case (failure.is(ErrHistoryExpired) || failure.is(ErrHistoryDiverged) && target.standby) && !w.wasRefused:
+			// The sites may not reach each other, and a standby may be about to roll back.
+			w.wasRefused, target.standby = true, !target.standby
 			continue
-		case !failure.is(ErrUnavailable) && !failure.is(ErrThrottled) || time.Since(w.lastProgress) >= w.client.config.RetryTimeout:
+		case !failure.is(ErrUnavailable) && !failure.is(ErrThrottled) || time.Since(w.failingSince) >= w.client.config.RetryTimeout:
 			return failure
 		}
 		// The preferred site gets two attempts of every three.
@@ -148,8 +151,10 @@ func (w *watcher) receiveStream(ctx context.Context, address string, isFallback 
 		if err != nil {
 			return convertWatchError(address, err)
 		}
+		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= defaultRetryTimeout {
+			w.failingSince = time.Time{}
+		}
 		if response.Stalled {
-			w.lastProgress = time.Now()
 			return newError(ErrUnavailable, "the feed of node %s has stalled", address)
 		}
 		if !w.deliver(response) {
@@ -170,8 +175,6 @@ func (w *watcher) deliver(response *pb.WatchResponse) bool {
 	}
 	batch := convertWatchResponse(response, w.lastWallTime)
 	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime = bytes.Clone(batch.Token), 0, 0, 0
-	w.hasStarted, w.hasExpired, w.lastWallTime, w.failureCount = true, false, batch.ResolvedTime.UnixNano(), 0
-	// The time that the consumer takes is not a failure of the nodes.
-	defer func() { w.lastProgress = time.Now() }()
+	w.hasStarted, w.wasRefused, w.lastWallTime, w.failureCount = true, false, batch.ResolvedTime.UnixNano(), 0
 	return w.consume(batch)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"sync"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
@@ -16,6 +17,11 @@ const (
 )
 
 func (r *replica) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
+	// A feed of the other site must not use the link while commits wait for it. It asks again.
+	if r.worker.progress.LagCause != "" && slices.Contains(r.worker.remoteNodes, from) {
+		r.worker.env.Send(from, request.NewReply(wire.Changes_PENDING))
+		return
+	}
 	r.changes.Serve(from, request, r.raft.GetAppliedLog(), r.worker.reserveLogReader)
 }
 

@@ -28,8 +28,8 @@ const (
 	Changes_UNAVAILABLE Changes_Status = 0
 	// commits has all of (after, up_to].
 	Changes_FOUND Changes_Status = 1
-	// The replica is reading its log, and continues when it is asked again.
-	Changes_SEEKING Changes_Status = 2
+	// The replica is reading its log, or spares the link, and continues when it is asked again.
+	Changes_PENDING Changes_Status = 2
 	// The replica's history lacks (after, up_to]. The incarnations are set all the same.
 	Changes_EXPIRED    Changes_Status = 3
 	Changes_NO_REPLICA Changes_Status = 4
@@ -40,14 +40,14 @@ var (
 	Changes_Status_name = map[int32]string{
 		0: "UNAVAILABLE",
 		1: "FOUND",
-		2: "SEEKING",
+		2: "PENDING",
 		3: "EXPIRED",
 		4: "NO_REPLICA",
 	}
 	Changes_Status_value = map[string]int32{
 		"UNAVAILABLE": 0,
 		"FOUND":       1,
-		"SEEKING":     2,
+		"PENDING":     2,
 		"EXPIRED":     3,
 		"NO_REPLICA":  4,
 	}
@@ -699,7 +699,7 @@ const file_internal_base_wire_feed_proto_rawDesc = "" +
 	"\x06Status\x12\x0f\n" +
 	"\vUNAVAILABLE\x10\x00\x12\t\n" +
 	"\x05FOUND\x10\x01\x12\v\n" +
-	"\aSEEKING\x10\x02\x12\v\n" +
+	"\aPENDING\x10\x02\x12\v\n" +
 	"\aEXPIRED\x10\x03\x12\x0e\n" +
 	"\n" +
 	"NO_REPLICA\x10\x04\"\xba\x01\n" +

@@ -74,8 +74,12 @@ func (f *Feed) Next(consumer func(*Window, *pb.Error)) {
 	}
 }
 
-// IsStalled reports whether the feed has long been waiting for its limit to rise.
+// IsStalled reports whether the feed has long been waiting for its site, so that another may serve it better.
 func (f *Feed) IsStalled() bool {
+	// Only a primary can tell that a start will never be reached.
+	if f.fetchers == nil && f.view.site.Mode.Role.IsStandby() {
+		return f.view.env.Now()-f.openedAt >= timing.FeedStallTimeout
+	}
 	return (f.fetchers == nil || f.position.Timestamp >= f.limit) && f.view.env.Now()-f.limitRoseAt >= timing.FeedStallTimeout
 }
 

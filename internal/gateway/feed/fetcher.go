@@ -74,8 +74,8 @@ func (f *fetcher) receiveReply(from kv.NodeID, reply *wire.Changes) {
 		return
 	}
 	switch {
-	case reply.Status == wire.Changes_SEEKING:
-		f.selector.recordSeek(from)
+	case reply.Status == wire.Changes_PENDING:
+		f.selector.recordPending(from)
 	case reply.Status != wire.Changes_FOUND:
 		if reply.Status == wire.Changes_EXPIRED && !f.isRemote(from) && (f.gap == nil || reply.UpTo < f.gap.UpTo) {
 			f.gap = reply

@@ -67,8 +67,8 @@ func (s *sourceSelector) recordFailure(node kv.NodeID, status wire.Changes_Statu
 	}
 }
 
-// recordSeek makes node, which is reading its log, get the request again.
-func (s *sourceSelector) recordSeek(node kv.NodeID) {
+// recordPending makes node get the request again.
+func (s *sourceSelector) recordPending(node kv.NodeID) {
 	if s.isTrying = false; node == s.current {
 		s.isWaiting, s.dueAt = false, 0
 	}

@@ -4,6 +4,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 const (
@@ -43,13 +44,15 @@ func (r *logReader) fetchCommits(log Log, request *wire.FetchChanges, reply *wir
 		end := r.replay.GetEnd()
 		return end >= upTo || end > after && r.replay.GetBufferedBytes() >= int(request.MaxBytes)
 	}
+	var yielder background.Yielder
 	for readCount := 0; readCount < maxReadsPerJob && !hasEnough(); readCount++ {
+		yielder.Yield()
 		last, err := log.Read(r.logIndex, logReadBytes, r.replay.Apply)
 		if err != nil {
 			return err
 		}
 		if last > r.logIndex {
-			r.logIndex, reply.Status = last, wire.Changes_SEEKING
+			r.logIndex, reply.Status = last, wire.Changes_PENDING
 		}
 	}
 	if end := min(upTo, r.replay.GetEnd()); end > after || upTo == after {
