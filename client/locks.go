@@ -50,6 +50,8 @@ type advisoryLocks struct {
 type lockRequest struct {
 	locks    *advisoryLocks
 	keyCount int
+	// previousPoint, unless it is nil, is the snapshot that the read should keep if it can.
+	previousPoint *pb.ReadPoint
 }
 
 // recordRequest returns the keys that a locking read of keys requests. They start with keys.
@@ -77,6 +79,9 @@ func (lock lockRequest) addToRequest(request *pb.GetRequest, firstKey int) {
 	}
 	request.LockOwner, request.LockPriority, request.LockHoldMs = lock.locks.owner, lock.locks.priority, uint32(lock.locks.holdTime.Milliseconds())
 	request.UnlockedKeyCount = uint32(max(0, firstKey+len(request.Keys)-lock.keyCount))
+	if len(request.Keys) == lock.keyCount {
+		request.PreviousReadPoint = lock.previousPoint
+	}
 	if request.LockRanges = lock.locks.ranges; len(request.LockRanges) > 0 {
 		request.Direct = false
 	}

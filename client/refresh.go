@@ -3,6 +3,8 @@ package client
 import (
 	"bytes"
 	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
 // maxRefreshedKeyCount bounds the keys that each locking read reads again.
@@ -71,8 +73,12 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 		return nil, failure
 	}
 	requested, source := t.locks.recordRequest(keys), t.reader
-	lock, isRefresh := lockRequest{t.locks, len(requested)}, source.point.Timestamp != 0 && !t.observed.isIncomplete
+	lock, isRefresh := lockRequest{locks: t.locks, keyCount: len(requested)}, source.point.Timestamp != 0 && !t.observed.isIncomplete
 	if isRefresh {
+		// The timestamp of a direct read may be below commits that were acknowledged before the transaction began.
+		if source.binding.GetPendingFetch() == 0 {
+			lock.previousPoint = &pb.ReadPoint{Timestamp: uint64(source.point.Timestamp), Timeline: uint64(source.point.Timeline)}
+		}
 		requested, source = appendMissingKeys(requested, t.observed.keys), reader{client: source.client, mayBind: true}
 	}
 	values, err := source.get(t.ctx, requested, lock)

@@ -597,9 +597,12 @@ type GetRequest struct {
 	// With lock_owner: the locks do not expire for this long. It counts as at least 500 and at most 5,000.
 	LockHoldMs uint32 `protobuf:"varint,12,opt,name=lock_hold_ms,json=lockHoldMs,proto3" json:"lock_hold_ms,omitempty"`
 	// With lock_owner and bind_to_leader: permits early copies of the response, which shorten the lock's hand-over.
-	Relay         *RelayAddress `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Relay *RelayAddress `protobuf:"bytes,20,opt,name=relay,proto3" json:"relay,omitempty"`
+	// With lock_owner, if read_point has no timestamp: the timestamp and timeline of the transaction's earlier
+	// reads. The response may keep them if none of keys has changed since, which saves two round trips inside the site.
+	PreviousReadPoint *ReadPoint `protobuf:"bytes,21,opt,name=previous_read_point,json=previousReadPoint,proto3" json:"previous_read_point,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -719,6 +722,13 @@ func (x *GetRequest) GetLockHoldMs() uint32 {
 func (x *GetRequest) GetRelay() *RelayAddress {
 	if x != nil {
 		return x.Relay
+	}
+	return nil
+}
+
+func (x *GetRequest) GetPreviousReadPoint() *ReadPoint {
+	if x != nil {
+		return x.PreviousReadPoint
 	}
 	return nil
 }
@@ -2564,7 +2574,7 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\rBeginResponse\x125\n" +
 	"\n" +
 	"read_point\x18\x01 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12%\n" +
-	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\x83\x04\n" +
+	"\x0etransaction_id\x18\x02 \x01(\fR\rtransactionId\"\xcb\x04\n" +
 	"\n" +
 	"GetRequest\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x125\n" +
@@ -2584,7 +2594,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"lockRanges\x12 \n" +
 	"\flock_hold_ms\x18\f \x01(\rR\n" +
 	"lockHoldMs\x12/\n" +
-	"\x05relay\x18\x14 \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\"6\n" +
+	"\x05relay\x18\x14 \x01(\v2\x19.plimsoll.v1.RelayAddressR\x05relay\x12F\n" +
+	"\x13previous_read_point\x18\x15 \x01(\v2\x16.plimsoll.v1.ReadPointR\x11previousReadPoint\"6\n" +
 	"\fRelayAddress\x12\x16\n" +
 	"\x06client\x18\x01 \x01(\x04R\x06client\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\"I\n" +
@@ -2842,64 +2853,65 @@ var file_api_plimsollv1_kv_proto_depIdxs = []int32{
 	4,  // 3: plimsoll.v1.GetRequest.read_point:type_name -> plimsoll.v1.ReadPoint
 	13, // 4: plimsoll.v1.GetRequest.lock_ranges:type_name -> plimsoll.v1.KeyRange
 	9,  // 5: plimsoll.v1.GetRequest.relay:type_name -> plimsoll.v1.RelayAddress
-	11, // 6: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
-	4,  // 7: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	10, // 8: plimsoll.v1.GetResponse.relay:type_name -> plimsoll.v1.RelayedCopy
-	13, // 9: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
-	4,  // 10: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	15, // 11: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
-	4,  // 12: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	1,  // 13: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
-	2,  // 14: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
-	4,  // 15: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	13, // 16: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
-	18, // 17: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
-	17, // 18: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
-	19, // 19: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
-	4,  // 20: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
-	4,  // 21: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
-	0,  // 22: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
-	26, // 23: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
-	3,  // 24: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
-	6,  // 25: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
-	8,  // 26: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
-	14, // 27: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
-	19, // 28: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
-	21, // 29: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
-	23, // 30: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
-	25, // 31: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
-	7,  // 32: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
-	12, // 33: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
-	16, // 34: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
-	20, // 35: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
-	22, // 36: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
-	24, // 37: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
-	27, // 38: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
-	28, // 39: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
-	29, // 40: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
-	30, // 41: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
-	33, // 42: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
-	6,  // 43: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
-	8,  // 44: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
-	14, // 45: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
-	19, // 46: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
-	21, // 47: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
-	23, // 48: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
-	25, // 49: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
-	31, // 50: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
-	7,  // 51: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
-	12, // 52: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
-	16, // 53: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
-	20, // 54: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
-	22, // 55: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
-	24, // 56: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
-	27, // 57: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
-	32, // 58: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
-	51, // [51:59] is the sub-list for method output_type
-	43, // [43:51] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	4,  // 6: plimsoll.v1.GetRequest.previous_read_point:type_name -> plimsoll.v1.ReadPoint
+	11, // 7: plimsoll.v1.GetResponse.values:type_name -> plimsoll.v1.Value
+	4,  // 8: plimsoll.v1.GetResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	10, // 9: plimsoll.v1.GetResponse.relay:type_name -> plimsoll.v1.RelayedCopy
+	13, // 10: plimsoll.v1.ScanRequest.range:type_name -> plimsoll.v1.KeyRange
+	4,  // 11: plimsoll.v1.ScanRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	15, // 12: plimsoll.v1.ScanResponse.rows:type_name -> plimsoll.v1.Row
+	4,  // 13: plimsoll.v1.ScanResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	1,  // 14: plimsoll.v1.Mutation.kind:type_name -> plimsoll.v1.Mutation.Kind
+	2,  // 15: plimsoll.v1.Condition.kind:type_name -> plimsoll.v1.Condition.Kind
+	4,  // 16: plimsoll.v1.CommitRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	13, // 17: plimsoll.v1.CommitRequest.read_ranges:type_name -> plimsoll.v1.KeyRange
+	18, // 18: plimsoll.v1.CommitRequest.conditions:type_name -> plimsoll.v1.Condition
+	17, // 19: plimsoll.v1.CommitRequest.mutations:type_name -> plimsoll.v1.Mutation
+	19, // 20: plimsoll.v1.ResolveRequest.request:type_name -> plimsoll.v1.CommitRequest
+	4,  // 21: plimsoll.v1.PinSnapshotRequest.read_point:type_name -> plimsoll.v1.ReadPoint
+	4,  // 22: plimsoll.v1.PinSnapshotResponse.read_point:type_name -> plimsoll.v1.ReadPoint
+	0,  // 23: plimsoll.v1.GetTopologyResponse.role:type_name -> plimsoll.v1.SiteRole
+	26, // 24: plimsoll.v1.GetTopologyResponse.nodes:type_name -> plimsoll.v1.NodeAddress
+	3,  // 25: plimsoll.v1.Error.code:type_name -> plimsoll.v1.Error.Code
+	6,  // 26: plimsoll.v1.Request.begin:type_name -> plimsoll.v1.BeginRequest
+	8,  // 27: plimsoll.v1.Request.get:type_name -> plimsoll.v1.GetRequest
+	14, // 28: plimsoll.v1.Request.scan:type_name -> plimsoll.v1.ScanRequest
+	19, // 29: plimsoll.v1.Request.commit:type_name -> plimsoll.v1.CommitRequest
+	21, // 30: plimsoll.v1.Request.resolve:type_name -> plimsoll.v1.ResolveRequest
+	23, // 31: plimsoll.v1.Request.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotRequest
+	25, // 32: plimsoll.v1.Request.get_topology:type_name -> plimsoll.v1.GetTopologyRequest
+	7,  // 33: plimsoll.v1.Response.begin:type_name -> plimsoll.v1.BeginResponse
+	12, // 34: plimsoll.v1.Response.get:type_name -> plimsoll.v1.GetResponse
+	16, // 35: plimsoll.v1.Response.scan:type_name -> plimsoll.v1.ScanResponse
+	20, // 36: plimsoll.v1.Response.commit:type_name -> plimsoll.v1.CommitResponse
+	22, // 37: plimsoll.v1.Response.resolve:type_name -> plimsoll.v1.ResolveResponse
+	24, // 38: plimsoll.v1.Response.pin_snapshot:type_name -> plimsoll.v1.PinSnapshotResponse
+	27, // 39: plimsoll.v1.Response.get_topology:type_name -> plimsoll.v1.GetTopologyResponse
+	28, // 40: plimsoll.v1.Response.error:type_name -> plimsoll.v1.Error
+	29, // 41: plimsoll.v1.BatchRequest.requests:type_name -> plimsoll.v1.Request
+	30, // 42: plimsoll.v1.BatchResponse.responses:type_name -> plimsoll.v1.Response
+	33, // 43: plimsoll.v1.BatchResponse.replica_terms:type_name -> plimsoll.v1.ReplicaTerms
+	6,  // 44: plimsoll.v1.KeyValue.Begin:input_type -> plimsoll.v1.BeginRequest
+	8,  // 45: plimsoll.v1.KeyValue.Get:input_type -> plimsoll.v1.GetRequest
+	14, // 46: plimsoll.v1.KeyValue.Scan:input_type -> plimsoll.v1.ScanRequest
+	19, // 47: plimsoll.v1.KeyValue.Commit:input_type -> plimsoll.v1.CommitRequest
+	21, // 48: plimsoll.v1.KeyValue.Resolve:input_type -> plimsoll.v1.ResolveRequest
+	23, // 49: plimsoll.v1.KeyValue.PinSnapshot:input_type -> plimsoll.v1.PinSnapshotRequest
+	25, // 50: plimsoll.v1.KeyValue.GetTopology:input_type -> plimsoll.v1.GetTopologyRequest
+	31, // 51: plimsoll.v1.KeyValue.Batch:input_type -> plimsoll.v1.BatchRequest
+	7,  // 52: plimsoll.v1.KeyValue.Begin:output_type -> plimsoll.v1.BeginResponse
+	12, // 53: plimsoll.v1.KeyValue.Get:output_type -> plimsoll.v1.GetResponse
+	16, // 54: plimsoll.v1.KeyValue.Scan:output_type -> plimsoll.v1.ScanResponse
+	20, // 55: plimsoll.v1.KeyValue.Commit:output_type -> plimsoll.v1.CommitResponse
+	22, // 56: plimsoll.v1.KeyValue.Resolve:output_type -> plimsoll.v1.ResolveResponse
+	24, // 57: plimsoll.v1.KeyValue.PinSnapshot:output_type -> plimsoll.v1.PinSnapshotResponse
+	27, // 58: plimsoll.v1.KeyValue.GetTopology:output_type -> plimsoll.v1.GetTopologyResponse
+	32, // 59: plimsoll.v1.KeyValue.Batch:output_type -> plimsoll.v1.BatchResponse
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_plimsollv1_kv_proto_init() }

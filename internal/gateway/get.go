@@ -184,7 +184,7 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.handleDirectFailure(g, call, result.Failure)
 		return
 	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
-		get.handleGrant(g, call, result)
+		get.handleGrant(g, request, result)
 		return
 	case result.LeaderToken != 0:
 		get.lock.setPhase(g, call, lockPhaseDone)

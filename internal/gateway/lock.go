@@ -8,6 +8,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -43,6 +44,9 @@ type lockState struct {
 	relay           *pb.RelayAddress
 	// grantTimestamp is at or above the commits of the previous owners of all granted locks.
 	grantTimestamp kv.Timestamp
+	// previousPoint is pb.GetRequest.PreviousReadPoint, and readKeyCount counts the values that grants have returned at it.
+	previousPoint *pb.ReadPoint
+	readKeyCount  int
 }
 
 func newLockState(request *pb.GetRequest) lockState {
@@ -52,7 +56,7 @@ func newLockState(request *pb.GetRequest) lockState {
 	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, kv.MaxLockWait), kv.MaxLockWait)
 	return lockState{
 		owner: request.LockOwner, priority: request.LockPriority, holdMs: min(request.LockHoldMs, maxLockHoldMs), relay: request.Relay,
-		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait),
+		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait), previousPoint: request.PreviousReadPoint,
 	}
 }
 
@@ -90,6 +94,8 @@ func (lock *lockState) setPhase(g *Gateway, call *Call, phase lockPhase) {
 // requestLocks requests the locks of all parts. A bound read locks and reads in one exchange.
 func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 	lock := &get.lock
+	readsAtPreviousPoint := get.mayKeepPreviousPoint(g, call)
+	get.discardGrantedValues()
 	lock.setPhase(g, call, phase)
 	lock.priority = cmp.Or(lock.priority, uint64(g.epochs.newest.Timestamp()))
 	for index := range get.parts {
@@ -98,6 +104,9 @@ func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 		switch {
 		case get.isBound:
 			read = get.newBoundRead(g, call)
+			g.registerRead(request, read)
+		case readsAtPreviousPoint:
+			call.timestamp, read = kv.Timestamp(lock.previousPoint.Timestamp), &wire.Read{Keys: keys, ByteLimit: get.reserveFirstRound(g, call)}
 			g.registerRead(request, read)
 		case len(keys) > 0:
 			g.requests.registerRequest(request)
@@ -110,6 +119,22 @@ func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
 	}
 }
 
+// mayKeepPreviousPoint reports whether the first lock requests may also read at the transaction's previous timestamp (T4).
+func (get *getOperation) mayKeepPreviousPoint(g *Gateway, call *Call) bool {
+	point := get.lock.previousPoint
+	isValid := point.GetTimestamp() != 0 && point.Timeline == g.getTimeline() && kv.Timestamp(point.Timestamp).Epoch() <= g.epochs.newest
+	isFirstRequest := get.lock.phase == lockPhaseDone && call.readPoint.GetTimestamp() == 0
+	return isValid && isFirstRequest && !get.isBound && g.site.Allows(version.V2) &&
+		!slices.ContainsFunc(get.parts, func(part getPart) bool { return part.unlockedKeyCount+len(part.rangeLocks) > 0 })
+}
+
+func (get *getOperation) discardGrantedValues() {
+	get.lock.readKeyCount = 0
+	for index := range get.parts {
+		get.parts[index].values = nil
+	}
+}
+
 // newMessage returns the message for request, which has its ID.
 func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]byte) *wire.Lock {
 	remaining := request.call.arrivalTime + lock.timeout - g.env.Now()
@@ -119,9 +144,10 @@ func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]by
 	}
 }
 
-// handleGrant continues after a Lock without a read has succeeded.
-func (get *getOperation) handleGrant(g *Gateway, call *Call, grant *wire.ReadResult) {
-	lock := &get.lock
+// handleGrant continues after a Lock without a bound read has succeeded.
+func (get *getOperation) handleGrant(g *Gateway, request *shardRequest, grant *wire.ReadResult) {
+	lock, call := &get.lock, request.call
+	get.parts[request.index].values, lock.readKeyCount = grant.Values, lock.readKeyCount+len(grant.Values)
 	if grant.HasPendingWrites && !get.isBound {
 		// An epoch from after that vote is almost certainly above the other shards' votes too.
 		call.fetch = g.epochs.requestFetch()
@@ -134,18 +160,29 @@ func (get *getOperation) handleGrant(g *Gateway, call *Call, grant *wire.ReadRes
 		get.requestLocks(g, call, lockPhaseRequesting)
 	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > timing.LockRenewalAge:
 		get.requestLocks(g, call, lockPhaseRenewing)
-	case call.readPoint.GetTimestamp() != 0 || lock.grantTimestamp == kv.MaxTimestamp:
+	default:
 		lock.setPhase(g, call, lockPhaseDone)
+		get.readAfterGrants(g, call)
+	}
+}
+
+func (get *getOperation) readAfterGrants(g *Gateway, call *Call) {
+	lock := &get.lock
+	if lock.readKeyCount == lock.keyCount {
+		get.collectValues(g, call)
+		return
+	}
+	get.discardGrantedValues()
+	if call.readPoint.GetTimestamp() != 0 || lock.grantTimestamp == kv.MaxTimestamp {
 		lock.grantTimestamp = 0
 		g.acquireTimestamp(call)
-	default:
-		// The fetch that began during the wait satisfies T1, and a leader's timestamp has an issued epoch (T4).
-		lock.setPhase(g, call, lockPhaseDone)
-		if g.epochs.newest = max(g.epochs.newest, lock.grantTimestamp.Epoch()); !g.epochs.isServed(call.fetch) {
-			g.epochWaiters.pushBack(&call.waitLink, call)
-			return
-		}
+		return
+	}
+	// The fetch that began during the wait satisfies T1, and a leader's timestamp has an issued epoch (T4).
+	if g.epochs.newest = max(g.epochs.newest, lock.grantTimestamp.Epoch()); g.epochs.isServed(call.fetch) {
 		g.useFreshEpoch(call, g.epochs.newest)
+	} else {
+		g.epochWaiters.pushBack(&call.waitLink, call)
 	}
 }
 

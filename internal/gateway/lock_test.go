@@ -76,6 +76,23 @@ func TestGrantBeforeDecisionIsFollowedByFreshEpoch(t *testing.T) {
 	requireEqual(t, "the read is above the first epoch", takeMessages[*wire.Read](h, 2)[0].Message.Timestamp > uint64(kv.Epoch(102).Timestamp()), true)
 }
 
+func TestGetKeepsPreviousReadPointOnlyIfAllGrantsHaveValues(t *testing.T) {
+	for valueCount, expectedReadCount := range map[int]int{1: 2, 2: 0} {
+		h := newHarness(t)
+		previous := &pb.ReadPoint{Timestamp: uint64(h.epoch.Timestamp()), Timeline: testTimeline}
+		result := h.submit(&pb.Request{Get: &pb.GetRequest{Keys: [][]byte{findKey(1), findKey(3)}, LockOwner: 1, PreviousReadPoint: previous}})
+		for index, lock := range takeMessages[*wire.Lock](h, 2) {
+			grant := &wire.ReadResult{Shard: lock.Message.Shard, RequestId: lock.Message.RequestId, Timestamp: lock.Message.Read.Timestamp}
+			if index < valueCount {
+				grant.Values = []*pb.Value{{}}
+			}
+			h.deliver(2, grant)
+		}
+		takeMessages[*wire.Read](h, expectedReadCount)
+		requireEqual(t, "the read point is kept", result.GetGet().GetReadPoint().GetTimestamp() == previous.Timestamp, expectedReadCount == 0)
+	}
+}
+
 func TestGetYieldsItsLocksWhileQueuedAndKeepsItsAgeAndDeadline(t *testing.T) {
 	h := newHarness(t)
 	h.submit(&pb.Request{Begin: &pb.BeginRequest{}})

@@ -22,8 +22,9 @@ func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 
 func (l *primaryLeader) answerLock(received lockRequest) {
 	request := received.request
-	if request.Read != nil {
+	if request.Read != nil && (request.Read.FetchSequence != 0 || l.isUnchanged(request.Read)) {
 		rd := l.replica.newRead(received.from, request.Read, l)
+		rd.result.Timestamp = request.Read.Timestamp
 		if mayRelay(request, l.replica.worker.site) {
 			rd.relayedLock = request
 		}
@@ -35,6 +36,15 @@ func (l *primaryLeader) answerLock(received lockRequest) {
 		grant.Timestamp = uint64(l.maxTimestamp)
 	}
 	l.env.Send(received.from, grant)
+}
+
+// isUnchanged reports whether request would return the latest values, and no write to them is under way.
+func (l *primaryLeader) isUnchanged(request *wire.Read) bool {
+	store, timestamp := l.replica.store, kv.Timestamp(request.Timestamp)
+	return timestamp >= store.CheckpointTimestamp() && !slices.ContainsFunc(request.Keys, func(key []byte) bool {
+		writer, found := l.locks.FindWriter(key, kv.MaxTimestamp)
+		return found && (writer.commitTimestamp == 0 || writer.commitTimestamp > timestamp) || store.HasChangedSince(key, timestamp)
+	})
 }
 
 func (l *primaryLeader) hasUndecidedWriter(key []byte) bool {

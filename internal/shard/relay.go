@@ -23,9 +23,10 @@ const (
 	maxHeldRelayCount = 256
 )
 
-// mayRelay reports whether the read of lock may be a relayed one.
+// mayRelay reports whether the read of lock may be a relayed one. A request with several locks must
+// end at its gateway first, where a wound would otherwise release them under the running transaction.
 func mayRelay(lock *wire.Lock, site *wire.SiteState) bool {
-	return lock.Relay != nil && lock.Read.FetchSequence != 0 && !lock.Read.ReadPendingWrites && site.Allows(version.V2)
+	return lock.Relay != nil && !lock.HoldsLocks && lock.Read.FetchSequence != 0 && !lock.Read.ReadPendingWrites && site.Allows(version.V2)
 }
 
 // relayedReads holds a leader's finished reads until their pending writes have committed. The zero value is empty.

@@ -627,7 +627,8 @@ type Lock struct {
 	Owner     uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
 	Keys      [][]byte               `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	Unlock    bool                   `protobuf:"varint,5,opt,name=unlock,proto3" json:"unlock,omitempty"`
-	// If set, the grant starts this read, whose result is the answer.
+	// If set, the grant starts this read, whose result is the answer. One that
+	// is not bound is omitted if a key may have changed since its timestamp.
 	Read *Read `protobuf:"bytes,6,opt,name=read,proto3" json:"read,omitempty"`
 	// The owner holds or requests other locks, so it does not queue. It waits for a
 	// younger owner, and otherwise the answer is FAILURE_CONFLICT with failed_key.

@@ -16,7 +16,7 @@ func (c *client) lockOneByOne(keys [][]byte, onFirstGrant func()) *pb.CommitRequ
 	s := c.sim
 	owner, read := s.random.Uint64()|1, &pb.GetResponse{}
 	for count := 1; count <= len(keys); count++ {
-		get := &pb.GetRequest{Keys: keys[:count], LockOwner: owner, LockPriority: read.LockPriority, BindToLeader: true}
+		get := &pb.GetRequest{Keys: keys[:count], LockOwner: owner, LockPriority: read.LockPriority, BindToLeader: true, PreviousReadPoint: read.ReadPoint}
 		response := awaitResult(c.process, recoveryTimeout, func(complete func(*pb.Response)) {
 			s.submit(drawElement(s, s.listMembers(east)...), &pb.Request{Get: get}, complete)
 		})

@@ -187,6 +187,8 @@ func (s *simulation) recordRead(c *call) {
 			s.counts["read after a bound read"]++
 			first.continuedPoint = used
 		}
+	case used.Timestamp == c.request.Get.GetPreviousReadPoint().GetTimestamp() && used.Binding == nil:
+		s.counts["lock grant at the previous read point"]++
 	case used.Standby:
 		s.counts["standby read"]++
 		if used.Timestamp < requested.MinTimestamp {

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -86,6 +87,12 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 	if read == nil {
 		return
 	}
+	if point := read.ReadPoint; get.LockOwner != 0 && point.Binding.GetPendingFetch() == 0 && s.drawChance(0.3) {
+		get = c.newFurtherLockRequest(get, read)
+		if read = c.callPrimary(&pb.Request{Get: get}).GetGet(); read == nil {
+			return
+		}
+	}
 	if read.ReadPoint.Binding.GetHasPendingWrites() && s.drawChance(0.2) {
 		// The commit may then reach a leader that lacks the pending write.
 		c.process.sleep(s.drawDuration(0, 600*time.Millisecond))
@@ -103,6 +110,16 @@ func (c *client) readAndAppend(get *pb.GetRequest) {
 		request.Mutations = append(request.Mutations, newPut(c.drawKeys(paddingPrefix, 1)[0], make([]byte, s.scenario.paddingBytes)))
 	}
 	c.commit(request)
+}
+
+// newFurtherLockRequest follows get and its result, as a second GetForUpdate does.
+func (c *client) newFurtherLockRequest(get *pb.GetRequest, read *pb.GetResponse) *pb.GetRequest {
+	keys := slices.Concat(get.Keys, c.drawKeys(listPrefix, 1))
+	slices.SortFunc(keys, bytes.Compare)
+	return &pb.GetRequest{
+		Keys: slices.CompactFunc(keys, bytes.Equal), LockOwner: get.LockOwner, LockPriority: read.LockPriority,
+		PreviousReadPoint: &pb.ReadPoint{Timestamp: read.ReadPoint.Timestamp, Timeline: read.ReadPoint.Timeline},
+	}
 }
 
 // maybeDelay occasionally lets a read point age across faults and checkpoints.
