@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+)
+
+const (
+	logDirectoryName  = "log"
+	baseDirectoryName = "base"
 )
 
 // Archive is the catalog of a continuous backup: the subdirectory log with the segments,
@@ -45,7 +51,7 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	a := &Archive{Log: changelog.Log{Store: store.Join("log")}, store: store}
+	a := &Archive{Log: changelog.Log{Store: store.Join(logDirectoryName)}, store: store}
 	directories, err := a.listBaseDirectories(ctx)
 	if err != nil {
 		return nil, err
@@ -61,12 +67,12 @@ func OpenArchive(ctx context.Context, store objectstore.Store) (*Archive, error)
 }
 
 func (a *Archive) getBaseDirectory(sequence uint64) objectstore.Store {
-	return a.store.Join("base").Join(fmt.Sprintf("%012d", sequence))
+	return a.store.Join(baseDirectoryName).Join(changelog.FormatName(sequence))
 }
 
 // listBaseDirectories returns those of incomplete bases too, oldest first.
 func (a *Archive) listBaseDirectories(ctx context.Context) (directories []objectstore.Store, err error) {
-	for entry, err := range a.store.Join("base").List(ctx, "") {
+	for entry, err := range a.store.Join(baseDirectoryName).List(ctx, "") {
 		if err != nil {
 			return nil, err
 		}
@@ -93,6 +99,15 @@ func (a *Archive) CheckDeployment(db *client.Client) error {
 	return nil
 }
 
+// CheckOwnership returns an error if the archive is new and its location has other files, which Prune could remove.
+func (a *Archive) CheckOwnership(ctx context.Context) error {
+	if a.Last.Sequence > 0 {
+		return nil
+	}
+	// A crash may have left a temporary file of the first segment.
+	return cmp.Or(checkEmpty(ctx, a.store, logDirectoryName), checkEmpty(ctx, a.Log.Store, changelog.FormatName(1)))
+}
+
 // Refresh updates Last.
 func (a *Archive) Refresh(ctx context.Context) (err error) {
 	knownSequence := a.Last.Sequence
@@ -106,10 +121,10 @@ func (a *Archive) Refresh(ctx context.Context) (err error) {
 }
 
 // AddBase stores source, whose commits must be those of the log up to its timestamp, with no time above snapshotTime.
-func (a *Archive) AddBase(ctx context.Context, db *client.Client, source *client.Snapshot, start LogStart, snapshotTime time.Time) error {
+func (a *Archive) AddBase(ctx context.Context, source Source, start LogStart, snapshotTime time.Time) error {
 	base := &Snapshot{store: a.getBaseDirectory(start.Sequence)}
 	base.LogStart, base.SnapshotTime = start, snapshotTime
-	err := base.write(ctx, db, source, new(bulk.Progress))
+	err := base.write(ctx, source, new(bulk.Progress))
 	if err == nil {
 		a.Bases = append(a.Bases, base)
 	}

@@ -149,6 +149,20 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 	requireErrorContaining(t, err, "not empty")
 }
 
+// The archive has a base in format version 3, and a log with every kind of mutation. It must stay readable.
+func TestFrozenContinuousBackupRestores(t *testing.T) {
+	t.Parallel()
+	target := openTarget(t, startEmptyCluster(t))
+	incomplete := t.TempDir()
+	requireNoError(t, errors.Join(os.CopyFS(incomplete, os.DirFS("testdata/continuous1")), os.Remove(incomplete+"/log/000000000002")))
+	_, err := Restore(t.Context(), target, openLocation(t, incomplete), RestoreOptions{}, new(bulk.Progress))
+	requireErrorContaining(t, err, "000000000002")
+	requireRows(t, target.DB, nil)
+	_, err = Restore(t.Context(), target, openLocation(t, "testdata/continuous1"), RestoreOptions{}, new(bulk.Progress))
+	requireNoError(t, err)
+	requireRows(t, target.DB, version1Rows)
+}
+
 func requireRows(t *testing.T, db *client.Client, expected map[string]string) {
 	t.Helper()
 	actual := make(map[string]string)

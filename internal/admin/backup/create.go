@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -13,6 +14,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
@@ -22,8 +24,8 @@ const fileBytes = 64 << 20
 // Create writes a backup of one snapshot to store, which must be empty.
 // After an error it has no manifest, and Restore refuses it.
 func Create(ctx context.Context, db *client.Client, store objectstore.Store, options client.SnapshotOptions, progress *bulk.Progress) (Summary, error) {
-	for entry, err := range store.List(ctx, "") {
-		return Summary{}, cmp.Or(err, fmt.Errorf("the backup directory %s is not empty: it holds %s", store, entry.Name))
+	if err := checkEmpty(ctx, store, ""); err != nil {
+		return Summary{}, err
 	}
 	startTime := time.Now()
 	options.Label = "backup"
@@ -34,31 +36,49 @@ func Create(ctx context.Context, db *client.Client, store objectstore.Store, opt
 	defer source.Close()
 	snapshot := &Snapshot{store: store}
 	snapshot.SnapshotTime = startTime.Add(-source.ReadPoint().Age).UTC().Truncate(time.Millisecond)
-	err = snapshot.write(ctx, db, source, progress)
+	err = snapshot.write(ctx, Source{db, source, func(_ context.Context, err error, _ time.Duration) error { return err }}, progress)
 	return snapshot.Summary, err
 }
 
+// checkEmpty ignores what a new file system has, and the names that start with ownPrefix unless that is empty.
+func checkEmpty(ctx context.Context, store objectstore.Store, ownPrefix string) error {
+	for entry, err := range store.List(ctx, "") {
+		if entry.Name != "lost+found" && (ownPrefix == "" || !strings.HasPrefix(entry.Name, ownPrefix)) {
+			return cmp.Or(err, fmt.Errorf("the backup directory %s is not empty: it holds %s", store, entry.Name))
+		}
+	}
+	return nil
+}
+
+// Source is a pinned snapshot to copy.
+type Source struct {
+	DB *client.Client
+	*client.Snapshot
+	// WaitToRetry returns nil if the copy of a shard should continue after err. failureDuration is the time since its first failure without progress.
+	WaitToRetry func(ctx context.Context, err error, failureDuration time.Duration) error
+}
+
 // write stores the rows of source, and completes the manifest.
-func (s *Snapshot) write(ctx context.Context, db *client.Client, source *client.Snapshot, progress *bulk.Progress) error {
+func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Progress) error {
 	readKeys := func(keys [][]byte) ([]client.Value, error) { return source.GetMany(ctx, keys) }
 	if restore, err := job.Find(readKeys, restoreJobName); err != nil {
 		return err
 	} else if restore != nil {
 		return fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)
 	}
-	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, db.DeploymentID(), db.ShardCount()
+	s.FormatVersion, s.DeploymentID, s.ShardCount = formatVersion, source.DB.DeploymentID(), source.DB.ShardCount()
 	s.Timeline, s.Timestamp = source.ReadPoint().Timeline, source.ReadPoint().Timestamp
 	filesByShard := make([][]dataFile, s.ShardCount)
 	err := runConcurrently(ctx, s.ShardCount, concurrentFileCount, func(ctx context.Context, shard int) (err error) {
 		series := fileSeries{store: s.store, namePrefix: fmt.Sprintf("shard-%04d", shard), shard: shard}
-		filesByShard[shard], err = series.writeRows(ctx, source.Scan(ctx, client.Range{}.InShard(shard)), progress)
+		filesByShard[shard], err = series.copyRange(ctx, source, client.Range{}.InShard(shard), progress)
 		return err
 	})
 	if err != nil {
 		return err
 	}
 	keys, series := reconcile.KeyRange(), fileSeries{store: s.store, namePrefix: "reconciliation"}
-	if s.ReconciliationFiles, err = series.writeRows(ctx, source.Scan(ctx, client.Range{Start: keys.Start, End: keys.End}), new(bulk.Progress)); err != nil {
+	if s.ReconciliationFiles, err = series.copyRange(ctx, source, client.Range{Start: keys.Start, End: keys.End}, new(bulk.Progress)); err != nil {
 		return fmt.Errorf("back up the reconciliation log: %w", err)
 	}
 	s.Files = slices.Concat(filesByShard...)
@@ -80,10 +100,31 @@ type fileSeries struct {
 	closed []dataFile
 }
 
-func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, error], progress *bulk.Progress) ([]dataFile, error) {
+// copyRange returns the files with the rows of keys. A retry continues after the last stored file.
+func (f *fileSeries) copyRange(ctx context.Context, source Source, keys client.Range, progress *bulk.Progress) ([]dataFile, error) {
+	for failureTime := (time.Time{}); ; {
+		storedCount := len(f.closed)
+		if storedCount > 0 {
+			keys.Start = kv.GetSuccessor(f.closed[storedCount-1].LastKey)
+		}
+		err := f.writeRows(ctx, source.Scan(ctx, keys), progress)
+		if err == nil {
+			return f.closed, nil
+		}
+		if failureTime.IsZero() || len(f.closed) > storedCount {
+			failureTime = time.Now()
+		}
+		if err := source.WaitToRetry(ctx, err, time.Since(failureTime)); err != nil {
+			return nil, err
+		}
+		f.writer, f.open = recordfile.Writer{}, dataFile{}
+	}
+}
+
+func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
 	for row, err := range rows {
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if f.open.RowCount == 0 {
 			f.open.FirstKey = slices.Clone(row.Key)
@@ -94,12 +135,11 @@ func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, e
 		progress.Add(counts)
 		if f.open.ByteCount >= fileBytes {
 			if err := f.closeFile(ctx); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	err := f.closeFile(ctx)
-	return f.closed, err
+	return f.closeFile(ctx)
 }
 
 func (f *fileSeries) closeFile(ctx context.Context) error {
@@ -113,6 +153,9 @@ func (f *fileSeries) closeFile(ctx context.Context) error {
 	file := f.open
 	file.Name, file.Shard = fmt.Sprintf("%s-%06d", f.namePrefix, len(f.closed)), f.shard
 	file.SHA256, file.CompressedBytes = checksum, int64(len(contents))
+	if err := f.store.Create(ctx, file.Name, contents); err != nil {
+		return err
+	}
 	f.open, f.closed = dataFile{}, append(f.closed, file)
-	return f.store.Create(ctx, file.Name, contents)
+	return nil
 }

@@ -450,4 +450,24 @@ var mutants = []mutant{
 		original:    `|| !bytes.Equal(decoded, chunk)`,
 		replacement: `&& !bytes.Equal(decoded, chunk)`,
 	},
+	{
+		name: "Backup: a base needs no common timeline with its log", test: "TestSnapshotThatTheLogDoesNotContinueIsRefused",
+		original:    `isPassed && last.End.Timeline != point.Timeline`,
+		replacement: `false`,
+	},
+	{
+		name: "Backup: a log segment claims a timestamp that is not resolved", test: "TestReplayToAnyPointGivesThatPrefix",
+		original:    `batch.Transactions[resolvedCount-1].Timestamp-1)`,
+		replacement: `batch.Transactions[resolvedCount-1].Timestamp+1)`,
+	},
+	{
+		name: "Backup: a resumed restore repeats its mutations", test: "TestRestoreResumesInTheLogAndRunsInParts",
+		original:    `s.current.mutationCount < s.resumed.mutationCount`,
+		replacement: `false`,
+	},
+	{
+		name: "Backup: an undo ignores the log after its window", test: "TestUndoRevertsTheWindowAndSkipsLaterChanges",
+		original:    `p.rows[index].isChangedLater = true`,
+		replacement: `_ = index`,
+	},
 }

@@ -9,6 +9,10 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
+// maxClockOffset is how far the times of a log may be ahead of the local clock. One jump of a
+// node's clock would otherwise give all later commits its time, and make every base expire.
+const maxClockOffset = time.Minute
+
 // Builder divides one stream of the change feed into segments.
 type Builder struct {
 	segment *Segment
@@ -16,6 +20,7 @@ type Builder struct {
 	// batch, and unresolvedToken resumes after them.
 	unresolved      []client.Transaction
 	unresolvedToken client.ResumeToken
+	maxTime         time.Time
 }
 
 // NewBuilder returns a Builder for the feed after previous.Token. Without a token, it starts a new chain.
@@ -37,6 +42,7 @@ func (b *Builder) GetEnd() Position { return b.segment.End }
 
 // Add appends the next batch of the feed.
 func (b *Builder) Add(batch *client.ChangeBatch) {
+	b.maxTime = time.Now().Add(maxClockOffset)
 	resolved, resolvedCount := batch.Resolved, len(batch.Transactions)
 	if resolvedCount > 0 {
 		resolved = max(resolved, batch.Transactions[resolvedCount-1].Timestamp-1)
@@ -63,6 +69,9 @@ func (b *Builder) Add(batch *client.ChangeBatch) {
 
 // advanceTime keeps the times of a chain from decreasing, also when the feed resumes on another node.
 func (b *Builder) advanceTime(wallTime time.Time) {
+	if wallTime.After(b.maxTime) {
+		wallTime = b.maxTime
+	}
 	if wallTime.After(b.segment.End.Time) {
 		b.segment.End.Time = wallTime.UTC()
 	}

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -25,10 +26,20 @@ func requireNoError(t poll.Test, err error) {
 	}
 }
 
-func createLog(t *testing.T) Log {
-	store, err := objectstore.Open(t.TempDir())
-	requireNoError(t, err)
-	return Log{store}
+// memoryStore has the methods that appending and reading segments need.
+type memoryStore struct {
+	objectstore.Store
+	objects map[string][]byte
+}
+
+func (s memoryStore) Create(_ context.Context, name string, data []byte) error {
+	s.objects[name] = data
+	return nil
+}
+
+func (s memoryStore) Read(_ context.Context, name string, offset, length int64) ([]byte, error) {
+	rest := s.objects[name][offset:]
+	return rest[:min(len(rest), int(length))], nil
 }
 
 // drawTransactions returns commits in commit order, some of which share a timestamp or a time.
@@ -83,9 +94,9 @@ func applyMutation(rows map[string]int64, key []byte, isPut, isDelete bool, valu
 	}
 }
 
-func TestReplayToAnyPointGivesThatPrefix(outer *testing.T) {
-	rapid.Check(outer, func(t *rapid.T) {
-		log, transactions := createLog(outer), drawTransactions(t)
+func TestReplayToAnyPointGivesThatPrefix(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		log, transactions := Log{memoryStore{objects: map[string][]byte{}}}, drawTransactions(t)
 		last := appendTransactions(t, log, transactions)
 		bound := rapid.Int64Range(9, 50).Draw(t, "bound")
 		for _, point := range []Point{{Timestamp: client.Timestamp(bound)}, {Time: time.Unix(bound, 0)}} {
@@ -114,5 +125,13 @@ func TestMergeKeepsAddsWhoseSumOverflows(t *testing.T) {
 	add := kv.Mutation{Kind: kv.Add, Payload: kv.UnboundedOperand(math.MaxInt64).Append(nil)}
 	if merged, isMerged := Merge(add, add); isMerged || merged.Operand().Amount != math.MaxInt64 {
 		t.Errorf("Merge returned the amount %d and %t, expected the second Add and false", merged.Operand().Amount, isMerged)
+	}
+}
+
+func TestClockJumpDoesNotMoveTheLogIntoTheFuture(t *testing.T) {
+	builder := NewBuilder(Header{})
+	builder.Add(&client.ChangeBatch{Resolved: 1, ResolvedTime: time.Now().AddDate(1, 0, 0)})
+	if end := builder.GetEnd(); time.Until(end.Time) > maxClockOffset {
+		t.Errorf("the log ends at %s", end.Time)
 	}
 }

@@ -26,11 +26,12 @@ var ErrOtherWriter = errors.New("another process is writing a continuous backup 
 // Log is the directory of the segments.
 type Log struct{ Store objectstore.Store }
 
-func formatName(sequence uint64) string { return fmt.Sprintf("%012d", sequence) }
+// FormatName returns the name of a segment. The names sort as their sequence numbers.
+func FormatName(sequence uint64) string { return fmt.Sprintf("%012d", sequence) }
 
 // Append stores the result of Segment.Encode. It may be repeated after an error.
 func (log Log) Append(ctx context.Context, sequence uint64, contents []byte) error {
-	err := log.Store.Create(ctx, formatName(sequence), contents)
+	err := log.Store.Create(ctx, FormatName(sequence), contents)
 	if errors.Is(err, fs.ErrExist) {
 		return ErrOtherWriter
 	}
@@ -39,9 +40,9 @@ func (log Log) Append(ctx context.Context, sequence uint64, contents []byte) err
 
 func (log Log) open(ctx context.Context, sequence uint64) (*recordfile.Reader, Header, error) {
 	var header Header
-	reader, err := recordfile.Open(ctx, log.Store, formatName(sequence))
+	reader, err := recordfile.Open(ctx, log.Store, FormatName(sequence))
 	if err == nil && (json.Unmarshal(reader.Metadata(), &header) != nil || header.Sequence != sequence) {
-		err = fmt.Errorf("%s is damaged: its header is not that of segment %d", log.Store.Join(formatName(sequence)), sequence)
+		err = fmt.Errorf("%s is damaged: its header is not that of segment %d", log.Store.Join(FormatName(sequence)), sequence)
 	}
 	return reader, header, err
 }
@@ -55,7 +56,7 @@ func (log Log) ReadHeader(ctx context.Context, sequence uint64) (Header, error) 
 // FindLast returns the header of the last segment, or the zero Header if none is above the sequence number after.
 func (log Log) FindLast(ctx context.Context, after uint64) (Header, error) {
 	var last uint64
-	for entry, err := range log.Store.List(ctx, formatName(after)) {
+	for entry, err := range log.Store.List(ctx, FormatName(after)) {
 		if err != nil {
 			return Header{}, err
 		}
@@ -111,5 +112,5 @@ func (log Log) Resolve(ctx context.Context, first, last uint64, point Point) (Po
 
 // DeleteBefore removes the segments below sequence.
 func (log Log) DeleteBefore(ctx context.Context, sequence uint64) error {
-	return objectstore.DeleteBefore(ctx, log.Store, formatName(sequence))
+	return objectstore.DeleteBefore(ctx, log.Store, FormatName(sequence))
 }

@@ -17,6 +17,8 @@ const (
 	pinRetryInterval = 100 * time.Millisecond
 	// coverageTimeout bounds the wait for the log to pass a snapshot, beyond the segment interval.
 	coverageTimeout = time.Minute
+	// copyRetryTimeout is how long a shard may fail before its base is abandoned.
+	copyRetryTimeout = 10 * time.Minute
 )
 
 // baseWriter adds and removes the bases of the archive, whose catalog it owns.
@@ -73,7 +75,8 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	if err != nil {
 		return err
 	}
-	if err := w.archive.AddBase(ctx, w.db, source, backup.LogStart{Chain: last.Chain, Sequence: last.Sequence + 1}, snapshotTime); err != nil {
+	start := backup.LogStart{Chain: last.Chain, Sequence: last.Sequence + 1}
+	if err := w.archive.AddBase(ctx, w.addRetries(source, start), start, snapshotTime); err != nil {
 		w.isPruned = false
 		return err
 	}
@@ -81,6 +84,17 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	w.status.recordBase(base)
 	w.status.logger.Info("stored a base", "restorable_from", base.SnapshotTime, "row_count", base.RowCount, "compressed_bytes", base.CompressedBytes)
 	return nil
+}
+
+// addRetries keeps a short outage of the store or a node from discarding hours of copying.
+func (w *baseWriter) addRetries(source *client.Snapshot, start backup.LogStart) backup.Source {
+	return backup.Source{DB: w.db, Snapshot: source, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
+		last, _ := w.status.waitForSegment(ctx, 0) // There is a segment, so this returns at once.
+		if errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != start.Chain || last.End.Timeline != source.ReadPoint().Timeline {
+			return err
+		}
+		return w.status.waitToRetry(ctx, "copy a shard", err, max(retryInterval, failureDuration/4))
+	}}
 }
 
 // pinSnapshot returns a snapshot of one site at minimum or above.

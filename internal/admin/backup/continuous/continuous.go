@@ -9,6 +9,7 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,7 +55,7 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 	if err != nil {
 		return err
 	}
-	if err := archive.CheckDeployment(db); err != nil {
+	if err := cmp.Or(archive.CheckDeployment(db), archive.CheckOwnership(ctx)); err != nil {
 		return err
 	}
 	status, err := loadStatus(ctx, archive, options)

@@ -27,6 +27,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
+	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
@@ -55,8 +56,8 @@ func requireErrorContaining(t *testing.T, err error, expected string) {
 type faultyStore struct {
 	objectstore.Store
 	unreadableName string
-	// failingCreateCount is the number of writes that will still fail.
-	failingCreateCount *atomic.Int32
+	// failingSuffix, unless nil, selects the name whose next write fails.
+	failingSuffix *atomic.Pointer[string]
 }
 
 func (s faultyStore) Join(name string) objectstore.Store {
@@ -65,10 +66,11 @@ func (s faultyStore) Join(name string) objectstore.Store {
 }
 
 func (s faultyStore) Create(ctx context.Context, name string, data []byte) error {
-	if err := s.Store.Create(ctx, name, data); err != nil || s.failingCreateCount.Add(-1) < 0 {
-		return err
+	err := s.Store.Create(ctx, name, data)
+	if suffix := s.failingSuffix.Load(); suffix != nil && strings.HasSuffix(name, *suffix) && s.failingSuffix.CompareAndSwap(suffix, nil) {
+		return errInjected
 	}
-	return errInjected
+	return err
 }
 
 func (s faultyStore) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
@@ -91,9 +93,9 @@ func startFixture(t *testing.T, location string, options localcluster.Options) *
 	options.PrimaryNodeCount, options.ShardCount = 1, max(options.ShardCount, 3)
 	f := &fixture{t: t, cluster: localclustertest.Start(t, options)}
 	store, openErr := objectstore.Open(location)
-	config, configErr := f.cluster.LoadClientConfig()
+	clientConfig, configErr := f.cluster.LoadClientConfig()
 	requireNoError(t, errors.Join(openErr, configErr))
-	f.Target, f.store = job.Target{DB: localclustertest.OpenClient(t, f.cluster), Config: config}, faultyStore{store, "", new(atomic.Int32)}
+	f.Target, f.store = job.Target{DB: localclustertest.OpenClient(t, f.cluster), Config: clientConfig}, faultyStore{store, "", new(atomic.Pointer[string])}
 	f.options = Options{
 		Retention: time.Hour, BaseInterval: time.Hour, SegmentInterval: 100 * time.Millisecond,
 		Logger: slog.New(slog.NewTextHandler(t.Output(), nil)),
@@ -226,7 +228,7 @@ func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
 	source := startFixture(t, location, withoutStandby)
 	source.writeRound(0)
 	stop := source.startBackup()
-	source.store.failingCreateCount.Store(1)
+	source.store.failingSuffix.Store(new(""))
 	source.writeRound(1)
 	firstPoint, firstRows := source.waitForBackup(), source.readRows()
 	stop()
@@ -296,11 +298,12 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)
 	source.commit(func(transaction *client.OneShot) { transaction.Put([]byte("key"), nil) })
+	source.startBackup()()
+	firstBase := source.openArchive().Bases[0]
 	incomplete := source.store.Join("base").Join("000000000000")
 	requireNoError(t, incomplete.Create(t.Context(), "shard-0000-000000", nil))
 	source.options.Retention, source.options.BaseInterval = time.Second, 300*time.Millisecond
 	stop := source.startBackup()
-	firstBase := source.openArchive().Bases[0]
 	poller.WaitUntil(t, "the log of the first base has expired", func() bool {
 		_, err := source.openArchive().Log.ReadHeader(t.Context(), firstBase.LogStart.Sequence)
 		return errors.Is(err, os.ErrNotExist)
@@ -317,9 +320,30 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 	}
 }
 
-func TestSecondWriterIsRefused(t *testing.T) {
+func TestBaseContinuesAfterAFailedFile(t *testing.T) {
+	t.Parallel()
+	source := startFixture(t, t.TempDir(), localcluster.Options{OmitStandby: true, Budgets: config.Budgets{Memory: 2 * config.GiB}})
+	const rowCount = 17
+	for index := range rowCount {
+		requireNoError(t, source.DB.Put(t.Context(), fmt.Append(nil, "{tag}", index), make([]byte, client.MaxValueBytes)))
+	}
+	source.store.failingSuffix.Store(new("-000001"))
+	var log strings.Builder
+	source.options.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	source.startBackup()()
+	if base := source.openArchive().Bases[0]; !strings.Contains(log.String(), "failed to copy a shard") || len(base.Files) != 2 || base.RowCount != rowCount {
+		t.Errorf("the base has %d rows in %d files, expected %d rows in 2 files, of which the second has failed once", base.RowCount, len(base.Files), rowCount)
+	}
+}
+
+func TestLocationWithOtherFilesOrASecondWriterIsRefused(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)
+	for _, store := range []objectstore.Store{source.store, source.store.Join("log")} {
+		requireNoError(t, store.Create(t.Context(), ".other", nil))
+		requireErrorContaining(t, Run(t.Context(), source.DB, source.store, source.options), "is not empty")
+		requireNoError(t, store.Delete(t.Context(), ".other"))
+	}
 	writers, ctx := errgroup.WithContext(t.Context())
 	for index := range 2 {
 		options := source.options
