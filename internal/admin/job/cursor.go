@@ -13,6 +13,10 @@ import (
 // formatVersion is the first byte of a cursor's value. The position follows.
 const formatVersion = 1
 
+// maxThrottledAttempts multiplies the client's retry timeout. A job writes as fast as
+// the deployment allows for hours, so it must outlast a long checkpoint or standby outage.
+const maxThrottledAttempts = 10
+
 // Cursor is the position of one sequence of transactions. It is not safe for concurrent use.
 type Cursor struct {
 	db  *client.Client
@@ -51,6 +55,9 @@ func (c *Cursor) Commit(ctx context.Context, transaction *client.OneShot, positi
 	c.requireUnmoved(transaction)
 	transaction.Put(c.key, value)
 	_, err := c.db.Commit(ctx, transaction)
+	for attempt := 1; attempt < maxThrottledAttempts && errors.Is(err, client.ErrThrottled) && ctx.Err() == nil; attempt++ {
+		_, err = c.db.Commit(ctx, transaction)
+	}
 	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && bytes.Equal(failure.Key, c.key) {
 		return convertConditionFailure(err)
 	}
