@@ -7,36 +7,43 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// applySliceBytes bounds the compressed batches that one replica applies at a time.
-const applySliceBytes = 512 << 10
+// applySliceBytes bounds the compressed batches that one replica applies at a time. Each step
+// of an election or a stream waits for the slices of all the worker's replicas.
+const applySliceBytes = 32 << 10
 
 // applyBacklogs runs at most once per batch of events. A slice for each queued progress
 // update would hold the streams' batches and acknowledgments back until the backlogs are empty.
 func (w *Worker) applyBacklogs() {
-	if w.isApplyDue {
-		w.isApplyDue = false
-		for _, r := range w.replicas {
-			r.applyUpToCut()
-		}
+	if !w.isApplyDue {
+		return
+	}
+	w.isApplyDue = false
+	hasMore := false
+	for _, r := range w.replicas {
+		hasMore = r.applyUpToCut() || hasMore
+	}
+	if hasMore {
+		w.env.Post(func() { w.isApplyDue = true })
 	}
 }
 
-// applyUpToCut applies a standby's received batches up to the site's cut. It
+// applyUpToCut applies a slice of a standby's received batches up to the site's cut. It
 // pauses while the deltas are full; checkpoints then make room.
-func (r *replica) applyUpToCut() {
+func (r *replica) applyUpToCut() (hasMore bool) {
 	cut := kv.Timestamp(r.getProgress().GetCut())
 	if !r.state.Mode().Role.IsStandby() || r.state.Applied() >= cut || r.state.IsStale() {
-		return
+		return false
 	}
 	// The replica that holds the watermark back must go on, or no checkpoint could free memory.
 	if r.worker.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetWatermark())) {
-		return
+		return false
 	}
 	if err := r.state.ApplyUpTo(cut, applySliceBytes); err != nil {
 		r.fail(err)
 	}
 	r.worker.reporting.isDue = true
 	r.resumeAppliedWaiters()
+	return r.state.Applied() < cut && r.state.BacklogBytes() > 0
 }
 
 // isOnTimeline reports whether the replica's data belongs to timeline.
