@@ -8,13 +8,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
-const (
-	// A frame ends with the message that takes it to targetFrameBytes. That bounds
-	// the memory that one retained message keeps alive at the receiver.
-	targetFrameBytes = 256 << 10
-	// Larger buffers are released after use.
-	maxRetainedBufferBytes = 1 << 20
-)
+// maxRetainedBufferBytes is the size above which a buffer is released after use.
+const maxRetainedBufferBytes = 1 << 20
 
 // Outbox collects one actor's messages into one frame per connection. It is not
 // safe for concurrent use.
@@ -61,7 +56,7 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 		o.open = append(o.open, frame)
 	}
 	frame.buffer, frame.isUrgent = wire.AppendMessage(frame.buffer, message), frame.isUrgent || wire.IsUrgent(message)
-	if len(frame.buffer) >= targetFrameBytes {
+	if len(frame.buffer) >= destination.peer.profile.targetFrameBytes {
 		frame.connection.enqueue(frame.buffer)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
 	}

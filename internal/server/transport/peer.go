@@ -16,6 +16,9 @@ type linkProfile struct {
 	connectionCounts [laneCount]int
 	// queueBytes is the queue length at which a connection drops further frames.
 	queueBytes [laneCount]int
+	// A frame ends with the message that takes it to targetFrameBytes. That bounds the memory that one retained
+	// message keeps alive at the receiver, and how long the first message waits for the last on a slow connection.
+	targetFrameBytes int
 	// connectTimeout is short so that a dial started during a partition does not
 	// wait for the kernel's SYN backoff after the partition heals.
 	connectTimeout time.Duration
@@ -32,6 +35,7 @@ var (
 	sameSiteProfile = linkProfile{
 		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 1, wire.BulkLane: 1},
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
+		targetFrameBytes:   256 << 10,
 		connectTimeout:     500 * time.Millisecond,
 		acknowledgeTimeout: 1500 * time.Millisecond,
 		movesSockets:       true,
@@ -40,6 +44,7 @@ var (
 	crossSiteProfile = linkProfile{
 		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 16, wire.BulkLane: 4},
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 16 << 20, wire.BulkLane: 16 << 20},
+		targetFrameBytes:   16 << 10,
 		connectTimeout:     time.Second,
 		acknowledgeTimeout: 4 * time.Second,
 	}

@@ -22,10 +22,13 @@ import (
 )
 
 const (
-	// A batch ends at the first change of timestamp after its size limit. That limit doubles with each full batch
-	// of a stream, as a new connection's TCP window does, so that the cut advances from the first round trip on.
-	initialBatchBytes = 16 << 10
-	maxBatchBytes     = 256 << 10
+	// A stream has a slow start, as its TCP connection may have: its window triples with each round trip.
+	// Otherwise one shard would queue megabytes before the first batch of another, for which the cut waits.
+	initialWindowBytes = 96 << 10
+	windowGrowthFactor = 3
+	// A batch ends at the first change of timestamp after maxBatchBytes, or after its share of that window.
+	maxBatchBytes    = 256 << 10
+	batchesPerWindow = 4
 	// maxBytesPerSecond spreads a window over about one round trip. Building it in one tick would delay the worker's commits.
 	maxBytesPerSecond = 25 << 20
 )
@@ -73,8 +76,9 @@ type Sender struct {
 	sent          kv.Timestamp
 	inflight      []inflightBatch
 	inflightBytes int
-	batchBytes    int
-	lastTick      time.Duration
+	// slowStartBytes bounds inflightBytes, as window does.
+	slowStartBytes int
+	lastTick       time.Duration
 }
 
 type inflightBatch struct {
@@ -95,7 +99,11 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	received := kv.Timestamp(ack.Received)
 	if from != s.subscriber || ack.StreamId != s.streamID {
 		s.subscriber, s.streamID, s.sent, s.inflight, s.inflightBytes = from, ack.StreamId, received, nil, 0
-		s.lastSend, s.batchBytes = s.env.Now(), initialBatchBytes
+		s.lastSend, s.slowStartBytes = s.env.Now(), initialWindowBytes
+		if ack.Subscriber != 0 {
+			// The copy that a new leader resumes from is old, so the initial window would hold only duplicates.
+			s.slowStartBytes = maxWindowBytes
+		}
 		if ack.WindowBytes == 0 || received >= s.source.ResolvedTimestamp() {
 			// A new leader may get no batch, because its backlog is full or the primary has paused
 			// its close records. It must still learn where to fetch a refill.
@@ -106,6 +114,7 @@ func (s *Sender) ReceiveAck(from kv.NodeID, ack *wire.StreamAck) {
 	s.isTruncationReported, s.isNextTokenSent = false, false
 	for len(s.inflight) > 0 && s.inflight[0].upTo <= received {
 		s.inflightBytes -= s.inflight[0].byteCount
+		s.slowStartBytes = min(s.slowStartBytes+(windowGrowthFactor-1)*s.inflight[0].byteCount, maxWindowBytes)
 		s.inflight = s.inflight[1:]
 	}
 }
@@ -135,7 +144,7 @@ func (s *Sender) Tick() {
 		s.reportTruncation()
 		return
 	}
-	limitBytes := min(s.window, s.inflightBytes+int(maxBytesPerSecond*elapsed/time.Second))
+	limitBytes := min(s.window, s.slowStartBytes, s.inflightBytes+int(maxBytesPerSecond*elapsed/time.Second))
 	for s.sent < s.source.ResolvedTimestamp() && s.inflightBytes < limitBytes {
 		batch := s.buildBatch()
 		s.sendBatch(batch)
@@ -192,8 +201,8 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 	upTo := s.findBatchEnd()
 	var previous kv.Timestamp
 	for commit := range s.source.ListCommits(s.sent, upTo) {
-		if len(s.buffer) >= s.batchBytes && commit.Timestamp > previous {
-			upTo, s.batchBytes = previous, min(2*s.batchBytes, maxBatchBytes)
+		if len(s.buffer) >= min(s.slowStartBytes/batchesPerWindow, maxBatchBytes) && commit.Timestamp > previous {
+			upTo = previous
 			break
 		}
 		s.buffer, previous = kv.AppendCommit(s.buffer, commit), commit.Timestamp
