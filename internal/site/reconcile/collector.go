@@ -21,7 +21,9 @@ const (
 	maxCommitsInFlight = 4
 	maxCommitRows      = 4000
 	maxCommitBytes     = 2 << 20
-	// fetchTimeout allows for a large batch on a slow link.
+	// A fetch times out after fetchTimeout plus twice the latency of the last batches, up to maxFetchLatency.
+	// On a slow link, the results of all shards share one queue.
+	maxFetchLatency = time.Minute
 	fetchTimeout    = 3 * time.Second
 	maxFetchBackoff = 2 * fetchTimeout
 	pollInterval    = 250 * time.Millisecond
@@ -47,6 +49,8 @@ type Collector struct {
 	// mergedDigests names the batches that have been merged in the current Mode. It outlives a
 	// source's position, so that no batch crosses the link again after a shard's leader has changed.
 	mergedDigests map[wire.LostSourceID][]uint64
+	// fetchLatency is that of the last result with batches.
+	fetchLatency time.Duration
 	// sweeper is nil unless the tombstones need attention.
 	sweeper     *sweeper
 	assignedAt  time.Duration
@@ -80,6 +84,8 @@ type source struct {
 	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
 	requestID      uint64
 	requestedCount uint32
+	// requestTime is that of the first fetch since the last result.
+	requestTime time.Duration
 	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
 	lateRequestID uint64
 	backoff       time.Duration
@@ -158,7 +164,7 @@ func (c *Collector) assignSources(assignment *wire.LostSources) {
 func (c *Collector) advanceSources() {
 	now, activeCount := c.env.Now(), 0
 	for _, s := range c.sources {
-		if s.requestID != 0 && now >= s.nextStep {
+		if s.requestID != 0 && now >= s.nextStep+2*c.fetchLatency {
 			// Continue with the other sources.
 			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, retryDelay), maxFetchBackoff)
 			s.requestID, s.nextStep = 0, now+s.backoff
@@ -181,6 +187,9 @@ func (c *Collector) advanceSources() {
 
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
+	if s.lateRequestID == 0 {
+		s.requestTime = c.env.Now()
+	}
 	request := &wire.FetchLost{
 		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
 		MergedDigests: s.skippedDigests, Timeline: c.state.Mode.Timeline,
@@ -199,6 +208,9 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 		isLate := result.RequestId == s.lateRequestID && len(result.Lost) > 0
 		if result.RequestId == 0 || result.RequestId != s.requestID && !isLate {
 			continue
+		}
+		if len(result.Lost) > 0 && (isLate || s.lateRequestID == 0) {
+			c.fetchLatency = min(c.env.Now()-s.requestTime, maxFetchLatency)
 		}
 		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
 		if len(result.Lost) > 0 {

@@ -96,3 +96,33 @@ func TestEmptyLogIsCountedOncePerControlTerm(t *testing.T) {
 		t.Errorf("the log was scanned in the terms %v, expected %v", scannedTerms, expected)
 	}
 }
+
+// The link delivers one result with batches per second.
+func TestSlowLinkCarriesEachLostBatchOnce(t *testing.T) {
+	const shardCount = 16
+	env := actortest.NewEnv(1)
+	collector := NewCollector(env, 1, gateway.New(env, gateway.Config{NodeID: 1, ShardCount: shardCount}))
+	collector.Receive(1, &wire.SiteState{Mode: &wire.Mode{Version: 1, Role: wire.Role_ROLE_PRIMARY, Timeline: 7}})
+	assignment := &wire.LostSources{Timeline: 7}
+	for shard := range uint32(shardCount) {
+		assignment.Sources = append(assignment.Sources, &wire.LostSource{Shard: shard, Leader: 2, BatchCount: 1})
+	}
+	commits := new(wire.Scratch).Compress(nil, kv.AppendCommit(nil, kv.Commit{Timestamp: 1}))
+	lost := &wire.LostBatch{Sequence: 1, ForkTimestamp: 2, Batch: &wire.ChangeBatch{Commits: commits}}
+	var requestIDs []uint64
+	for index := range shardCount {
+		collector.Receive(1, assignment)
+		collector.Tick()
+		env.Flush(collector)
+		for _, fetch := range actortest.Take[*wire.FetchLost](env) {
+			if fetch.Message.AfterSequence == 0 {
+				requestIDs = append(requestIDs, fetch.Message.RequestId)
+			}
+		}
+		env.Clock += time.Second
+		collector.Receive(2, &wire.FetchLostResult{RequestId: requestIDs[index], Lost: []*wire.LostBatch{lost}})
+	}
+	if len(requestIDs) != shardCount {
+		t.Errorf("the first batches of %d shards were requested %d times", shardCount, len(requestIDs))
+	}
+}
