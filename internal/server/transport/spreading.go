@@ -23,7 +23,7 @@ const (
 	// maxFallbackBytes bounds what the first connection carries for one that is being
 	// dialed. Further messages wait for the dial, so a catch-up cannot overflow the first one's queue.
 	maxFallbackBytes = 512 << 10
-	// A larger message always waits for its own connection, whose handshake adds 6% to it. On a
+	// A larger message always waits for its own connection, as does a stream that is catching up. On a
 	// slow link its successors would overtake it by seconds, and a change stream would take it as lost.
 	maxFallbackMessageBytes = 64 << 10
 	// redialDuration is how long a connection that failed under a heavy load is dialed again without
@@ -66,16 +66,17 @@ func (p *peer) selectConnection(lane wire.Lane, message wire.Message) uint8 {
 		return 0
 	}
 	c := p.findShardConnection(lane, message)
-	if c.isConnected.Load() || !c.admitFallback(message.SizeVT()) {
+	if c.isConnected.Load() || !c.admitFallback(message) {
 		return c.index
 	}
 	return 0
 }
 
-// admitFallback reports whether the first connection may carry a message of byteCount bytes
+// admitFallback reports whether the first connection may carry message
 // for c. After one refusal, all messages wait for the socket of c, and so stay in order.
-func (c *outbound) admitFallback(byteCount int) bool {
-	if byteCount > maxFallbackMessageBytes {
+func (c *outbound) admitFallback(message wire.Message) bool {
+	batch, _ := message.(*wire.ChangeBatch)
+	if byteCount := message.SizeVT(); byteCount > maxFallbackMessageBytes || batch.GetIsFull() {
 		c.fallbackBytes.Store(maxFallbackBytes + 1)
 	} else if c.maybeDial() {
 		c.fallbackBytes.Add(int64(byteCount))

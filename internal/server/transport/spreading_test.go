@@ -109,14 +109,21 @@ func TestShardUsesFirstConnectionWhileItsOwnIsDialed(t *testing.T) {
 	}
 }
 
-func TestMessagesDoNotOvertakeALargeOne(t *testing.T) {
+func TestMessagesDoNotOvertakeALargeOneOrACatchUp(t *testing.T) {
+	requireNoFallbackAfter(t, &wire.ChangeBatch{Commits: make([]byte, maxFallbackMessageBytes)})
+	requireNoFallbackAfter(t, &wire.ChangeBatch{IsFull: true})
+}
+
+func requireNoFallbackAfter(t *testing.T, first *wire.ChangeBatch) {
+	t.Helper()
 	sender := startNode(t, newTestConfig(1))
 	sender.SetPeer(2, listenOnLoopback(t).Addr().String(), true)
 	for shard := range uint32(testShardCount) {
-		for _, byteCount := range []int{maxFallbackMessageBytes, 0} {
-			p, batch := sender.findPeer(2), &wire.ChangeBatch{Shard: shard, Commits: make([]byte, byteCount)}
+		for _, batch := range []*wire.ChangeBatch{first, {}} {
+			p := sender.findPeer(2)
+			batch.Shard = shard
 			if index, expected := p.selectConnection(wire.DataLane, batch), p.findShardConnection(wire.DataLane, batch).index; index != expected {
-				t.Fatalf("%d bytes of shard %d use connection %d, expected %d", byteCount, shard, index, expected)
+				t.Fatalf("%d bytes of shard %d use connection %d, expected %d", len(batch.Commits), shard, index, expected)
 			}
 		}
 	}

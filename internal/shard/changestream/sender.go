@@ -209,7 +209,7 @@ func (s *Sender) buildBatch() *wire.ChangeBatch {
 		s.commitHashes = append(s.commitHashes, incarnation.HashCommit(commit))
 	}
 	batch := &wire.ChangeBatch{
-		After: uint64(s.sent), UpTo: uint64(upTo),
+		After: uint64(s.sent), UpTo: uint64(upTo), IsFull: upTo < s.source.ResolvedTimestamp(),
 		WallTime: s.source.GetWallTime(upTo), EarliestWallTime: s.source.GetEarliestWallTime(upTo), History: s.source.DescribeHistory(s.sent, upTo, s.commitHashes...),
 	}
 	if len(s.buffer) > 0 {

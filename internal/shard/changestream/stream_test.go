@@ -303,7 +303,7 @@ func TestNewReceiverWithFullBacklogLearnsItsSource(t *testing.T) {
 	}
 }
 
-func TestCatchUpStartsWithSmallBatchesAndSpreadsOverTicks(t *testing.T) {
+func TestCatchUpHasSlowStartAndSpreadsOverTicks(t *testing.T) {
 	const valueBytes = 4 << 10
 	s, random := newStream(1), rand.NewChaCha8([32]byte{})
 	for index := range maxWindowBytes / valueBytes {
@@ -312,11 +312,14 @@ func TestCatchUpStartsWithSmallBatchesAndSpreadsOverTicks(t *testing.T) {
 		_, _ = random.Read(mutations[len(mutations)-valueBytes:]) // Documented to never fail.
 	}
 	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
-	s.requireBatchEnds(t, 4, 12, 28, 60, 124)
+	s.requireBatchEnds(t, 6, 12, 18, 24)
+	s.requireBatchEnds(t)
+	s.sender.ReceiveAck(standbyNode, newAck(24, maxWindowBytes))
+	s.requireBatchEnds(t, 42, 60, 78, 96)
+	s.sender.ReceiveAck(standbyNode, newAck(96, maxWindowBytes))
+	s.requireBatchEnds(t, 150, 204)
 	s.env.Clock += timing.TickInterval
-	s.requireBatchEnds(t, 188)
-	s.env.Clock += 2 * timing.TickInterval
-	s.requireBatchEnds(t, 252, 316)
+	s.requireBatchEnds(t, 258, 312)
 }
 
 func TestLateBatchEndsSoonAfterItsFirstCommit(t *testing.T) {
