@@ -175,7 +175,7 @@ func (c *Collector) advanceSources() {
 	}
 	for _, s := range c.sources {
 		switch {
-		case s.isBusy || now < s.nextStep:
+		case s.isBusy || s.requestID != 0 || now < s.nextStep:
 		case s.sequence != 0 && c.commitCount < maxCommitsInFlight:
 			c.commitRows(s)
 		case s.sequence == 0 && activeCount < maxActiveSources:
