@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
@@ -43,13 +44,15 @@ func runRollingRestart(t *trial) {
 	})
 }
 
-// replaceAuthority does the work of cert rotate-ca, cert renew and cert retire-ca.
+// replaceAuthority waits for a warning of expiring certificates, and then does the work of cert rotate-ca, cert renew and cert retire-ca.
 func (t *trial) replaceAuthority() {
 	t.logf("replacing the certificate authority and all certificates")
 	nodes := t.cluster.NodeIDs()
 	expiryBefore := t.fetchMetric(nodes, "certificate_expiry_timestamp_seconds")
 	authority, err := security.LoadAuthority(t.cluster.Config())
 	t.require(err)
+	t.require(authority.RenewAll(t.cluster.Config().Nodes, time.Hour))
+	t.waitForMetric(float64(len(nodes)), nodes, "finding", "expiring_node_certificate")
 	t.require(authority.Rotate())
 	t.require(authority.RenewAll(t.cluster.Config().Nodes, security.DefaultValidity/2))
 	t.require(authority.RetirePrevious())
