@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/diskbase"
 )
@@ -23,7 +24,10 @@ var (
 	freightInterval   = flag.Int("freight.interval", 10, "simulated seconds between checkpoints")
 	freightRowCache   = flag.Int("freight.rowcache", 96, "row cache of a replica, in MiB")
 	freightBlockCache = flag.Int("freight.blockcache", 8, "block cache per replica, in MiB")
+	freightFormat     = flag.Uint("freight.format", uint(version.Latest), "1 for Pebble's levels, 2 for partitioned tiers")
 )
+
+func newFreightGate() *version.Gate { return version.NewGate(version.Deployment(*freightFormat)) }
 
 // One of 64 shards.
 const (
@@ -201,7 +205,7 @@ func waitForCompactions(engine *diskbase.Engine) {
 // over a leader and three followers. It runs simulated time as fast as it can, and
 // includes the load generator, garbage collection and compactions. Use -benchtime 1x.
 func BenchmarkFreight(b *testing.B) {
-	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
+	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate(), CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
 	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), shipmentCount: *freightScale * freightShipmentCount}
@@ -244,7 +248,7 @@ func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration
 // BenchmarkFreightReads measures reads other than point reads on a replica with the
 // most sorted runs that it has between compactions, and 15 s of commits in its delta.
 func BenchmarkFreightReads(b *testing.B) {
-	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{})
+	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate()})
 	requireNoError(b, err)
 	defer func() { requireNoError(b, engine.Close()) }()
 	store, _ := openStore(b, engine, *freightRowCache<<20)
@@ -276,7 +280,7 @@ func BenchmarkFreightReads(b *testing.B) {
 		}
 	})
 	b.Run("RowDiff", func(b *testing.B) {
-		targetEngine, err := diskbase.Open(b.TempDir(), diskbase.Options{})
+		targetEngine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate()})
 		requireNoError(b, err)
 		defer func() { requireNoError(b, targetEngine.Close()) }()
 		target, _ := openStore(b, targetEngine, 0)

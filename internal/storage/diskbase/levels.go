@@ -18,6 +18,7 @@ type levels struct {
 	db            *pebble.DB
 	cache         *levelsCache
 	scheduler     *pebbleScheduler
+	filter        *levelsFilter
 	writerOptions sstable.WriterOptions
 	// metrics is as old as the last commit.
 	metrics atomic.Pointer[levelsMetrics]
@@ -42,6 +43,7 @@ func openLevels(engine *Engine, shard kv.ShardID, directory string) (_ *levels, 
 	}
 	opened.writerOptions = options.MakeWriterOptions(0, opened.db.TableFormat())
 	opened.refreshMetrics(engine)
+	opened.filter = newLevelsFilter(min(engine.getShare(engine.options.CacheBytes), engine.options.CacheBytes/typicalBaseCount), opened.getMetrics().diskBytes)
 	return opened, nil
 }
 

@@ -11,13 +11,14 @@ import (
 // levelsSnapshot reads one state of the levels. It is safe for concurrent use until close.
 type levelsSnapshot struct {
 	snapshot *pebble.Snapshot
+	filter   *levelsFilter
 	// iterators is cleared by every commit.
 	iterators iteratorPool
 }
 
 func (l *levels) newSnapshot() *levelsSnapshot {
 	snapshot := l.db.NewSnapshot()
-	return &levelsSnapshot{snapshot: snapshot, iterators: iteratorPool{open: func() (*pebble.Iterator, error) {
+	return &levelsSnapshot{snapshot: snapshot, filter: l.filter, iterators: iteratorPool{open: func() (*pebble.Iterator, error) {
 		return snapshot.NewIter(&pebble.IterOptions{UseL6Filters: l.getMetrics().usesLastLevelFilters})
 	}}}
 }

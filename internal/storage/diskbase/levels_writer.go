@@ -28,6 +28,7 @@ func (w *levelsWriter) Add(change storage.Change) error {
 	if err := w.prepareTable(); err != nil {
 		return err
 	}
+	w.levels.filter.add(change.Key)
 	w.key = appendRowKey(w.key[:0], change.Key)
 	w.tableRowBytes += len(w.key) + len(change.Value)
 	switch change.Kind {

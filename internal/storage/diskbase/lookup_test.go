@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
 )
@@ -125,5 +126,25 @@ func TestShortScansSkipSparseRuns(t *testing.T) {
 	}
 	if actual := engine.GetStats().DiskReadCount - initialReadCount; actual > 3*scanCount {
 		t.Errorf("%d scans of %d runs made %d reads, expected at most 3 each", scanCount, upperRunCount+1, actual)
+	}
+}
+
+func TestLevelsExcludeAbsentKeysAfterReopening(t *testing.T) {
+	const rowCount = 1000
+	engine, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
+	indexes := slices.Sorted(slices.Values(rand.Perm(2 * rowCount)))
+	putRows(t, b, indexes[:rowCount/2])
+	requireNoError(t, b.Close())
+	b, err := engine.OpenBase(0)
+	requireNoError(t, err)
+	countPassed := func(indexes []int) int {
+		v := openView(t, b)
+		defer v.Close()
+		return len(slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return !v.MayContain(newRowPut(index, nil).Key) }))
+	}
+	waitUntil(t, "most absent keys are excluded", func() bool { return countPassed(indexes[rowCount:]) < rowCount/20 })
+	putRows(t, b, indexes[rowCount/2:rowCount])
+	if actual := countPassed(indexes[:rowCount]); actual != rowCount {
+		t.Errorf("MayContain is true for %d existing keys, expected %d", actual, rowCount)
 	}
 }

@@ -34,6 +34,9 @@ func (engine *Engine) GetStats() Stats {
 	}
 	for _, b := range engine.listOpenBases() {
 		tree, source := b.tree.GetStats(), b.levels.Load().getMetrics()
+		if opened := b.levels.Load(); opened != nil {
+			stats.FilterBytes += 8 * int64(len(opened.filter.words))
+		}
 		debtBytes, _ := b.getCompactionDebt()
 		stats.TableBytes += uint64(b.getTableBytes())
 		stats.KeyListBytes += uint64(b.state.Load().sumKeyListBytes())

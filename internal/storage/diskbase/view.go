@@ -73,7 +73,9 @@ func (v *view) isInLevels(key []byte) bool {
 	return v.levels != nil && bytes.Compare(key, v.state.LevelsStart) >= 0
 }
 
-func (v *view) MayContain(key []byte) bool { return v.isInLevels(key) || v.tables.MayContain(key) }
+func (v *view) MayContain(key []byte) bool {
+	return v.isInLevels(key) && v.levelsMayContain(key) || v.tables.MayContain(key)
+}
 
 func (v *view) Get(keys [][]byte, visit func(keyIndex int, row kv.Row)) error {
 	return v.getRows(keys, table.RandomAccess, (*levelsSnapshot).get, visit)
