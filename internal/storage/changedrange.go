@@ -6,17 +6,21 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// maxWalkedCommitCount is the number of commits that take about as long to decode as a segment's runs take to search.
-const maxWalkedCommitCount = 32
+const (
+	// maxWalkedBytes of commits take about as long to decode as a segment's runs take to search.
+	maxWalkedBytes = 8 << 10
+	// sortCostFactor is about how much longer commits take to sort than to decode.
+	sortCostFactor = 4
+)
 
 // FindChangedKey returns a key in ranges that has a version above since. Unless ranges is empty,
 // since must be at or above the checkpoint timestamp. It searches the runs that scans have sorted,
-// and decodes only the commits that have arrived since the last scan.
+// and decodes only the other commits.
 func (s *Store) FindChangedKey(ranges kv.RangeSet, since kv.Timestamp) (key []byte, found bool) {
 	if len(ranges) == 0 {
 		return nil, false
 	}
-	if !s.delta.isMostlySortedAbove(since) {
+	if !s.delta.prepareRunSearch(since) {
 		for commit := range s.Commits(since, kv.MaxTimestamp) {
 			if key, found = findMutatedKey(commit, ranges); found {
 				break
@@ -32,20 +36,29 @@ func (s *Store) FindChangedKey(ranges kv.RangeSet, since kv.Timestamp) (key []by
 	return key, found
 }
 
-// isMostlySortedAbove reports whether the segments with commits above since have fewer unsorted bytes than those commits.
-func (d *delta) isMostlySortedAbove(since kv.Timestamp) bool {
-	commitCount := len(d.commits) - d.countCommitsUpTo(since)
-	if commitCount <= maxWalkedCommitCount {
+// prepareRunSearch returns true if the segments with commits above since have fewer unsorted bytes than those
+// commits. It sorts a segment once decoding has cost as much, as in a burst of validations without a scan.
+func (d *delta) prepareRunSearch(since kv.Timestamp) bool {
+	commitBytes := d.byteCount / max(len(d.commits), 1) * (len(d.commits) - d.countCommitsUpTo(since))
+	if commitBytes <= maxWalkedBytes {
 		return false
 	}
 	unsortedBytes := 0
 	for _, candidate := range d.segments {
-		if candidate.maxTimestamp > since {
-			unsortedBytes += len(candidate.data) - int(candidate.keyOrder.coveredBytes.Load())
+		if candidate.maxTimestamp <= since {
+			continue
 		}
+		if byteCount := candidate.countUnsortedBytes(); byteCount > maxWalkedBytes && d.walkedBytes >= sortCostFactor*byteCount {
+			candidate.keyOrder.trySort(candidate.data)
+			d.walkedBytes = 0
+		}
+		unsortedBytes += candidate.countUnsortedBytes()
 	}
-	return unsortedBytes < d.byteCount/len(d.commits)*commitCount
+	d.walkedBytes += min(unsortedBytes, commitBytes)
+	return unsortedBytes < commitBytes
 }
+
+func (s segment) countUnsortedBytes() int { return len(s.data) - int(s.keyOrder.coveredBytes.Load()) }
 
 func (s segment) findChangedKey(ranges kv.RangeSet, since kv.Timestamp) ([]byte, bool) {
 	if s.maxTimestamp <= since {

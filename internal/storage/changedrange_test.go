@@ -24,7 +24,7 @@ func applyAmidScans(t testing.TB, commitCount int) (*storage.Store, map[int]kv.T
 		prefix, timestamp := random.IntN(changedPrefixCount), kv.Timestamp(1+index+random.IntN(20))
 		mutation := kv.Mutation{Kind: kv.Put, Key: fmt.Appendf(nil, "%d/%d", prefix, index), Payload: make([]byte, 128)}
 		store.Apply(kv.Commit{Timestamp: timestamp, ID: kv.TxnID{Low: uint64(index)}, Mutations: kv.Mutations(nil).Append(mutation)})
-		if newest[prefix] = max(newest[prefix], timestamp); index%100 == 70 {
+		if newest[prefix] = max(newest[prefix], timestamp); index%100 == 70 && index < commitCount-300 {
 			scan, _ := store.NewScan(formatChangedRange(0)[0], timestamp, 1, storage.LimitBytes(1<<20))
 			_, _, err := scan.Run()
 			requireNoError(t, err)

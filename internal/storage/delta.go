@@ -53,6 +53,8 @@ type delta struct {
 	// commits is sorted by (timestamp, ID).
 	commits   []commitReference
 	byteCount int
+	// walkedBytes is what FindChangedKey has decoded since it last sorted a segment.
+	walkedBytes int
 }
 
 // append copies commit.

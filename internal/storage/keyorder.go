@@ -92,6 +92,18 @@ type keyOrder struct {
 func (order *keyOrder) getRuns(data []byte) []*sortedRun {
 	order.mutex.Lock()
 	defer order.mutex.Unlock()
+	return order.extendRuns(data)
+}
+
+// trySort is getRuns for the event loop, which must not wait for a job.
+func (order *keyOrder) trySort(data []byte) {
+	if order.mutex.TryLock() {
+		defer order.mutex.Unlock()
+		order.extendRuns(data)
+	}
+}
+
+func (order *keyOrder) extendRuns(data []byte) []*sortedRun {
 	runs, start := order.getCachedRuns(), 0
 	if len(runs) > 0 {
 		start = len(runs[len(runs)-1].data)

@@ -85,7 +85,8 @@ func (n *interval[V]) insert(added *interval[V]) *interval[V] {
 	side := n.selectChild(added)
 	child := n.children[side].insert(added)
 	if n.children[side] = child; child.priority <= n.priority {
-		return n.updateSummary()
+		n.includeSummary(child)
+		return n
 	}
 	n.children[side] = child.children[1-side]
 	child.children[1-side] = n.updateSummary()
@@ -98,6 +99,9 @@ func (n *interval[V]) remove(removed *interval[V]) *interval[V] {
 	}
 	side := n.selectChild(removed)
 	n.children[side] = n.children[side].remove(removed)
+	if n.furthest != &removed.span && (n.minRank < removed.rank || n.minRank == n.rank) {
+		return n
+	}
 	return n.updateSummary()
 }
 
@@ -118,13 +122,16 @@ func mergeIntervals[V comparable](left, right *interval[V]) *interval[V] {
 func (n *interval[V]) updateSummary() *interval[V] {
 	n.furthest, n.minRank = &n.span, n.rank
 	for _, child := range n.children {
-		if child == nil {
-			continue
-		}
-		n.minRank = min(n.minRank, child.minRank)
-		if len(n.furthest.End) > 0 && child.furthest.reaches(n.furthest.End) {
-			n.furthest = child.furthest
+		if child != nil {
+			n.includeSummary(child)
 		}
 	}
 	return n
+}
+
+func (n *interval[V]) includeSummary(child *interval[V]) {
+	n.minRank = min(n.minRank, child.minRank)
+	if n.furthest != child.furthest && len(n.furthest.End) > 0 && child.furthest.reaches(n.furthest.End) {
+		n.furthest = child.furthest
+	}
 }
