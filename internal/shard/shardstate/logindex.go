@@ -1,6 +1,7 @@
 package shardstate
 
 import (
+	"math"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -9,8 +10,8 @@ import (
 )
 
 const (
-	// maxSeekPointCount bounds what the index adds to every checkpoint, at about 40 bytes per point.
-	maxSeekPointCount = 128
+	// maxSeekPointCount keeps a checkpoint's state small enough to need no file of its own, at about 40 bytes per point.
+	maxSeekPointCount = 64
 	// maxOverriddenVoteCount is far above what leader changes cause. Beyond it, the index starts anew.
 	maxOverriddenVoteCount = 1024
 	// initialLogIndex precedes the first entry of a group.
@@ -75,11 +76,15 @@ func (s *State) advanceSeekPoint() {
 }
 
 // thinSeekPoints removes the point that leaves the smallest gap, if there are too many.
+// Most feeds start in the recent past, so a gap may grow with the square root of its age.
 func thinSeekPoints(points []*wire.SeekPoint) []*wire.SeekPoint {
 	if len(points) <= maxSeekPointCount {
 		return points
 	}
-	measureGap := func(index int) uint64 { return points[index+1].LogIndex - points[index-1].LogIndex }
+	measureGap := func(index int) float64 {
+		start := points[index-1].LogIndex
+		return float64(points[index+1].LogIndex-start) / math.Sqrt(float64(points[len(points)-1].LogIndex-start))
+	}
 	removed := 1
 	for index := 2; index < len(points)-1; index++ {
 		if measureGap(index) < measureGap(removed) {

@@ -82,8 +82,8 @@ func TestReplayFromEverySeekPointHasTheReplicasCommits(t *testing.T) {
 		// Half of the seeds have lost the start of the log.
 		firstIndex := seed % 2 * 700
 		points := l.state.ListSeekPoints(firstIndex)
-		if len(points) < 32 || len(points) > 128 || points[0].LogIndex+1 < firstIndex || points[0].LogIndex > firstIndex+100 {
-			t.Fatalf("seed %d: %d seek points from %v, expected 32 to 128 from about index %d", seed, len(points), points[0], firstIndex)
+		if len(points) < 32 || len(points) > 64 || points[0].LogIndex+1 < firstIndex || points[0].LogIndex > firstIndex+100 {
+			t.Fatalf("seed %d: %d seek points from %v, expected 32 to 64 from about index %d", seed, len(points), points[0], firstIndex)
 		}
 		for _, point := range points {
 			expected := slices.Collect(l.state.ListCommits(kv.Timestamp(point.Timestamp), l.state.ResolvedTimestamp()))
