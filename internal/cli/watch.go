@@ -9,7 +9,11 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/sys/heap"
 )
+
+// watchMemoryBytes leaves room for garbage. The live heap is so small that it would otherwise be collected after every batch.
+const watchMemoryBytes = 512 << 20
 
 type watchFlags struct {
 	options          client.WatchOptions
@@ -34,6 +38,7 @@ A time has its zone, as in 2027-01-08T09:30:00Z, or is a duration before now, su
 					return err
 				}
 			}
+			heap.Start(command.Context(), watchMemoryBytes, func() int64 { return 0 })
 			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
 				return watch.run(ctx, db, jsonl.NewFeedWriter(a.stdout))
 			})

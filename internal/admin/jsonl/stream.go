@@ -132,16 +132,16 @@ func (c *chunk) flush(consume func(key, value []byte) error) error {
 	return nil
 }
 
-func newLineEncoder(output io.Writer) (*bufio.Writer, *json.Encoder) {
-	buffered := bufio.NewWriterSize(output, bufferBytes)
-	encoder := json.NewEncoder(buffered)
+func newEncoder(output io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(output)
 	encoder.SetEscapeHTML(false)
-	return buffered, encoder
+	return encoder
 }
 
 // Write writes one line per row, without versions, and adds the rows to progress.
 func Write(output io.Writer, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
-	buffered, encoder := newLineEncoder(output)
+	buffered := bufio.NewWriterSize(output, bufferBytes)
+	encoder := newEncoder(buffered)
 	for row, err := range rows {
 		if err != nil {
 			return err
