@@ -16,6 +16,10 @@ const (
 	maxReplyBytes = 256 << 10
 )
 
+// readAheadReplyCount full replies of a shard stop its requests. With one, the consumer
+// would wait for a round trip whenever any shard's reply runs out.
+const readAheadReplyCount = 2
+
 // Window extends what a feed's consumer may deliver. It is immutable.
 type Window struct {
 	// Start is the End of the previous Window, or the feed's start. Between the two, all
@@ -31,7 +35,7 @@ type Feed struct {
 	id       uint64
 	timeline uint64
 	filter   *wire.ChangeFilter
-	// replyBytes is the size of a full reply. A shard buffers fewer than two of them, or one large commit.
+	// replyBytes is the size of a full reply.
 	replyBytes    int
 	isUnconfirmed bool
 
@@ -60,7 +64,7 @@ func newFeed(view *siteView, request *pb.WatchRequest, start start, memoryBytes 
 		filter: &wire.ChangeFilter{
 			Prefix: request.Prefix, Partition: request.Partition, PartitionCount: request.PartitionCount, IncludesSystemKeys: request.IncludeSystemKeys,
 		},
-		replyBytes: min(max(memoryBytes/2/len(view.site.Shards), minReplyBytes), maxReplyBytes),
+		replyBytes: min(max(memoryBytes/(readAheadReplyCount+1)/len(view.site.Shards), minReplyBytes), maxReplyBytes),
 		openedAt:   view.env.Now(), limitRoseAt: view.env.Now(),
 	}
 }
@@ -211,7 +215,7 @@ func (f *Feed) sendRequests() {
 	for _, shard := range f.fetchers {
 		// Only a shard that the consumer waits for may exceed its share of the memory.
 		isAwaited := f.consumer != nil && shard.fetched == f.position.Timestamp
-		needsMore := shard.fetched < f.limit && (isAwaited || shard.byteCount < f.replyBytes && !shard.isBeforeLargeCommit)
+		needsMore := shard.fetched < f.limit && (isAwaited || shard.byteCount < readAheadReplyCount*f.replyBytes && !shard.isBeforeLargeCommit)
 		if f.start.wallTime != shard.wallTime || shard.hasReply && !needsMore || !shard.isDue() {
 			continue
 		}

@@ -177,7 +177,7 @@ func TestReadAheadOfSlowConsumerIsBounded(t *testing.T) {
 		if request.AcceptsLargeCommit {
 			t.Error("a feed without a waiting consumer asked for a large commit")
 		}
-		reply.UpTo, reply.Commits, reply.PrecedesLargeCommit = reply.After+1, make([]byte, request.MaxBytes/2), request.Shard == 1
+		reply.UpTo, reply.Commits, reply.PrecedesLargeCommit = reply.After+1, make([]byte, request.MaxBytes), request.Shard == 1
 		return true
 	}
 	f.open(&pb.WatchRequest{Timeline: testTimeline})

@@ -11,7 +11,6 @@
 package changehistory
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"sort"
@@ -65,8 +64,11 @@ func NewSource(env actor.Env, state *shardstate.State, runJob JobRunner) *Source
 func (s *Source) GetStart(log Log) (kv.Timestamp, int64) {
 	start := max(s.state.CheckpointTimestamp(), s.getChain().GetOldestProvable())
 	if points := s.listSeekPoints(log); len(points) > 0 && kv.Timestamp(points[0].Timestamp) <= start {
-		// The first point of a new shard has no wall time.
-		return kv.Timestamp(points[0].Timestamp), cmp.Or(points[0].WallTime, points[min(1, len(points)-1)].WallTime, s.state.GetWallTime(start))
+		start = kv.Timestamp(points[0].Timestamp)
+		// The first points of a new shard have no wall time.
+		if index := slices.IndexFunc(points, func(point *wire.SeekPoint) bool { return point.WallTime != 0 }); index >= 0 {
+			return start, points[index].WallTime
+		}
 	}
 	return start, s.state.GetWallTime(start)
 }
