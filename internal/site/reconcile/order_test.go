@@ -2,6 +2,7 @@ package reconcile_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -117,4 +118,25 @@ func TestSkippedEntryBlocksItsKeyOnLaterPages(t *testing.T) {
 	}
 	c.runScript("put contested new")
 	c.requireFailure([]string{"2 entries were not applied", `also writes key "shared"`}, "reconcile", "apply", "--all")
+}
+
+func TestEntriesOnHotKeysKeepTheirOrder(t *testing.T) {
+	t.Parallel()
+	const entryCount, keyCount = 400, 16
+	c := startCluster(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: 4, LagLimit: time.Minute})
+	c.runCommand("put", "base", "0")
+	c.runCommand("verify")
+	database, random, expected := localclustertest.OpenClient(t, c.Cluster), rand.New(rand.NewPCG(1, 0)), map[string]string{}
+	c.loseCommits(localcluster.East, localcluster.West, func() {
+		for index := range entryCount {
+			var write client.OneShot
+			key := fmt.Sprint("hot/", random.IntN(keyCount))
+			expected[key] = fmt.Sprint(index)
+			write.Put([]byte(key), []byte(expected[key]))
+			_, err := database.Commit(t.Context(), &write)
+			c.require(err)
+		}
+	})
+	c.runCommand("reconcile", "apply", "--all")
+	c.requireValues(expected)
 }

@@ -2,6 +2,7 @@ package reconcile
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
+// settleConcurrency bounds the entries of a batch, and those that it overtakes.
 const settleConcurrency = 128
 
 var errNoSuchEntry = errors.New("the reconciliation log has no such entry")
@@ -31,7 +33,7 @@ func (log Log) Settle(ctx context.Context, request *pb.SettleLostTransactionsReq
 	if err != nil {
 		return nil, err
 	}
-	pass := &settlePass{log: log, request: request, blockers: Blockers{}, batchKeys: map[string]bool{}}
+	pass := &settlePass{log: log, request: request, blockers: Blockers{}}
 	if pass.timelines, err = log.GetTimelines(ctx); err != nil {
 		return nil, err
 	}
@@ -61,11 +63,6 @@ type settlePass struct {
 	results       []error
 	resultIndexes map[string]int
 	blockers      Blockers
-
-	// batch has the entries that are settled next, concurrently.
-	batch []*pb.LostTransaction
-	// batchKeys has the keys that batch writes, and whether those writes commute.
-	batchKeys map[string]bool
 }
 
 func (p *settlePass) isApplying() bool { return p.request.State == pb.LostTransaction_APPLIED }
@@ -86,18 +83,15 @@ func (p *settlePass) selectEntries() (prefixes [][]byte) {
 }
 
 func (p *settlePass) run(ctx context.Context, keys kv.Range) error {
-	defer p.settleBatch(ctx)
 	for {
 		entries, hasMore, err := p.log.readEntries(ctx, keys, defaultPageSize)
 		if err != nil {
 			return err
 		}
-		for _, entry := range entries {
-			if index, isSelected := p.resultIndexes[entry.Id]; isSelected {
-				p.addEntry(ctx, entry, &p.results[index])
-			} else {
-				p.skipEntry(entry)
-			}
+		for rest := entries; len(rest) > 0; {
+			var batch []*pb.LostTransaction
+			batch, rest = p.selectBatch(rest)
+			p.settleBatch(ctx, batch)
 		}
 		if !hasMore {
 			return nil
@@ -116,27 +110,45 @@ func (p *settlePass) skipEntry(entry *pb.LostTransaction) {
 	}
 }
 
-func (p *settlePass) addEntry(ctx context.Context, entry *pb.LostTransaction, result *error) {
-	if len(p.batch) == settleConcurrency || p.isApplying() && p.dependsOnBatch(entry) {
-		p.settleBatch(ctx)
+// selectBatch returns the entries that can be settled next, concurrently, and those that must wait for them.
+// An entry overtakes a waiting one unless they share a key, so a hot key delays only its own entries.
+func (p *settlePass) selectBatch(entries []*pb.LostTransaction) (batch, waiting []*pb.LostTransaction) {
+	// writes has the keys of batch and waiting, and whether all writes to each commute.
+	writes := map[string]bool{}
+	for ; len(entries) > 0 && max(len(batch), len(waiting)) < settleConcurrency; entries = entries[1:] {
+		entry := entries[0]
+		switch {
+		case p.isApplying() && entry.State == pb.LostTransaction_PENDING && p.dependsOnWrites(entry, writes):
+			waiting = append(waiting, entry)
+		case p.admitEntry(entry):
+			batch = append(batch, entry)
+		default:
+			p.skipEntry(entry)
+			continue
+		}
+		for _, mutation := range entry.Mutations {
+			if isCommutative, isWritten := writes[string(mutation.Key)]; isCommutative || !isWritten {
+				writes[string(mutation.Key)] = p.isCommutative(entry, mutation)
+			}
+		}
 	}
-	if *result = checkEntry(entry, p.request.State); *result == nil {
-		*result = p.blockers.Check(entry)
-	}
-	if *result != nil {
-		p.skipEntry(entry)
-		return
-	}
-	p.batch = append(p.batch, entry)
-	for _, mutation := range entry.Mutations {
-		p.batchKeys[string(mutation.Key)] = p.isCommutative(entry, mutation)
-	}
+	return batch, append(waiting, entries...)
 }
 
-func (p *settlePass) dependsOnBatch(entry *pb.LostTransaction) bool {
+// admitEntry reports whether the request names entry and nothing refuses it. It records a refusal.
+func (p *settlePass) admitEntry(entry *pb.LostTransaction) bool {
+	index, isSelected := p.resultIndexes[entry.Id]
+	if !isSelected {
+		return false
+	}
+	p.results[index] = cmp.Or(checkEntry(entry, p.request.State), p.blockers.Check(entry))
+	return p.results[index] == nil
+}
+
+func (p *settlePass) dependsOnWrites(entry *pb.LostTransaction, writes map[string]bool) bool {
 	return slices.ContainsFunc(entry.Mutations, func(mutation *pb.Mutation) bool {
-		isCommutative, isInBatch := p.batchKeys[string(mutation.Key)]
-		return isInBatch && (!isCommutative || !p.isCommutative(entry, mutation))
+		isCommutative, isWritten := writes[string(mutation.Key)]
+		return isWritten && (!isCommutative || !p.isCommutative(entry, mutation))
 	})
 }
 
@@ -146,19 +158,17 @@ func (p *settlePass) isCommutative(entry *pb.LostTransaction, mutation *pb.Mutat
 		failover.HasTombstonesSince(p.timelines, kv.Timestamp(entry.ForkTimestamp))
 }
 
-func (p *settlePass) settleBatch(ctx context.Context) {
-	tasks := make([]func(context.Context), len(p.batch))
-	for index, entry := range p.batch {
+func (p *settlePass) settleBatch(ctx context.Context, batch []*pb.LostTransaction) {
+	tasks := make([]func(context.Context), len(batch))
+	for index, entry := range batch {
 		tasks[index] = func(ctx context.Context) {
 			p.results[p.resultIndexes[entry.Id]] = p.log.settleEntry(ctx, entry, p.request)
 		}
 	}
 	p.log.getScheduler().RunAll(ctx, tasks)
-	for _, entry := range p.batch {
+	for _, entry := range batch {
 		if err := p.results[p.resultIndexes[entry.Id]]; err != nil && !errors.Is(err, errSettledConcurrently) {
 			p.skipEntry(entry)
 		}
 	}
-	p.batch = nil
-	clear(p.batchKeys)
 }
