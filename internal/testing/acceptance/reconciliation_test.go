@@ -1,7 +1,9 @@
 package acceptance
 
 import (
+	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -18,25 +20,31 @@ func (r *run) settleEntries(matches func(exportedEntry) bool, arguments ...strin
 		}
 	}
 	for chunk := range slices.Chunk(ids, idsPerCommand) {
-		err = r.runCommand(nil, slices.Concat([]string{"reconcile"}, arguments, chunk)...)
+		err = errors.Join(err, r.runCommand(nil, slices.Concat([]string{"reconcile"}, arguments, chunk)...))
 	}
 	return len(ids), err
 }
 
 // applyRemainingEntries applies every entry by its ID, except those that are incomplete or whose Add may be
 // out of bounds. If the first round leaves any of those, it dismisses them, because they block their keys.
+// The timeout bounds the time without progress, because the number of entries depends on the faults.
 func (r *run) applyRemainingEntries() {
 	mayBeRefused := func(entry exportedEntry) bool {
 		return !entry.Complete || slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" })
 	}
-	r.waitUntil("the remaining entries are applied", func() error {
-		count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
-		if count == 0 {
+	for pendingCount := math.MaxInt; pendingCount > 0; {
+		r.waitUntil("fewer entries are pending", func() error {
+			count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
+			if err != nil {
+				_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
+			}
+			if count >= pendingCount {
+				return errors.Join(fmt.Errorf("%d entries are still pending", count), err)
+			}
+			pendingCount = count
 			return nil
-		}
-		_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
-		return fmt.Errorf("%d entries were pending: %w", count, err)
-	})
+		})
+	}
 }
 
 // checkGuardedEntriesWereSkipped takes the entries from before `apply --all --overwrite`.
