@@ -116,6 +116,13 @@ func (r *Replica) GetSnapshotSource() (kv.NodeID, bool) {
 	return r.truncation.node, r.host.env.Now() < r.truncation.expiry
 }
 
+// NeedsSnapshotAsVoter reports whether the leader whose snapshot the replica needs counts it as a voter.
+// That leader may be unable to commit until then, and MayInstallSnapshot compares its history.
+func (r *Replica) NeedsSnapshotAsVoter() bool {
+	_, isNeeded := r.GetSnapshotSource()
+	return isNeeded && !r.truncation.mayReplaceHistory
+}
+
 // MayInstallSnapshot is false if the snapshot of source at position would replace entries that this voter has committed.
 func (r *Replica) MayInstallSnapshot(source kv.NodeID, position *wire.LogPosition) bool {
 	leader, isNeeded := r.GetSnapshotSource()

@@ -127,7 +127,7 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 	if c.refill != nil {
 		pacer = w.pacers.GetCrossSite()
 		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), r.describeHistoryEnd()
-	} else {
+	} else if !r.raft.NeedsSnapshotAsVoter() {
 		request.MinIndex = r.repair.staleIndex
 	}
 	c.fetcher = rowdiff.StartFetcher(w.env, r.runInfallibleJob, rowdiff.Transfer{

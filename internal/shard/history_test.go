@@ -203,3 +203,31 @@ func TestLeaderVotesAboveItsUnloggedCheckpoint(t *testing.T) {
 		t.Fatalf("the commit at %v is not above the checkpoint at %v, so its write is skipped", timestamp, state.CheckpointTimestamp())
 	}
 }
+
+func TestStaleVoterGetsARowDiffFromALeaderThatNeedsItToCommit(t *testing.T) {
+	c := newCluster(t, 3)
+	c.liftLimit()
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		_, isAck := message.(*wire.StreamAck)
+		return isAck
+	}
+	c.advance(2 * timing.SubscriptionTimeout)
+	timestamp := c.commit(newPut("key", "1"))
+	c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
+
+	// The refill leaves the followers stale.
+	c.drops = func(from *testNode, message wire.Message) bool {
+		_, isRequest := message.(*wire.DiffRequest)
+		return isRequest && from.id == 6
+	}
+	c.waitUntil("the refill", 20*time.Second, func() bool { return c.isShipped(timestamp) })
+	c.crash(c.getNode(6))
+	c.drops = nil
+	c.truncateLogs()
+	c.crash(c.getNode(5))
+	c.crash(c.getNode(4))
+	c.start(c.getNode(4))
+	c.start(c.getNode(6))
+	timestamp = c.commit(newPut("key", "2"))
+	c.waitUntil("the standby to commit", 20*time.Second, func() bool { return c.isShipped(timestamp) })
+}
