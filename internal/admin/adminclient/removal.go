@@ -2,6 +2,7 @@ package adminclient
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -20,8 +21,12 @@ const (
 )
 
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
+// Without lostNodes, they are those outside the standby, which recovers its groups by itself.
 func FindSurvivors(ctx context.Context, config client.Config, lostNodes []uint32) ([]Reply, error) {
 	survivors := selectSurvivors(FetchAllStatuses(ctx, config), lostNodes)
+	if len(survivors) == 0 && len(lostNodes) == 0 {
+		return nil, errors.New("no node of a primary site replied")
+	}
 	if len(survivors) == 0 {
 		return nil, fmt.Errorf("no other node of the site of node %d replied", lostNodes[0])
 	}
@@ -32,6 +37,9 @@ func selectSurvivors(replies []Reply, lostNodes []uint32) []Reply {
 	return slices.DeleteFunc(slices.Clone(replies), func(reply Reply) bool {
 		isMember := func(id uint32) bool {
 			return slices.ContainsFunc(reply.Status.GetNodes(), func(node *plimsollv1.NodeStatus) bool { return node.Id == id })
+		}
+		if len(lostNodes) == 0 {
+			return !isMember(reply.Status.GetNodeId()) || reply.Status.Role == plimsollv1.SiteRole_STANDBY
 		}
 		return !isMember(lostNodes[0]) || !isMember(reply.Status.NodeId) || slices.Contains(lostNodes, reply.Status.NodeId)
 	})
