@@ -40,6 +40,14 @@ func (r *replica) describeHistoryEnd() *wire.History {
 	return r.state.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp)
 }
 
+// getRefillHistory accepts a nil catchUp.
+func (c *catchUp) getRefillHistory() *wire.History {
+	if c == nil || c.refill == nil {
+		return nil
+	}
+	return c.sourceHistory
+}
+
 // findProvenTimestamp returns how far a row diff from source may take the commits of target for its own.
 func (w *Worker) findProvenTimestamp(target, source *wire.History) kv.Timestamp {
 	if !w.requiresHistoryProof() && incarnation.Compare(target, source) == incarnation.Unknown {

@@ -204,8 +204,8 @@ func TestLeaderVotesAboveItsUnloggedCheckpoint(t *testing.T) {
 	}
 }
 
-func TestStaleVoterGetsARowDiffFromALeaderThatNeedsItToCommit(t *testing.T) {
-	c := newCluster(t, 3)
+// commitForRefill returns the timestamp of a commit that the standby can get only by a refill, once c.drops is replaced.
+func (c *testCluster) commitForRefill() kv.Timestamp {
 	c.liftLimit()
 	c.drops = func(_ *testNode, message wire.Message) bool {
 		_, isAck := message.(*wire.StreamAck)
@@ -214,7 +214,30 @@ func TestStaleVoterGetsARowDiffFromALeaderThatNeedsItToCommit(t *testing.T) {
 	c.advance(2 * timing.SubscriptionTimeout)
 	timestamp := c.commit(newPut("key", "1"))
 	c.advance(timing.LiftedRetention + 2*timing.IdleCheckpointInterval)
+	return timestamp
+}
 
+// The other shards would otherwise be refilled from the new history, and install it together with this one.
+func TestStagedRefillOfALostHistoryIsReported(t *testing.T) {
+	c := newCluster(t, 1)
+	c.commitForRefill()
+	var restores []func(bool)
+	for _, n := range c.primary.nodes {
+		restores = append(restores, c.saveDisk(n))
+	}
+	c.commit(newPut("key", "lost"))
+	c.drops, c.isRefillHeld, c.refillTimestamp = nil, true, c.issueTimestamp()
+	c.waitUntil("the refill to be staged", 20*time.Second, func() bool { return c.getNode(4).report.Refill == wire.Refill_REFILL_STAGED })
+	for index, n := range c.primary.nodes {
+		restores[index](true)
+		c.start(n)
+	}
+	c.waitUntil("the loss to be reported", 5*time.Second, func() bool { return c.waitForLeader(c.primary).report.HistoryCheck == wire.HistoryCheck_HISTORY_LOST })
+}
+
+func TestStaleVoterGetsARowDiffFromALeaderThatNeedsItToCommit(t *testing.T) {
+	c := newCluster(t, 3)
+	timestamp := c.commitForRefill()
 	// The refill leaves the followers stale.
 	c.drops = func(from *testNode, message wire.Message) bool {
 		_, isRequest := message.(*wire.DiffRequest)

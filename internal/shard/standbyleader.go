@@ -63,6 +63,7 @@ func (l *standbyLeader) tick() {
 		freeBytes = 0
 	}
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
+	l.receiver.SetRefillHistory(r.catchUp.getRefillHistory())
 	l.receiver.SetVersion(w.scratch.Version)
 	l.receiver.Tick(r.state, freeBytes, w.remoteNodes)
 }

@@ -1364,7 +1364,8 @@ type SiteProgress struct {
 	AwaitsHistoryCheck bool `protobuf:"varint,100,opt,name=awaits_history_check,json=awaitsHistoryCheck,proto3" json:"awaits_history_check,omitempty"`
 	// In a primary's cross-site heartbeat: the shards in which the standby has commits that the primary lacks.
 	DivergedShards []uint32 `protobuf:"varint,101,rep,packed,name=diverged_shards,json=divergedShards,proto3" json:"diverged_shards,omitempty"`
-	// Within a primary's node: not every shard has accepted that history since the process started, so the node does not ship.
+	// Within a primary's node: not every shard has accepted that history since this process, or a shard's majority, started.
+	// The node does not ship.
 	IsProcessUnchecked bool `protobuf:"varint,102,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
 	// On a primary: a nonce that some shard has yet to answer with a new check of that history, or zero.
 	HistoryChallenge uint64 `protobuf:"fixed64,103,opt,name=history_challenge,json=historyChallenge,proto3" json:"history_challenge,omitempty"`

@@ -37,6 +37,7 @@ type Receiver struct {
 	gapSince time.Duration
 
 	refillTimestamp kv.Timestamp
+	refillHistory   *wire.History
 	version         version.Deployment
 
 	lastBatch, lastRestart, nextAck time.Duration
@@ -122,6 +123,10 @@ func (r *Receiver) GetAccepted() kv.Timestamp { return r.accepted }
 // SetRefillTimestamp sets the timestamp that acknowledgments ask the primary to pin, or zero.
 func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestamp = timestamp }
 
+// SetRefillHistory sets the history of the rows that the shard is about to install, or nil. Acknowledgments
+// then name it in place of the log's, which is a prefix of it, because the primary may have lost it since.
+func (r *Receiver) SetRefillHistory(history *wire.History) { r.refillHistory = history }
+
 // SetVersion sets the deployment's version.
 func (r *Receiver) SetVersion(deployment version.Deployment) { r.version = deployment }
 
@@ -151,6 +156,9 @@ func (r *Receiver) Tick(log Log, freeBytes int, primaryNodes []kv.NodeID) {
 	ack := &wire.StreamAck{
 		Shard: uint32(r.shard), Timeline: r.timeline, Received: uint64(log.ResolvedTimestamp()), History: log.DescribeHistory(kv.MaxTimestamp, kv.MaxTimestamp),
 		WindowBytes: uint64(min(max(freeBytes, 0), maxWindowBytes)), StreamId: r.streamID, RefillTimestamp: uint64(r.refillTimestamp), FencingToken: r.token.announced,
+	}
+	if staged := r.refillHistory; staged != nil {
+		ack.History = incarnation.Chain(staged.Incarnations).Describe(kv.MaxTimestamp, kv.Timestamp(staged.End))
 	}
 	searchTime := time.Duration(len(primaryNodes)) * timing.SourceSearchTimePerNode
 	if r.source != 0 && now-r.lastBatch < max(timing.SourceSearchTimeout, searchTime) {

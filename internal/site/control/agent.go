@@ -96,8 +96,8 @@ type Agent struct {
 	isStarted     bool
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
 	isStateConfirmed bool
-	// isProcessChecked is the opposite of wire.SiteProgress.IsProcessUnchecked.
-	isProcessChecked bool
+	// isProcessChecked and hasUncheckedMajority determine wire.SiteProgress.IsProcessUnchecked.
+	isProcessChecked, hasUncheckedMajority bool
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -294,7 +294,7 @@ func (a *Agent) logStateChange(previous *wire.SiteState) {
 // adoptProgress raises the node's progress to update. It returns false if that changes nothing.
 func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 	a.updateProcessCheck()
-	current := a.progress
+	current, isUnchecked := a.progress, !a.isProcessChecked || a.hasUncheckedMajority
 	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
 		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
 	}
@@ -302,14 +302,14 @@ func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
 		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
 		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
 		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
-		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked != a.isProcessChecked {
+		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked == isUnchecked {
 		return false
 	}
 	a.progress = &wire.SiteProgress{
 		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
 		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
 		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
-		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: !a.isProcessChecked, HistoryChallenge: update.HistoryChallenge,
+		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
 	}
 	if update.VisibleCut > current.VisibleCut {
 		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime

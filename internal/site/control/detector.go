@@ -223,8 +223,12 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		a.leader.renewHistoryChallenge()
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
+	changesCheck := p.last.GetIsProcessUnchecked() != heartbeat.IsProcessUnchecked
 	if a.detector.recordHeartbeat(p, heartbeat) {
 		a.sendHeartbeat(p, a.getCounters())
+	}
+	if changesCheck || a.hasUncheckedMajority {
+		a.updateUncheckedMajority()
 	}
 	if changesLiveness {
 		a.publishLiveness()
@@ -255,7 +259,7 @@ func (a *Agent) sendHeartbeat(p *peer, counters Counters) {
 		CommitCount: counters.CommitCount, ElectionCount: counters.ElectionCount, CatchUpBytes: counters.CatchUpBytes, HistoryStartUnixMs: counters.HistoryStartUnixMs,
 		Admission: counters.Admission, UptimeMs: uint64(a.env.Now().Milliseconds()),
 		SendTimeNs: int64(a.env.Now()), EchoTimeNs: int64(p.timer.getEchoTime(a.env.Now())),
-		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p),
+		RoundTripNs: int64(d.network.roundTrip), SlowNetwork: d.network.isSlow(d.clock), CheckedProcessId: a.getCheckedProcessID(p), IsProcessUnchecked: !a.isProcessChecked,
 	})
 }
 

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -67,6 +69,23 @@ func (a *Agent) updateProcessCheck() {
 		// The first release sends no settings, and checks nothing.
 		p := a.detector.findPeer(a.view.leader)
 		a.isProcessChecked = p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
+	}
+}
+
+// updateUncheckedMajority stops a node that has kept running from shipping while a shard's majority may have been
+// rolled back. Its own shards could resolve a transaction with that shard to another outcome than the standby has.
+func (a *Agent) updateUncheckedMajority() {
+	a.hasUncheckedMajority = slices.ContainsFunc(a.state.Shards, func(shard *wire.Placement) bool {
+		uncheckedCount := 0
+		for _, node := range shard.Nodes {
+			if p := a.detector.findPeer(kv.NodeID(node)); p != nil && p.last.GetIsProcessUnchecked() {
+				uncheckedCount++
+			}
+		}
+		return uncheckedCount > len(shard.Nodes)/2
+	})
+	if a.isProcessChecked {
+		a.adoptProgress(a.progress)
 	}
 }
 

@@ -1,8 +1,15 @@
 package e2e
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
+	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
 // Nodes 1 and 2 are rolled back without a trace and commit a key, while node 3 keeps the lost history.
@@ -48,6 +55,55 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 			s.waitForOutput("is the primary", "promote", "--force")
 			s.waitForOutput("has caught up", "rejoin")
 			s.expectRepair([]string{"common", "later1", "later2"}, []string{"new"})
+		})
+	}
+}
+
+// The lost history moves the shard and the control group off nodes 2 and 3, which are then rolled back and commit a key.
+func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
+	rolledBack, others := []kv.NodeID{2, 3}, []kv.NodeID{1, 4, 5}
+	for keptKey, wiped := range map[string][]kv.NodeID{"later": rolledBack, "new": others} {
+		t.Run(keptKey, func(t *testing.T) {
+			t.Parallel()
+			cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 1, PrimaryNodeCount: 5, OmitStandby: true, RereplicationDelay: new(time.Second)})
+			s := historyScenario{commandLine: commandLine{t: t, directory: cluster.Directory()}, cluster: cluster}
+			s.run("verify")
+			requireNoError(t, cluster.Pause(rolledBack...))
+			s.saveDisks(rolledBack...)
+			requireNoError(t, cluster.Resume(rolledBack...))
+			for _, node := range rolledBack {
+				requireNoError(t, cluster.Kill(node))
+				requireNoError(t, cluster.WaitUntil(t.Context(), others, func(status *pb.SiteStatus) error {
+					if !status.Available || slices.Contains(status.Shards[0].Voters, uint32(node)) || status.MembershipProcedure.GetState() != pb.Procedure_SUCCEEDED {
+						return fmt.Errorf("the replicas of node %d have not moved", node)
+					}
+					return nil
+				}))
+			}
+			s.run("put", "later", "1")
+			requireNoError(t, cluster.Kill(others...))
+			for _, node := range rolledBack {
+				requireNoError(t, cluster.RollBackDisk(node))
+			}
+			requireNoError(t, cluster.StartNodes(t.Context(), rolledBack...))
+			s.waitForOutput("", "put", "new", "1")
+
+			requireNoError(t, cluster.StartNodes(t.Context(), others...))
+			requireNoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
+				if status.Role != pb.SiteRole_FENCED {
+					return fmt.Errorf("the role is %v", status.Role)
+				}
+				return nil
+			}))
+			s.expectFailure("two majorities", "status", "--check")
+			requireNoError(t, cluster.Wipe(wiped...))
+			requireNoError(t, cluster.StartNodes(t.Context(), wiped...))
+			s.waitForOutput("Done", "node", "recover", "--force")
+			s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
+			s.waitForOutput("are equal", "verify")
+			if rows := s.run("scan"); rows != keptKey+"\t1\n" {
+				t.Errorf("the rows are %q, expected only the key %q", rows, keptKey)
+			}
 		})
 	}
 }

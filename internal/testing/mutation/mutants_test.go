@@ -176,6 +176,16 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
+		name: "H3 a running node ships beside an unchecked majority", test: "TestNoNodeShipsWhileTheMajorityOfAShardIsUnchecked",
+		original:    `!a.isProcessChecked || a.hasUncheckedMajority`,
+		replacement: `!a.isProcessChecked`,
+	},
+	{
+		name: "H2 a staged refill is not checked", test: "TestStagedRefillOfALostHistoryIsReported",
+		original:    `{ r.refillHistory = history }`,
+		replacement: `{}`,
+	},
+	{
 		name: "H3 an outdated check counts", test: "TestStartedNodeShipsOnlyAfterAllShardsHaveAnsweredANewChallenge",
 		original:    `report.HistoryChallenge == entry.challenge`,
 		replacement: `report.HistoryChallenge != 0`,
