@@ -61,8 +61,9 @@ func (l *primaryLeader) releaseAtVote(t *transaction) {
 }
 
 // expediteGrant keeps t's record from waiting for the entry in flight, if that would delay a row's whole queue.
+// That row may be on another shard.
 func (l *primaryLeader) expediteGrant(t *transaction) {
-	if owner := t.request.GetLockOwner(); owner != 0 && l.advisory.IsAwaited(owner) {
+	if owner := t.request.GetLockOwner(); owner != 0 && (t.isCrossShard() && t.phase == phaseVoting || l.advisory.IsAwaited(owner)) {
 		l.isEntryUrgent = true
 	}
 }

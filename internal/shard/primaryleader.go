@@ -5,6 +5,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
+	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 const (
@@ -37,6 +38,7 @@ type primaryLeader struct {
 
 	// transactions has every transaction that is waiting, proposed or undecided.
 	transactions kv.TxnMap[*transaction]
+	recycled     intrusive.FreeList[transaction]
 	locks        *locks.Table[*transaction]
 	inDoubt      inDoubtQueue
 	intents      intentTable

@@ -53,6 +53,8 @@ type transaction struct {
 
 	// These record a wait for rows, for any lock, and for an advisory lock.
 	hasLoaded, hasWaited, hasQueued bool
+	// isRecyclable means that the transaction has voted yes without a wait, so no callback or timeout refers to it.
+	isRecyclable bool
 	// epochSequence, unless zero, numbers the epoch request that a failed Add waits for.
 	epochSequence uint64
 	// stageStart is when the yes vote was cast, and later when it was proposed.
@@ -111,7 +113,7 @@ func (l *primaryLeader) observe(id kv.TxnID, status shardstate.Status) {
 	}
 	if t.phase == phaseVoting || len(t.inquirers) > 0 {
 		vote := l.newVote(id, t.fingerprint, status)
-		vote.Failure, vote.Key = t.failure, t.failedKey
+		vote.Failure, vote.Key, vote.IsUrgent = t.failure, t.failedKey, t.request.GetLockOwner() != 0
 		if t.coordinator != 0 {
 			l.env.Send(t.coordinator, vote)
 		}
@@ -154,4 +156,8 @@ func (l *primaryLeader) finish(t *transaction) {
 	l.locks.Release(t.grant)
 	t.grant = nil
 	l.waiters.wake(&t.waiters)
+	if t.isRecyclable {
+		*t = transaction{}
+		l.recycled.Put(t)
+	}
 }

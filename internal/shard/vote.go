@@ -35,13 +35,15 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	if l.isLogSaturated() {
 		return
 	}
-	t := &transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
+	t := l.recycled.Take()
+	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
 		t.claim.Mutations = t.claim.Mutations.WithTombstones()
 	}
 	l.transactions.Put(id, t)
 	l.replica.worker.recordActivity()
 	l.tryVote(t, nil)
+	t.isRecyclable = t.vote != 0
 }
 
 // isRecordingDeletions reports whether deletions must leave tombstones. The log

@@ -7,6 +7,12 @@ func (*Relay) Kind() Kind { return 181 }
 
 // IsUrgent reports whether message must not wait for the flush interval, because the whole queue of a lock would.
 func IsUrgent(message Message) bool {
-	_, isRelay := message.(*Relay)
-	return isRelay
+	switch message := message.(type) {
+	case *Relay, *Lock:
+		return true
+	case *Vote:
+		return message.IsUrgent
+	default:
+		return false
+	}
 }

@@ -1355,10 +1355,12 @@ type Vote struct {
 	// The vote if prepared, the commit timestamp if committed.
 	Timestamp uint64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// If aborted: the reason, or FAILURE_NONE if it is no longer known.
-	Failure       Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
-	Key           []byte  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
-	Fingerprint   uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Timeline      uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	Failure     Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
+	Key         []byte  `protobuf:"bytes,7,opt,name=key,proto3" json:"key,omitempty"`
+	Fingerprint uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Timeline    uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The transaction has advisory locks, whose queues wait for its decision.
+	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1454,6 +1456,13 @@ func (x *Vote) GetTimeline() uint64 {
 		return x.Timeline
 	}
 	return 0
+}
+
+func (x *Vote) GetIsUrgent() bool {
+	if x != nil {
+		return x.IsUrgent
+	}
+	return false
 }
 
 // Decide delivers a decision. It has no reply: a participant that misses it
@@ -1999,7 +2008,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\x9b\x02\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xb8\x02\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2009,7 +2018,9 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x10\n" +
 	"\x03key\x18\a \x01(\fR\x03key\x12 \n" +
 	"\vfingerprint\x18\b \x01(\x06R\vfingerprint\x12\x1a\n" +
-	"\btimeline\x18\t \x01(\x06R\btimeline\"\xdb\x01\n" +
+	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1b\n" +
+	"\tis_urgent\x18\n" +
+	" \x01(\bR\bisUrgent\"\xdb\x01\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +

@@ -18,23 +18,3 @@ type hold[H Holder] struct {
 type holdList[H Holder] = intrusive.List[hold[H]]
 
 type holdNode[H Holder] = intrusive.Node[hold[H]]
-
-// freeList recycles values, whose memory is then still in the CPU cache.
-type freeList[T any] []*T
-
-func (l *freeList[T]) take() *T {
-	last := len(*l) - 1
-	if last < 0 {
-		return new(T)
-	}
-	value := (*l)[last]
-	*l = (*l)[:last]
-	return value
-}
-
-func (l *freeList[T]) put(value *T) {
-	const maxFreeCount = 1024
-	if len(*l) < maxFreeCount {
-		*l = append(*l, value)
-	}
-}

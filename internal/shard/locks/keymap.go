@@ -3,6 +3,8 @@ package locks
 import (
 	"bytes"
 	"hash/maphash"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 // keySeed is random so that clients cannot choose colliding keys. No result depends on it.
@@ -16,7 +18,7 @@ type keyMap[H Holder] struct {
 	// The length of buckets is a power of two.
 	buckets []*keyLock[H]
 	count   int
-	free    freeList[keyLock[H]]
+	free    intrusive.FreeList[keyLock[H]]
 }
 
 func newKeyMap[H Holder]() keyMap[H] { return keyMap[H]{buckets: make([]*keyLock[H], minBucketCount)} }
@@ -46,7 +48,7 @@ func (m *keyMap[H]) findOrInsert(key []byte) *keyLock[H] {
 		if m.count++; 4*m.count > len(m.buckets) {
 			m.resize(2 * len(m.buckets))
 		}
-		lock = m.free.take()
+		lock = m.free.Take()
 		lock.hash, lock.key = hash, key
 		m.link(lock)
 	}
@@ -65,7 +67,7 @@ func (m *keyMap[H]) remove(lock *keyLock[H]) {
 		link = &(*link).next
 	}
 	*link, lock.next, lock.key = lock.next, nil, nil
-	m.free.put(lock)
+	m.free.Put(lock)
 	// The number of locks fluctuates widely, so only a large table shrinks.
 	const maxIdleBucketCount = 4096
 	if m.count--; len(m.buckets) > max(32*m.count, maxIdleBucketCount) {

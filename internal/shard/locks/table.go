@@ -65,7 +65,7 @@ type Table[H Holder] struct {
 	writes     intervalTree[H]
 	unindexed  intrusive.List[*Grant[H]]
 	ranges     intervalTree[H]
-	freeGrants freeList[Grant[H]]
+	freeGrants intrusive.FreeList[Grant[H]]
 	// lastVote is that of the latest Acquire.
 	lastVote kv.Timestamp
 }
@@ -87,7 +87,7 @@ type Grant[H Holder] struct {
 
 // Acquire takes the locks of holder's claim, which must not conflict.
 func (t *Table[H]) Acquire(holder H) *Grant[H] {
-	claim, grant := holder.GetClaim(), t.freeGrants.take()
+	claim, grant := holder.GetClaim(), t.freeGrants.Take()
 	for _, key := range claim.ReadKeys {
 		grant.keyHolds = append(grant.keyHolds, holdNode[H]{Value: hold[H]{holder: holder, lock: t.keys.findOrInsert(key), mode: shared}})
 	}
@@ -145,7 +145,7 @@ func (t *Table[H]) Release(grant *Grant[H]) {
 	// A recycled grant must not retain its holder.
 	clear(grant.keyHolds)
 	if *grant = (Grant[H]{keyHolds: grant.keyHolds[:0]}); cap(grant.keyHolds) <= maxRecycledHoldCount {
-		t.freeGrants.put(grant)
+		t.freeGrants.Put(grant)
 	}
 }
 

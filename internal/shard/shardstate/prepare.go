@@ -3,6 +3,7 @@ package shardstate
 import (
 	"encoding/binary"
 	"iter"
+	"unsafe"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -11,8 +12,8 @@ import (
 
 // These bound the memory that a prepareTable keeps for reuse.
 const (
-	maxFreePrepareCount = 64
-	maxFreeBodyBytes    = 2 << 10
+	maxFreeBytes     = 160 << 10
+	maxFreeBodyBytes = 2 << 10
 )
 
 // Prepare is a replicated yes vote.
@@ -26,6 +27,8 @@ type Prepare struct {
 	// isShared keeps the memory from being reused, because it may be referenced outside the table.
 	isShared bool
 }
+
+func (p *Prepare) measureBytes() int { return int(unsafe.Sizeof(*p)) + cap(p.body) }
 
 func (p *Prepare) getStatus() Status {
 	return Status{wire.TxnState_TXN_STATE_PREPARED, p.Timestamp, p.Fingerprint}
@@ -49,8 +52,9 @@ func (p *Prepare) DecodeClaim() locks.Claim {
 type prepareTable struct {
 	byID kv.TxnMap[*Prepare]
 	// queue is in vote order. After removeDecided, its first element is undecided.
-	queue []*Prepare
-	free  []*Prepare
+	queue     []*Prepare
+	free      []*Prepare
+	freeBytes int
 }
 
 // add copies the prepare that body encodes. The table must not have its ID.
@@ -73,7 +77,7 @@ func (t *prepareTable) allocate() *Prepare {
 		return &Prepare{}
 	}
 	prepare := t.free[last]
-	t.free[last], t.free = nil, t.free[:last]
+	t.free[last], t.free, t.freeBytes = nil, t.free[:last], t.freeBytes-prepare.measureBytes()
 	return prepare
 }
 
@@ -94,8 +98,8 @@ func (t *prepareTable) removeDecided() *Prepare {
 		if !first.isDecided {
 			return first
 		}
-		if !first.isShared && cap(first.body) <= maxFreeBodyBytes && len(t.free) < maxFreePrepareCount {
-			t.free = append(t.free, first)
+		if !first.isShared && cap(first.body) <= maxFreeBodyBytes && t.freeBytes < maxFreeBytes {
+			t.free, t.freeBytes = append(t.free, first), t.freeBytes+first.measureBytes()
 		}
 	}
 	return nil
