@@ -105,27 +105,37 @@ func TestMergeWithDirectReadsKeepsAllRows(t *testing.T) {
 	}
 }
 
-// Each of the upper runs has a thousandth of the keys.
-func TestShortScansSkipSparseRuns(t *testing.T) {
-	const rowCount, upperRunCount, scanCount = 100_000, 10, 2000
+// A merge with the bottom would cost more than these scans.
+func TestShortScansMergeUpperRuns(t *testing.T) {
+	const rowCount, upperRunCount = 100_000, 10
 	engine, b := openTestBase(t, Options{FS: vfs.NewMem()})
-	putRows(t, b, slices.Sorted(slices.Values(rand.Perm(rowCount))))
 	random := rand.New(rand.NewPCG(1, 2))
-	for range upperRunCount {
-		var changes []storage.Change
-		for _, index := range slices.Sorted(slices.Values(random.Perm(rowCount)[:rowCount/1000])) {
-			changes = append(changes, newRowPut(index, make([]byte, 5000)))
+	for _, count := range append([]int{rowCount}, slices.Repeat([]int{rowCount / 500}, upperRunCount)...) {
+		putRows(t, b, slices.Sorted(slices.Values(random.Perm(rowCount)[:count])))
+	}
+	v := openView(t, b)
+	expected := describeReads(t, v, kv.Range{}, rowCount, nil)
+	measureReadsPerScan := func(scanCount, rowLimit int) int {
+		initialReadCount := engine.GetStats().CacheHits + engine.GetStats().CacheMisses
+		for range scanCount {
+			visitedCount := 0
+			requireNoError(t, v.Scan(kv.Range{Start: newRowPut(random.IntN(rowCount/2), nil).Key}, func(kv.Row) bool {
+				visitedCount++
+				return visitedCount < rowLimit
+			}))
 		}
-		requireNoError(t, commitChanges(b, 2, changes))
+		waitUntilCompacted(t, engine)
+		return int(engine.GetStats().CacheHits+engine.GetStats().CacheMisses-initialReadCount) / scanCount
 	}
-	// A merge would add its own reads.
-	b.(*base).compactor.client.unregister()
-	v, initialReadCount := openView(t, b), engine.GetStats().DiskReadCount
-	for range scanCount {
-		describeReads(t, v, kv.Range{Start: newRowPut(random.IntN(rowCount), nil).Key}, 4, nil)
+	if measureReadsPerScan(1000, 1000); engine.GetStats().CompactedBytes > 0 {
+		t.Error("long scans have caused a merge")
 	}
-	if actual := engine.GetStats().DiskReadCount - initialReadCount; actual > 3*scanCount {
-		t.Errorf("%d scans of %d runs made %d reads, expected at most 3 each", scanCount, upperRunCount+1, actual)
+	measureReadsPerScan(1000, 4)
+	if actual, runCount := measureReadsPerScan(100, 4), engine.GetStats().MaxReadAmplification; actual != 2 || runCount != 2 {
+		t.Errorf("a scan of the open view reads %d blocks of %d runs, expected 2 of 2", actual, runCount)
+	}
+	if !slices.Equal(describeReads(t, v, kv.Range{}, rowCount, nil), expected) {
+		t.Error("the merge has changed the rows of the view")
 	}
 }
 

@@ -122,8 +122,9 @@ func (v *view) getRows(keys [][]byte, access table.Access, getFromLevels levelsL
 
 func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 	return v.withRows(func() (err error) {
-		s := scanner{changes: v.tables.NewIterator(r), poll: v.base.newPoll(), visit: visit}
-		defer s.changes.Close()
+		tables := v.tables.AcquireMerged()
+		defer tables.Release()
+		s := scanner{changes: tables.NewIterator(r), poll: v.base.newPoll(), visit: visit}
 		s.change, s.hasChange = s.changes.Next()
 		if v.levels != nil {
 			if !v.isInLevels(r.Start) {
@@ -136,7 +137,7 @@ func (v *view) Scan(r kv.Range, visit func(row kv.Row) bool) error {
 		for err == nil && !s.isStopped && s.hasChange {
 			s.visitChange(nil)
 		}
-		if s.changes.NeedsCompaction() {
+		if needsCompaction := s.changes.Close(); needsCompaction {
 			v.base.compactor.requestStep()
 		}
 		return cmp.Or(err, s.pollErr, s.changes.Err())

@@ -80,23 +80,13 @@ func (cursor *blockCursor) next() bool {
 	if len(cursor.unread) == 0 {
 		return false
 	}
-	sharedBytes, suffix, header, rest := cutEntry(cursor.unread)
-	cursor.key = append(cursor.key[:sharedBytes], suffix...)
-	cursor.setPayload(header, rest)
-	return true
-}
-
-func (cursor *blockCursor) setPayload(header int, rest []byte) {
-	end := header / kindCount
-	cursor.kind, cursor.payload, cursor.unread = kv.MutationKind(header%kindCount), rest[:end:end], rest[end:]
-}
-
-// cutEntry splits the first entry of data before its payload.
-func cutEntry(data []byte) (sharedBytes int, suffix []byte, header int, rest []byte) {
-	sharedBytes, data = cutUvarint(data)
+	sharedBytes, data := cutUvarint(cursor.unread)
 	suffixBytes, data := cutUvarint(data)
-	header, data = cutUvarint(data)
-	return sharedBytes, data[:suffixBytes], header, data[suffixBytes:]
+	header, data := cutUvarint(data)
+	cursor.key = append(cursor.key[:sharedBytes], data[:suffixBytes]...)
+	end := suffixBytes + header/kindCount
+	cursor.kind, cursor.payload, cursor.unread = kv.MutationKind(header%kindCount), data[suffixBytes:end:end], data[end:]
+	return true
 }
 
 // seek advances to the first later entry that is not below key, and returns false if there is none.

@@ -15,8 +15,6 @@ type Access uint8
 const (
 	// RandomAccess caches the blocks that are read repeatedly.
 	RandomAccess Access = iota
-	// SparseAccess is RandomAccess that also caches the keys of the first blocks, for Table.FindCachedKey.
-	SparseAccess
 	// ClusteredAccess caches every block, because another Iterator is about to need it.
 	ClusteredAccess
 	// SequentialAccess bypasses the cache, and reads far ahead from the start.
@@ -193,10 +191,6 @@ func (it *Iterator) decodeBlock() error {
 	}
 	if it.uncached = data; it.shouldCache {
 		it.CacheBlock()
-	}
-	// A seek that passes the end of its block stops in the second.
-	if it.access == SparseAccess && it.blockCount <= 2 {
-		it.table.cacheKeyBlock(it.block, data)
 	}
 	it.cursor.reset(data)
 	return nil

@@ -21,6 +21,8 @@ type Edit struct {
 	tree    *Tree
 	files   []*file
 	applyTo func(draft *layout) error
+	// keepsContent is set for a merge.
+	keepsContent bool
 }
 
 // Discard deletes the tables of an Edit that has not been applied.

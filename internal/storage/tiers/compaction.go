@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
 // mergePlan describes a tier merge or a full merge.
@@ -93,6 +94,7 @@ func (tree *Tree) Compact(options CompactionOptions) (bool, error) {
 	if err != nil {
 		return true, err
 	}
+	edit.keepsContent = true
 	return true, options.Apply(edit)
 }
 
@@ -112,7 +114,7 @@ func (m *merge) addInput(input mergeInput) error {
 	}
 	m.older.open(input.runs[input.end:], input.End)
 	defer m.older.close()
-	m.changes.open(input.runs[input.start:input.end], input.Range)
+	m.changes.open(selectRuns(input.runs[input.start:input.end], input.Range), input.Range, table.SequentialAccess)
 	defer m.changes.close()
 	for change, ok := m.changes.next(); ok; change, ok = m.changes.next() {
 		if err := m.addChange(change); err != nil {

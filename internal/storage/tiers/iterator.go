@@ -1,8 +1,11 @@
 package tiers
 
 import (
+	"slices"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
 
 // Iterator yields the net change of each key of a range. It is not safe for concurrent use.
@@ -12,6 +15,9 @@ type Iterator struct {
 	unread kv.Range
 	isLast bool
 	merger merger
+	// readRuns are those of partition that merger has opened.
+	partition *partition
+	readRuns  []run
 
 	needsCompaction bool
 }
@@ -32,6 +38,7 @@ func (it *Iterator) Next() (storage.Change, bool) {
 }
 
 func (it *Iterator) openNextPartition() {
+	it.finishPartition()
 	keys := it.unread
 	p, err := it.version.loadPartition(keys.Start)
 	if it.merger.err = err; err != nil {
@@ -40,17 +47,29 @@ func (it *Iterator) openNextPartition() {
 	if it.isLast = len(p.End) == 0 || !keys.Contains(p.End); !it.isLast {
 		keys.End, it.unread.Start = p.End, p.End
 	}
-	it.merger.openLazily(p.runs, keys)
-	// A deferred run costs about a quarter of a seek.
-	p.seekCount.Add(int64(len(p.getUpperRuns()) - len(it.merger.deferred)*3/4))
-	it.needsCompaction = it.needsCompaction || p.areScansCostly()
+	it.partition, it.readRuns, it.merger.entryCount = p, selectRuns(p.runs, keys), 0
+	it.merger.open(it.readRuns, keys, table.RandomAccess)
+}
+
+// selectRuns returns the runs that may have one of keys.
+func selectRuns(runs []run, keys kv.Range) []run {
+	prefix, hasPrefix := table.HashTagPrefix(keys)
+	return slices.DeleteFunc(slices.Clone(runs), func(r run) bool { return hasPrefix && !r.PassesPrefixFilter(prefix) || !r.Overlaps(keys) })
 }
 
 // Err returns the error that made Next return false, if any.
 func (it *Iterator) Err() error { return it.merger.err }
 
-// NeedsCompaction reports whether scans have made a merge of a partition of this one worthwhile.
-func (it *Iterator) NeedsCompaction() bool { return it.needsCompaction }
+// Close releases the memory of the Iterator, and reports whether scans have made a merge worthwhile.
+func (it *Iterator) Close() (needsCompaction bool) {
+	it.finishPartition()
+	return it.needsCompaction
+}
 
-// Close releases the memory of the Iterator.
-func (it *Iterator) Close() { it.merger.close() }
+func (it *Iterator) finishPartition() {
+	if it.merger.close(); len(it.readRuns) > 1 && it.merger.entryCount <= maxShortScanEntryCount {
+		it.partition.recordSeeks(it.readRuns)
+		it.needsCompaction = it.needsCompaction || it.version.countCostlyRuns(it.partition) > 0
+	}
+	it.readRuns = nil
+}

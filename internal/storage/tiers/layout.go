@@ -6,6 +6,8 @@ import (
 	"sort"
 	"sync/atomic"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
@@ -13,7 +15,7 @@ import (
 type partition struct {
 	kv.Range
 	runs []run
-	// seekCount counts the seeks of scans in upper runs since the last full merge. Versions share it.
+	// seekCount counts the seeks of short scans in upper runs since the last full merge. Versions share it.
 	seekCount *atomic.Int64
 }
 
@@ -25,16 +27,20 @@ func (p *partition) getUpperRuns() []run { return p.runs[:max(len(p.runs)-1, 0)]
 
 // load makes the indexes of all runs and the filters of upper runs resident.
 func (p *partition) load() error {
+	var loads errgroup.Group
 	for index, r := range p.runs {
-		err := r.LoadIndex()
-		if err == nil && index < len(p.runs)-1 {
-			err = r.LoadFilter()
+		isUpper := index < len(p.runs)-1
+		if r.HasIndex() && (!isUpper || r.GetMissingFilterBytes() == 0) {
+			continue
 		}
-		if err != nil {
-			return err
-		}
+		loads.Go(func() error {
+			if err := r.LoadIndex(); err != nil || !isUpper {
+				return err
+			}
+			return r.LoadFilter()
+		})
 	}
-	return nil
+	return loads.Wait()
 }
 
 // insertTable adds the run of f to each of the ascending partitions, unless that is empty or listed already.

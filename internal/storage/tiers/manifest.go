@@ -71,7 +71,7 @@ func (tree *Tree) decodeManifest(manifest Manifest, files map[uint64]*file) (lay
 			if files[stored[0]] == nil {
 				return layout{}, fmt.Errorf("partition %d lists table %d, which the manifest does not describe", index, stored[0])
 			}
-			p.runs = append(p.runs, run{file: files[stored[0]], byteCount: int64(stored[1])})
+			p.runs = append(p.runs, newRun(files[stored[0]], int64(stored[1])))
 		}
 		decoded.partitions = append(decoded.partitions, p)
 	}

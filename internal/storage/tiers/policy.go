@@ -1,7 +1,5 @@
 package tiers
 
-import "slices"
-
 // The measurements behind these values are in journal/partitioned-tiers.md.
 const (
 	// An epoch of tier 1 is fanIn batches, and an epoch of tier 2 is fanIn of those.
@@ -50,10 +48,6 @@ const (
 	maxRunCount = 112
 	// urgentRunMargin is the number of runs before a stall at which merges begin to be urgent.
 	urgentRunMargin = 20
-
-	// mergedBytesPerSeek is what a merge rewrites in the CPU time of one seek, and mergeOverheadBytes in its fixed cost.
-	mergedBytesPerSeek = 400
-	mergeOverheadBytes = 1 << 20
 )
 
 func (tree *Tree) getTargetPartitionBytes(stats Stats) int64 {
@@ -178,12 +172,6 @@ func (version *Version) computeStats() Stats {
 	return stats
 }
 
-// areScansCostly reports whether the seeks in upper runs have cost as much as a full
-// merge does. Merging then at most doubles the cost of either choice.
-func (p *partition) areScansCostly() bool {
-	return len(p.runs) > 1 && p.seekCount.Load()*mergedBytesPerSeek > sumBytes(p.runs)+mergeOverheadBytes
-}
-
 // planMerge returns the merge that is most urgent. It has no inputs if none is due.
 func (version *Version) planMerge() mergePlan {
 	// Full merges come first, since each saves the tier merges of its partition.
@@ -193,10 +181,16 @@ func (version *Version) planMerge() mergePlan {
 	if plan := version.planTierMerge(); len(plan.inputs) > 0 {
 		return plan
 	}
-	if index := slices.IndexFunc(version.partitions, func(p partition) bool {
-		return p.areScansCostly() || len(p.runs) > 0 && version.isMostlyDead(p.runs[len(p.runs)-1])
-	}); index >= 0 {
-		return version.planFullMerge(index)
+	for index, p := range version.partitions {
+		runCount := version.countCostlyRuns(&p)
+		if len(p.runs) > 0 && (runCount == len(p.runs) || version.isMostlyDead(p.runs[len(p.runs)-1])) {
+			return version.planFullMerge(index)
+		}
+		if runCount > 0 {
+			plan := mergePlan{sequence: p.runs[0].Sequence}
+			plan.addInput(&p, 0, runCount)
+			return plan
+		}
 	}
 	return mergePlan{}
 }

@@ -1,6 +1,8 @@
 package tiers
 
 import (
+	"sync/atomic"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/table"
 )
@@ -17,7 +19,11 @@ const (
 type run struct {
 	*file
 	byteCount int64
+	// seekCount counts the seeks of short scans. Versions share it.
+	seekCount *atomic.Int64
 }
+
+func newRun(f *file, byteCount int64) run { return run{f, byteCount, new(atomic.Int64)} }
 
 func sumBytes(runs []run) (total int64) {
 	for _, r := range runs {
@@ -42,7 +48,7 @@ func (meter runMeter) measureRun(keys kv.Range) (run, error) {
 	if err := f.LoadIndex(); err != nil {
 		return run{}, err
 	}
-	measured := run{file: f, byteCount: f.EstimateBytes(keys)}
+	measured := newRun(f, f.EstimateBytes(keys))
 	if firstKey, lastKey := f.GetBounds(); measured.byteCount == 0 || measured.byteCount > maxCheckedRunBytes || keys.Contains(firstKey) && keys.Contains(lastKey) {
 		return measured, nil
 	}

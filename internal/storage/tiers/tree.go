@@ -68,7 +68,8 @@ type Tree struct {
 	// fanIn is the number of runs that a tier merge joins.
 	fanIn uint64
 
-	diskBytes atomic.Int64
+	diskBytes    atomic.Int64
+	versionCount atomic.Uint64
 	// isLoaded is set once every table of the current and all later versions has its index in memory.
 	isLoaded atomic.Bool
 	// keepsFiles is set once an unreferenced table may still be in a durable Manifest.
@@ -167,6 +168,9 @@ func (tree *Tree) Apply(edit *Edit) (Manifest, error) {
 		return Manifest{}, err
 	}
 	next := tree.newVersion(draft)
+	if edit.keepsContent {
+		next.contentID = previous.contentID
+	}
 	err := next.adjustFilters()
 	tree.mutex.Lock()
 	tree.current = next

@@ -11,6 +11,8 @@ type Version struct {
 	layout
 	tree  *Tree
 	files []*file
+	// contentID is equal in versions that differ only by merges.
+	contentID uint64
 	// liveBytes is the sum of the runs of each of files.
 	liveBytes map[*file]int64
 	stats     Stats
@@ -39,6 +41,7 @@ type Stats struct {
 
 func (tree *Tree) newVersion(content layout) *Version {
 	version := &Version{layout: content, tree: tree, averageRowBytes: content.computeAverageRowBytes(), liveBytes: map[*file]int64{}}
+	version.contentID = tree.versionCount.Add(1)
 	for _, p := range content.partitions {
 		for _, r := range p.runs {
 			if _, isListed := version.liveBytes[r.file]; !isListed {
@@ -57,6 +60,16 @@ func (tree *Tree) newVersion(content layout) *Version {
 func (version *Version) Acquire() *Version {
 	version.referenceCount.Add(1)
 	return version
+}
+
+// AcquireMerged returns the current Version if only merges have led to it, and otherwise version. The caller must release it.
+func (version *Version) AcquireMerged() *Version {
+	version.tree.mutex.Lock()
+	defer version.tree.mutex.Unlock()
+	if current := version.tree.current; current.contentID == version.contentID {
+		return current.Acquire()
+	}
+	return version.Acquire()
 }
 
 // Release drops a reference. It may block to delete files.

@@ -95,7 +95,6 @@ func (r *replica) measureReads() error {
 	}
 	r.waitForIndexes()
 	changedKeys, err := listChangedKeys(view)
-	drawKey := func(kind rowKind) []byte { return appendKey(nil, kind, rand.IntN(r.workload.ShipmentCount)) }
 	scanOnce := func(keys kv.Range, rowLimit int) (int, error) {
 		_, err := scanRows(view, keys, rowLimit)
 		return 1, err
@@ -104,15 +103,15 @@ func (r *replica) measureReads() error {
 	for _, concurrency := range []int{1, *readerCount} {
 		err = errors.Join(err,
 			r.measure("row, as a job", concurrency, *probeDuration, func() (int, error) { return 1, r.drawLookup(shipment).runBlocking(view) }),
-			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(drawKey(event)), 50) }),
-			r.measure("scan of 4 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 4) }),
-			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: drawKey(shipment)}, 50) }))
+			r.measure("events of a shipment", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.PrefixRange(r.drawKey(event)), 50) }),
+			r.measure("scan of 4 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: r.drawKey(shipment)}, 4) }),
+			r.measure("scan of 50 rows", concurrency, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: r.drawKey(shipment)}, 50) }))
 	}
 	return errors.Join(err,
 		r.measure("existing row", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, shipment) }),
 		r.measure("absent key", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, declaration) }),
 		r.measure("counter", 1, *probeDuration, func() (int, error) { return r.lookUpInBatches(view, account) }),
-		r.measure("row of a backup", 1, *probeDuration, func() (int, error) { return scanRows(view, kv.Range{Start: drawKey(event)}, 1_000_000) }),
+		r.measure("row of a backup", 1, *probeDuration, func() (int, error) { return scanRows(view, kv.Range{Start: r.drawKey(event)}, 1_000_000) }),
 		r.measure("row of a row diff", 1, 0, func() (count int, err error) {
 			for index := 0; index < len(changedKeys) && err == nil; index++ {
 				if index%diffLookaheadCount == 0 {
@@ -122,7 +121,13 @@ func (r *replica) measureReads() error {
 			}
 			return count, err
 		}),
+		// By now the scans have caused their merges.
+		r.measure("later scan of 50 rows", *readerCount, *probeDuration, func() (int, error) { return scanOnce(kv.Range{Start: r.drawKey(shipment)}, 50) }),
 		r.measureRestart())
+}
+
+func (r *replica) drawKey(kind rowKind) []byte {
+	return appendKey(nil, kind, rand.IntN(r.workload.ShipmentCount))
 }
 
 func (r *replica) measureRestart() error {
