@@ -42,8 +42,11 @@ func TestIntervalsFollowRoundTripLoadAndSiteSize(t *testing.T) {
 
 func TestSpacerDelaysOnlyAFlushThatFollowsAnother(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var spacer flush.Spacer
-		for _, step := range []struct{ pause, expectedDelay time.Duration }{{0, 0}, {0, millisecond}, {300 * microsecond, 700 * microsecond}, {time.Second, 0}, {0, millisecond}} {
+		var spacer, other flush.Spacer
+		// The test starts at a multiple of the interval.
+		other.Wait(millisecond, nil)
+		other.Wait(millisecond, nil)
+		for _, step := range []struct{ pause, expectedDelay time.Duration }{{0, 0}, {0, millisecond}, {300 * microsecond, 700 * microsecond}, {time.Second + 400*microsecond, 0}, {0, 600 * microsecond}} {
 			time.Sleep(step.pause)
 			start := time.Now()
 			if spacer.Wait(millisecond, nil); time.Since(start) != step.expectedDelay {

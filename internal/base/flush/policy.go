@@ -22,6 +22,8 @@ const (
 	// A busy node has minBusyInterval or, in a large site, intervalPerNode for each node, which is 10,000 writes per second.
 	minBusyInterval = time.Millisecond
 	intervalPerNode = 100 * time.Microsecond
+	// intervalStep keeps the interval, and so the times of aligned flushes, from changing with every sample.
+	intervalStep = minBusyInterval / 4
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 
@@ -65,10 +67,10 @@ func (p *Policy) Update(now time.Duration, requestCount uint64, nodeCount int) I
 
 	load := min(max((p.requestRate-lightRequestRate)/(busyRequestRate-lightRequestRate), 0), 1)
 	busyInterval := min(max(time.Duration(nodeCount)*intervalPerNode, minBusyInterval), MaxInterval)
-	interval := time.Duration(load * float64(busyInterval)).Round(minBusyInterval / 4)
+	interval := time.Duration(load * float64(busyInterval)).Round(intervalStep)
 	intervals := Intervals{Write: interval, Batch: interval / 2}
 	if p.roundTrip >= slowRoundTrip {
-		intervals.Write = min(max(interval, p.roundTrip/roundTripDivisor), MaxInterval)
+		intervals.Write = min(max(interval, (p.roundTrip/roundTripDivisor).Round(intervalStep)), MaxInterval)
 	}
 	return intervals
 }
