@@ -18,7 +18,7 @@ const (
 	// Above preciseRateLimit operations per second, the scheduler starts operations
 	// in batches, every batchInterval. The delay counts as latency.
 	preciseRateLimit = 10_000
-	batchInterval    = time.Millisecond
+	batchInterval    = 400 * time.Microsecond
 	// maxSleep bounds the time until the scheduler notices Stop or a completion.
 	maxSleep = 10 * time.Millisecond
 	// A thread wakes late, so at light load the scheduler polls the clock for the
