@@ -26,3 +26,13 @@ The periodic scans of the pending calls, which hold the same locks, had grown to
 | **Keep 250 µs of each message on the receiver, and start goroutines for the rest** | Chosen. The time per handler is measured, so slow handlers spread earlier. |
 
 Requests are now encoded before the mutex is taken, and a backlog of unconfirmed reads is scanned less often.
+
+## Result
+
+`plimsoll bench --rate 150000 --duration 30s --timeout 5s`, alternately, all verified and without misses. 966e300 has other changes too, such as the
+[bypass](request-path.md) and [`SCHED_BATCH`](thread-preemption.md). Light load is 200 commits/s at scale 0.01. Times are in ms.
+
+| Version | p50 | p99 | µs per commit | Light load: p50 | p99 |
+|---|---|---|---|---|---|
+| 4d6bfe6 | 26.8, 19.2, 18.8 | 214, 107, 43 | 142, 133, 135 | 2.06, 2.03, 2.06 | 5.1, 5.0, 4.0 |
+| 966e300 | 13.6, 12.5, 14.5 | 35, 36, 43 | 139, 140, 139 | 1.80, 1.67, 1.63 | 4.6, 4.4, 5.0 |

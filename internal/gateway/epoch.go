@@ -38,6 +38,8 @@ type epochFetch struct {
 	startWallTime int64
 	responses     []*wire.EpochResponse
 	requestTimes  []time.Duration
+	// usesDataLane describes the first transmission.
+	usesDataLane bool
 }
 
 // fetchNumber counts the fetches of a process, from 1.
@@ -65,6 +67,8 @@ type epochFetcher struct {
 	requestTimes   []time.Duration
 	waitingWorkers []*wire.FreshEpochRequest
 
+	// dataLaneRetryTime follows a fetch whose retransmission was answered first.
+	dataLaneRetryTime   time.Duration
 	sendTime            time.Duration
 	unansweredTickCount int
 	isIdleFetchDue      bool
@@ -230,7 +234,9 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	fetch.requestTimes, f.requestTimes = f.requestTimes, fetch.requestTimes[:0]
 	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]
 	f.assignDueWorkers(fetch)
-	f.sendRequest()
+	// Under load, the data connections send a packet per flush interval anyway.
+	fetch.usesDataLane = f.env.GetFlushIntervals().Batch > 0 && f.env.Now() >= f.dataLaneRetryTime
+	f.sendRequest(fetch.usesDataLane)
 	return true
 }
 
@@ -241,9 +247,9 @@ func (f *epochFetcher) isFetchDue(callCount int) bool {
 	return mayStart && !f.isPaused && (!isBusy || elapsed >= intervals.Write) && f.hasDemand()
 }
 
-func (f *epochFetcher) sendRequest() {
+func (f *epochFetcher) sendRequest(usesDataLane bool) {
 	f.sendTime = f.env.Now()
-	request := &wire.EpochRequest{Sequence: f.getSequence(f.started)}
+	request := &wire.EpochRequest{Sequence: f.getSequence(f.started), UsesDataLane: usesDataLane}
 	for _, node := range f.site.GetControl().GetNodes() {
 		f.env.Send(kv.NodeID(node), request)
 	}
@@ -255,7 +261,7 @@ func (f *epochFetcher) tick() {
 	case f.countInFlight() > 0:
 		f.unansweredTickCount++
 		if now-f.sendTime >= timing.EpochRetransmitInterval {
-			f.sendRequest()
+			f.sendRequest(false)
 		}
 	case now.Truncate(timing.IdleFetchInterval) > f.sendTime || f.newest == 0:
 		f.isIdleFetchDue = true
@@ -273,7 +279,7 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	if leader == nil {
 		return epochSample{}, false
 	}
-	f.env.RecordRoundTrip(f.env.Now() - answered.startTime)
+	f.recordRoundTrip(answered, response)
 	for f.finished < number {
 		f.finished++
 		f.answerWorkers(f.getFetch(f.finished), leader, answered.startWallTime)
@@ -288,6 +294,18 @@ func (f *epochFetcher) receiveResponse(response *wire.EpochResponse) (epochSampl
 	f.served = number
 	f.recordEpoch(kv.Epoch(leader.Epoch), f.env.Now())
 	return epochSample{kv.Epoch(leader.Epoch), answered.startTime}, true
+}
+
+// recordRoundTrip takes the response that has completed fetch.
+func (f *epochFetcher) recordRoundTrip(fetch *epochFetch, response *wire.EpochResponse) {
+	roundTrip := f.env.Now() - fetch.startTime
+	if response.UsesDataLane {
+		// Each direction has waited half an interval on average.
+		roundTrip -= f.env.GetFlushIntervals().Write
+	} else if fetch.usesDataLane {
+		f.dataLaneRetryTime = f.env.Now() + timing.DataLaneRetryDelay
+	}
+	f.env.RecordRoundTrip(roundTrip)
 }
 
 // answerWorkers passes on leader's answer to fetch or to a later one, which was sent at wallTime.

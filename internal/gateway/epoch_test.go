@@ -165,3 +165,29 @@ func TestFetchOnOtherTimelineIsRepeatedAfterTick(t *testing.T) {
 		fetcher.tick()
 	}
 }
+
+func TestBusyGatewayFetchesOnTheDataLaneUnlessThatStalls(t *testing.T) {
+	h := newHarness(t)
+	// checkLane answers the fetch that has been sent, unless isLost.
+	checkLane := func(name string, expected wire.Lane, isLost bool) {
+		t.Helper()
+		request := takeMessages[*wire.EpochRequest](h, 3)[0].Message
+		if requireEqual(t, "lane "+name, wire.GetLane(request), expected); !isLost {
+			h.deliver(1, &wire.EpochResponse{
+				Sequence: request.Sequence, UsesDataLane: request.UsesDataLane, ReplicaId: 1, Epoch: uint64(h.epoch), Voters: []uint64{1}, Timeline: testTimeline,
+			})
+		}
+	}
+	h.submitWithoutEpoch(newBegin(nil))
+	checkLane("at light load", wire.ControlLane, false)
+	h.env.FlushIntervals.Batch = time.Millisecond
+	h.submitWithoutEpoch(newBegin(nil))
+	checkLane("under load", wire.DataLane, true)
+	h.env.Advance(h.gateway, timing.EpochRetransmitInterval)
+	checkLane("of the retransmission", wire.ControlLane, false)
+	h.submitWithoutEpoch(newBegin(nil))
+	checkLane("after the stall", wire.ControlLane, false)
+	h.advance(timing.DataLaneRetryDelay)
+	h.submitWithoutEpoch(newBegin(nil))
+	checkLane("after the retry delay", wire.DataLane, false)
+}

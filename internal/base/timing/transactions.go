@@ -8,6 +8,8 @@ const (
 	RequestRetransmitTimeout = 200 * time.Millisecond
 	// EpochRetransmitInterval bounds the delay after the election of a control leader.
 	EpochRetransmitInterval = 20 * time.Millisecond
+	// DataLaneRetryDelay is how long epoch fetches avoid the data lane after it has held one up.
+	DataLaneRetryDelay = 250 * time.Millisecond
 	// PrepareTimeout is how long prepares are repeated before queries replace them.
 	PrepareTimeout = 2 * time.Second
 	// QueryTimeout is how long queries are repeated before the outcome is reported as unknown.

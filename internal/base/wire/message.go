@@ -63,6 +63,11 @@ func GetLane(message Message) Lane {
 	if kind.lane == DataLane && kind.destination == ToReplica && GetShard(message) == kv.ControlGroup {
 		return ControlLane
 	}
+	if kind.lane == ControlLane {
+		if fetch, isFetch := message.(interface{ GetUsesDataLane() bool }); isFetch && fetch.GetUsesDataLane() {
+			return DataLane
+		}
+	}
 	if kind.lane == BulkLane {
 		if response, isResponse := message.(*DiffResponse); isResponse && response.KeepAlive {
 			return ControlLane

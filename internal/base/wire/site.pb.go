@@ -1879,8 +1879,10 @@ func (x *ConnectionLost) GetNode() uint32 {
 
 // EpochRequest goes from a gateway to every node of SiteState.control.
 type EpochRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// Selects the lane of the request and its response. The first release ignores it.
+	UsesDataLane  bool `protobuf:"varint,2,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1922,14 +1924,22 @@ func (x *EpochRequest) GetSequence() uint64 {
 	return 0
 }
 
+func (x *EpochRequest) GetUsesDataLane() bool {
+	if x != nil {
+		return x.UsesDataLane
+	}
+	return false
+}
+
 // EpochResponse comes from a control replica that may vote. A fetch is complete
 // once it has a response with an epoch, and a majority of the voters named there
 // (that response included) have reported a term no higher than its term.
 type EpochResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Sequence  uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	ReplicaId uint64                 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Term      uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Sequence     uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	ReplicaId    uint64                 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	UsesDataLane bool                   `protobuf:"varint,7,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
 	// The remaining fields are set by the leader only.
 	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Voters        []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -1987,6 +1997,13 @@ func (x *EpochResponse) GetTerm() uint64 {
 		return x.Term
 	}
 	return 0
+}
+
+func (x *EpochResponse) GetUsesDataLane() bool {
+	if x != nil {
+		return x.UsesDataLane
+	}
+	return false
 }
 
 func (x *EpochResponse) GetEpoch() uint64 {
@@ -2518,14 +2535,16 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"mayBalance\"\x10\n" +
 	"\x0eStateConfirmed\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"*\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"P\n" +
 	"\fEpochRequest\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequence\"\xa8\x01\n" +
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
+	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\"\xce\x01\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x06R\treplicaId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x14\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12$\n" +
+	"\x0euses_data_lane\x18\a \x01(\bR\fusesDataLane\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf3\a\n" +

@@ -15,8 +15,9 @@ const (
 )
 
 type epochRequest struct {
-	from     kv.NodeID
-	sequence uint64
+	from         kv.NodeID
+	sequence     uint64
+	usesDataLane bool
 }
 
 // sequencer issues the epochs in [next, limit], which its leader has reserved.
@@ -40,7 +41,7 @@ func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
 		a.answerEpochRequests()
 		a.epochRequests = a.epochRequests[:0]
 	}
-	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence})
+	a.epochRequests = append(a.epochRequests, epochRequest{from, request.Sequence, request.UsesDataLane})
 }
 
 // answerEpochRequests reports this replica's term and, on a primary's leader, a
@@ -54,7 +55,7 @@ func (a *Agent) answerEpochRequests() {
 	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
 	voters := replica.AppliedPosition().Voters
 	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {
-		response := &wire.EpochResponse{Sequence: request.sequence, ReplicaId: replica.ID(), Term: replica.Term()}
+		response := &wire.EpochResponse{Sequence: request.sequence, UsesDataLane: request.usesDataLane, ReplicaId: replica.ID(), Term: replica.Term()}
 		if isIssuing {
 			s := &a.leader.sequencer
 			if s.next > s.limit {

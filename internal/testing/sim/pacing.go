@@ -14,9 +14,13 @@ func (l *loop) RecordRoundTrip(duration time.Duration) {
 	l.instance.flushPolicy.RecordRoundTrip(duration)
 }
 
-// GetFlushIntervals counts no requests, because the simulated load is always light.
+// GetFlushIntervals counts no requests, because the simulated load is always light. Nodes with even IDs act as busy ones.
 func (l *loop) GetFlushIntervals() flush.Intervals {
-	return l.instance.flushPolicy.Update(0, 0, l.instance.siteNodeCount)
+	intervals := l.instance.flushPolicy.Update(0, 0, l.instance.siteNodeCount)
+	if l.instance.machine.settings.ID%2 == 0 {
+		intervals.Batch = time.Microsecond
+	}
+	return intervals
 }
 
 // FlushMessages has nothing to do, because Send does not collect messages.

@@ -1,0 +1,57 @@
+# Fewer passes and packets on the request path
+
+## Problem
+
+On 6 + 2 machines at 150,000 commits/s with one down, an `update_status` passed the gateway four times, at a mean of 0.9 to 1.5 ms each.
+The gateway was the busiest loop, at 40 to 50% of a core. A node also wrote 1,300 to 2,000 control packets a second, mostly for epoch fetches,
+beside 3,300 to 3,800 with data. Each wakes a goroutine at both ends, and the tunnels between them.
+
+The whole front of a node was only about a quarter of its CPU: the gateway's loop 9%, decoding and planning 6%, encoding 2%, and sockets with TLS 12%.
+So no change there could reach the aim of 80 µs per commit, and the work went to waiting instead.
+
+## Method
+
+A temporary build turned each change on or off at random, every second and in all processes alike. The first 150 ms of a second were dropped.
+A least-squares fit of the logarithm of each second's figures gives every change's own effect from one run. These runs were not verified.
+
+## First run
+
+226 seconds with one primary down. The mean second had a p50 of 21.6 ms and a p99 of 54 ms. Effects are in percent; their standard errors are about 1.0, 3.5, 0.3 and 0.4.
+Packets are all TCP segments that a primary's machine sends, the tunnels' included.
+
+| Change | p50 | p99 | A primary's CPU | Packets | Kept |
+|---|---|---|---|---|---|
+| Direct reads bypass the gateway | -3.3 | -2.2 | -1.0 | +0.8 | Yes |
+| Epoch fetches travel in the data connections' packets | -5.3 | -6.7 | -0.2 | -11.3 | Yes |
+| Those packets then leave at once | +0.5 | +4.5 | +0.2 | +5.8 | |
+| A process writes to all sockets at the same instants | -0.5 | -3.3 | -0.9 | +1.6 | Yes |
+| The generator starts operations every 0.4 ms, not every 1 ms | -3.4 | +2.0 | +0.4 | +0.4 | Yes |
+| All flush intervals times 0.6 | +2.3 | +12.9 | +1.5 | +13.4 | |
+| Only the clients' intervals halved | +0.2 | +2.1 | +0.7 | +4.8 | |
+| Entries and fetches 1 interval apart, not 1.5 | +0.2 | +0.6 | +0.6 | +2.3 | |
+| The gateway is not paced | -1.9 | -2.8 | +0.9 | +0.3 | |
+| A stream's goroutine runs an idle gateway's batch itself | -2.5 | +2.5 | -0.2 | +0.1 | |
+| Workers' batches 1 ms apart, not 0.5 | +2.2 | +0.1 | -2.0 | -0.1 | |
+| Writes to the standby 25 ms apart | -0.7 | +0.4 | +0.3 | -1.8 | |
+| One system call for all TLS records of a gRPC write | -0.4 | +0.2 | -0.2 | -0.4 | |
+| `SCHED_BATCH` in the generators | -1.8 | +2.5 | -0.5 | +0.6 | |
+
+I expected the epoch's wait for the data connection to cost latency, since every one-shot commit waits for a fetch. It was the largest gain.
+Aligned writes lowered the p99 by a further 16 ± 7% in the seconds that had both, though that is the largest of seven interactions that I fitted.
+The generator's shorter interval removes measurement error, and is no gain of the product.
+
+A fetch that is 20 ms old is repeated on the control connection. If that one wins, fetches stay there for 250 ms, so a blocked data connection cannot stop them.
+
+## The bypass
+
+| Option | Verdict |
+|---|---|
+| Several gateway loops | Not built. Prepare windows, admission and fetch numbers are per node, and each loop would fetch its own epochs. |
+| Single-shard commits bypass it too | Not built, for the same state. After the other changes, a pass takes 0.3 ms. |
+| **Only successful reads of one key** | Chosen. The gateway takes over after any failure, so there is no second implementation of timeouts, redirects and budgets. |
+| A leaner framing than gRPC | Not built. gRPC's reader and writer take 3.4% of the CPU, most of it in system calls and TLS, which would stay. |
+
+The one new rule is that the fetch number must be read after the request has arrived and raised before that fetch is sent (T1). The simulator delays a bypassed read
+by up to four network delays, so that the fetch's result can overtake it.
+
+Pages of more than 512 rows are now merged outside the loop too. That has no figure of its own.
