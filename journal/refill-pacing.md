@@ -42,3 +42,33 @@ A shard still has one part in flight, so it moves at most 4 MiB per round trip. 
 - Rows were assumed to be small. A row of 1 MB takes 500 ms at 2 MB/s, above the target delay, so the window fell to its minimum and the pacer paused
   for 1 s after each row. It now pauses after such a row only while it yields. With `local up --shards 8 --standby-nodes 2` and `--bandwidth 2MB`, 31 of these rows
   took 41 and 40 s before, and 24 and 21 s after, with 32 to 34 MB sent. The link model at 3 MB/s went from 58% to 97%.
+
+## Large rows, and bytes that crossed twice
+
+Rows of 1 MB still used only 65 to 74% of 2 MB/s, and a node that was wiped right after a load received up to 2.2 times its bytes.
+The guess that windows were resent per term was wrong. A stale replica granted its stream a window of 4 MiB, and discarded the batches. It now grants none.
+
+| Option for large rows | Verdict |
+|---|---|
+| A window of at least two rows | Queues a second at 2 MB/s before the live streams. Not built. |
+| **Fragments of the part size, pulled like parts** | Chosen. The pacer needs no special case, and the source keeps one response. |
+
+Each run is `local up --standby-nodes 2 --memory 1GiB`, `import`, `local link --bandwidth` and `local wipe`, three or four at a time on 3 cores.
+The share is the node's bytes over what the link can carry until the lag limit is back: from the node's start, and from the first data. Quorum recovery takes the 2 s in between.
+
+| Rows | Shards | Link | Wiped after | Change | Bytes needed | Sent | Share |
+|---|---|---|---|---|---|---|---|
+| 1 MB | 8 | 2 MB/s | 0 s | No window while stale | 29 MB | 1.00 times | 60% |
+| 1 MB | 8 | 2 MB/s | 20 s | The same | 29 MB | 1.00 | 72% |
+| 1 MB | 8 | 2 MB/s | 20 s | Fragments, and a stream's [slow start](standby-restart.md) | 66 MB | 1.00 | 89%, 95% |
+| 100 KB | 64 | 4 MB/s | 20 s | The same | 136 MB | 1.01 | 88%, 92% |
+| 1 MB | 8 | 2 MB/s | 0 s | The same | 66 MB | 1.08 | 78%, 83% |
+| 1 MB | 8 | 2 MB/s | 0 s | A catch-up stays on its own connection | 66 MB | 1.00 | 85%, 90% |
+| 2 KB | 64 | 1 MB/s | 0 s | The same | 52 MB | 1.05, with the idle streams | 89%, 91% |
+| 1 MB | 8 | 1 MB/s | 20 s | The same | 51 MB | 1.01 | 89%, 92% |
+
+I did not trace the 1.08; reordering between connections is my guess, and one run does not prove the fix.
+The last shard of a refill still has one part in flight, and uses 60 to 70% of the link.
+
+The collector of lost commits accepted late answers, but still asked again after 3 s, for up to 64 shards that share the link. Its timeout now follows the latency
+of the last result. In a model with 16 shards and one result per second, it sends 16 requests; a first version that still repeated them every 3 s sent 81.

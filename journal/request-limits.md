@@ -62,6 +62,25 @@ Large transactions filled the deltas, and then all writes were refused. Leaders 
 
 The last three were not measured apart. Without the delay, 16 clients with a backoff of at most 0.5 s can upload 600 MB/s only to be refused.
 
+## Writes on few cores
+
+Those limits bound memory. They admit 32 MiB per node, which is seconds of work for few or busy cores, and small commits share the connections, workers and logs.
+
+| Option | Verdict |
+|---|---|
+| Follow the latency of small commits | A gateway whose clients all send large ones has no signal. Not built. |
+| Wait before reading the request | Blocks the small requests on that stream. Not built. |
+| Refuse at once | Each refusal costs another upload. Not built. |
+| **A window of bytes that follows the large commits' own latency** | Chosen. One that exceeds the window by itself is followed by a pause. |
+
+| 16 writers of 16 MiB, all processes on | Probe failures before | After | Transactions before | After |
+|---|---|---|---|---|
+| 2 cores, 64 shards | 38% | 0 | 6 | 8 |
+| 1 core, 8 shards | 17% | 3.1% | 3 | 2 |
+| 1 core, 64 shards | 70% | 60% | 1 | 1 |
+
+In the last row, the eight processes saturate the core before the writers start. With one core the drill's own process is short of CPU too, and sent as few as 162 of 1,000 probes.
+
 ## The cost for small requests
 
 `plimsoll bench --workload freight --rate 60000 --duration 10s --scale 0.05` on 32 cores, alternating, in µs of the primary's CPU per commit:

@@ -14,7 +14,7 @@ for half of the backlog's age, because its connections are still opening.
 | Before | 59 ms | 6,455 ms | 43,234 | 6.6 s |
 | After | 55 ms | 172 ms | 678 | 6.7 s |
 
-That leaves 1.3 s until writes are refused. At the peak the node replays more log, and that has not been measured.
+That leaves 1.3 s until writes are refused. The peak needed [more work](standby-restart.md).
 
 ## Longer work
 
