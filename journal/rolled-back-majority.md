@@ -39,7 +39,9 @@ Instead the leader logs its checkpoint's timestamp in the incarnation, and a rol
 `TestRollbackOmitsCommitsOfACheckpointWithoutItsLog` exported the commits 11, 12 and 13 before, and only 13 now. That test is the only evidence: of 2,600 simulated
 runs, two reached the new branch, and both also pass without it.
 
-## What remains
+## What remained
+
+All of these were [fixed later](history-proofs.md).
 
 - A copy that is more than 1,024 leader changes old cannot be compared. Refusing its snapshot would block every replica that was merely away for that long while another is down.
   The earlier guess from terms still covers the plain case.

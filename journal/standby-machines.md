@@ -43,5 +43,5 @@ The runbook's test hung once: node 6 was removed, node 5 was killed 2 s later, a
 its old replica of a shard that had moved to node 5, and recovered that shard's quorum at the same time as node 4, which does not ask a removed node. A node
 outside its site now recovers nothing. Without that rule, the hang recurred in 1 of 32 repeats.
 
-`TestStandbyDiskLosses`, seed 91003086 at 5e34d3e, is still open. A standby shard that is recovered from a disk two switchovers old keeps an empty
+`TestStandbyDiskLosses`, seed 91003086 at 5e34d3e, was [fixed later](history-proofs.md). A standby shard that is recovered from a disk two switchovers old keeps an empty
 range above the first fork, and is rolled back as diverged. Nothing is lost, but it should fork at the successor of its own timeline.
