@@ -49,6 +49,8 @@ type startupCheck struct {
 	hasReports bool
 	// hasSeenLeader means that one of those reports came from a leader.
 	hasSeenLeader bool
+	// ownLeaderTerm is the highest term of a reporting leader that counts this replica as a voter.
+	ownLeaderTerm uint64
 	// earlierTermVoters have advanced in a term before that of the last applied entry.
 	earlierTermVoters []uint64
 }
@@ -139,6 +141,9 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 		return
 	}
 	check.term, check.hasSeenLeader = max(check.term, report.Term), check.hasSeenLeader || report.IsLeader
+	if report.IsLeader && slices.Contains(report.Applied.GetVoters(), v.ID) {
+		check.ownLeaderTerm = max(check.ownLeaderTerm, report.Term)
+	}
 	if hasNewerMembership {
 		check.membership = report.Applied
 	}
@@ -192,8 +197,9 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 	case len(voters) == 0:
 		// An empty log may be the old disk of a replica that has become a voter since.
 		return false
-	case v.Applied.HasMember(v.ID) && !c.membership.HasMember(v.ID):
+	case v.Applied.HasMember(v.ID) && !c.membership.HasMember(v.ID) && c.ownLeaderTerm <= c.membership.Term:
 		// The group has recovered without this replica, or has removed it. Its old voters must not elect a competing leader.
+		// If they already have one in a later term, that membership is of a lost history.
 		return false
 	case v.isSoleVoter(c.membership) && !c.hasSiteAnswered(v):
 		return false
