@@ -59,6 +59,9 @@ With the variation drawn for every site shape and without the 2 s, 4 of 200 runs
 so P10 forbids an election. That showed a gap in `node recover`: it required `--lost`, but those two nodes hold the only majority of other groups. It now runs without the flag, and so
 does the simulated operator, only on that evidence.
 
+Then 3 of 1,000 new runs stalled. In two, a restarted replica learned from the third node that the lost history had replaced it, and ignored the leader of its own majority. It now follows a
+leader of a later term. In the third, one pause raised the collector's estimate of the fetch latency to a minute, so a lost fetch waited for two. The estimate now grows by steps.
+
 ## Slow applies
 
 The acceptance test counted a round that applied every entry as a failure, and so failed if that round took 2 minutes. With seed 92000402 on four shared cores, the

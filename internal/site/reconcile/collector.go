@@ -86,6 +86,8 @@ type source struct {
 	requestedCount uint32
 	// requestTime is that of the first fetch since the last result.
 	requestTime time.Duration
+	// maxLatency bounds what that fetch can make of fetchLatency. One pause or outage would otherwise delay the next retry by minutes.
+	maxLatency time.Duration
 	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
 	lateRequestID uint64
 	backoff       time.Duration
@@ -188,7 +190,7 @@ func (c *Collector) advanceSources() {
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
 	if s.lateRequestID == 0 {
-		s.requestTime = c.env.Now()
+		s.requestTime, s.maxLatency = c.env.Now(), min(4*(fetchTimeout+c.fetchLatency), maxFetchLatency)
 	}
 	request := &wire.FetchLost{
 		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
@@ -210,7 +212,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 			continue
 		}
 		if len(result.Lost) > 0 && (isLate || s.lateRequestID == 0) {
-			c.fetchLatency = min(c.env.Now()-s.requestTime, maxFetchLatency)
+			c.fetchLatency = min(c.env.Now()-s.requestTime, s.maxLatency)
 		}
 		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
 		if len(result.Lost) > 0 {
