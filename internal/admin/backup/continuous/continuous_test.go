@@ -52,6 +52,12 @@ func requireErrorContaining(t *testing.T, err error, expected string) {
 	}
 }
 
+func generateRandomBytes(count int) []byte {
+	data := make([]byte, count)
+	_, _ = rand.Read(data) // Never fails.
+	return data
+}
+
 // faultyStore fails the reads of one object and, after they have taken effect, some writes.
 type faultyStore struct {
 	objectstore.Store
@@ -234,9 +240,7 @@ func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
 	stop()
 	source.writeRound(2)
 	stop = source.startBackup()
-	incompressible := make([]byte, 100<<10)
-	_, _ = rand.Read(incompressible) // Never fails.
-	last := source.commit(func(transaction *client.OneShot) { transaction.Put([]byte("last"), incompressible) })
+	last := source.commit(func(transaction *client.OneShot) { transaction.Put([]byte("last"), generateRandomBytes(100<<10)) })
 	source.waitForBackup()
 	stop()
 	lastState, err := source.openArchive().FindState(t.Context(), changelog.Point{Timestamp: last})
@@ -292,6 +296,28 @@ func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
 	requireErrorContaining(t, err, "does not cover")
 	target.requireRestore(changelog.Point{}, source.readRows())
 	startFixture(t, location, withoutStandby).requireRestore(lostPoint, lostRows)
+}
+
+func TestExpiredHistoryStartsANewChainWithABase(t *testing.T) {
+	t.Parallel()
+	location := t.TempDir()
+	source := startFixture(t, location, localcluster.Options{OmitStandby: true, Budgets: config.Budgets{LogRetention: config.MiB}})
+	source.startBackup()()
+	token := source.openArchive().Last.Token
+	poll.Poller{Timeout: poller.Timeout, Interval: 500 * time.Millisecond}.WaitUntil(t, "the feed has expired", func() bool {
+		requireNoError(t, source.DB.Put(t.Context(), []byte("large"), generateRandomBytes(client.MaxValueBytes)))
+		for _, err := range source.DB.Watch(t.Context(), client.WatchOptions{Resume: token, Prefix: []byte("absent"), EndTime: time.Now()}) {
+			if err != nil {
+				return errors.Is(err, client.ErrHistoryExpired)
+			}
+		}
+		return false
+	})
+	source.startBackup()
+	if windows, err := source.openArchive().ListWindows(t.Context()); len(windows) != 2 {
+		t.Errorf("the backup covers %v (error %v), expected two periods", windows, err)
+	}
+	startFixture(t, location, withoutStandby).requireRestore(changelog.Point{}, source.readRows())
 }
 
 func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
