@@ -64,7 +64,7 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	}
 	source, err := w.pinSnapshot(ctx, w.options.Standby, last.End.Timestamp)
 	if err != nil && w.options.Standby && ctx.Err() == nil {
-		w.status.logger.Warn("the standby has no current snapshot, so the base is read from the primary", "error", err)
+		w.options.Logger.Warn("the standby has no current snapshot, so the base is read from the primary", "error", err)
 		source, err = w.pinSnapshot(ctx, false, last.End.Timestamp)
 	}
 	if err != nil {
@@ -82,7 +82,7 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 	}
 	base := w.archive.GetNewestBase()
 	w.status.recordBase(base)
-	w.status.logger.Info("stored a base", "restorable_from", base.SnapshotTime, "row_count", base.RowCount, "compressed_bytes", base.CompressedBytes)
+	w.options.Logger.Info("stored a base", "restorable_from", base.SnapshotTime, "row_count", base.RowCount, "compressed_bytes", base.CompressedBytes)
 	return nil
 }
 

@@ -26,7 +26,8 @@ import (
 )
 
 const (
-	retryInterval = time.Second
+	retryInterval      = time.Second
+	lagWarningInterval = 30 * time.Second
 	// maxBaseRetryInterval is where the delay between failed bases stops doubling.
 	maxBaseRetryInterval = 5 * time.Minute
 )
@@ -66,7 +67,7 @@ func Run(ctx context.Context, db *client.Client, store objectstore.Store, option
 	log.previous.DeploymentID = db.DeploymentID()
 	bases := &baseWriter{db: db, archive: archive, options: options, status: status}
 	group, ctx := errgroup.WithContext(ctx)
-	for _, loop := range []func(context.Context) error{log.followFeed, log.storeSegments, bases.maintainBases} {
+	for _, loop := range []func(context.Context) error{log.followFeed, log.storeSegments, bases.maintainBases, status.reportLag} {
 		group.Go(func() error { return loop(ctx) })
 	}
 	return group.Wait()
@@ -81,7 +82,7 @@ func (s *status) waitToRetry(ctx context.Context, operation string, err error, d
 		return err
 	}
 	s.metrics.errors.Inc()
-	s.logger.Warn("failed to "+operation, "error", err, "retry_in", delay)
+	s.options.Logger.Warn("failed to "+operation, "error", err, "retry_in", delay)
 	return sleep(ctx, delay)
 }
 

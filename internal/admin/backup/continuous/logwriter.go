@@ -40,7 +40,7 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 	for {
 		err := w.readStream(ctx)
 		if w.previous.Token != nil && (errors.Is(err, client.ErrHistoryExpired) || errors.Is(err, client.ErrHistoryDiverged)) {
-			w.status.logger.Warn("the log has a gap, so a new base follows", "restorable_until", w.previous.End.Time, "error", err)
+			w.options.Logger.Warn("the log has a gap, so a new base follows", "restorable_until", w.previous.End.Time, "error", err)
 			w.status.metrics.gaps.Inc()
 			w.previous.Token = nil
 		} else if err := w.status.waitToRetry(ctx, "read the change feed", err, retryInterval); err != nil {

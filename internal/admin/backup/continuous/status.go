@@ -2,7 +2,6 @@ package continuous
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -39,9 +38,8 @@ func setTime(gauge prometheus.Gauge, value time.Time) { gauge.Set(float64(value.
 
 // status is what the loops tell each other and the operator. It is safe for concurrent use.
 type status struct {
-	logger       *slog.Logger
-	metrics      metrics
-	baseInterval time.Duration
+	options Options
+	metrics metrics
 
 	mutex sync.Mutex
 	// last is the newest stored segment, and changed is closed when it is replaced.
@@ -52,7 +50,7 @@ type status struct {
 }
 
 func loadStatus(ctx context.Context, archive *backup.Archive, options Options) (*status, error) {
-	s := &status{logger: options.Logger, metrics: newMetrics(options.Metrics), baseInterval: options.BaseInterval, last: archive.Last, changed: make(chan struct{})}
+	s := &status{options: options, metrics: newMetrics(options.Metrics), last: archive.Last, changed: make(chan struct{})}
 	base := archive.GetNewestBase()
 	if base == nil {
 		return s, nil
@@ -76,7 +74,7 @@ func (s *status) recordBase(base *backup.Snapshot) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.baseChain = base.LogStart.Chain
-	setTime(s.metrics.baseDueTime, base.SnapshotTime.Add(s.baseInterval))
+	setTime(s.metrics.baseDueTime, base.SnapshotTime.Add(s.options.BaseInterval))
 	s.updateRestorableTime()
 }
 
@@ -84,6 +82,19 @@ func (s *status) updateRestorableTime() {
 	if s.last.Chain == s.baseChain {
 		setTime(s.metrics.restorableTime, s.last.End.Time)
 	}
+}
+
+// reportLag warns while the log is behind, which a slow feed or store causes without any error.
+func (s *status) reportLag(ctx context.Context) error {
+	for sleep(ctx, lagWarningInterval) == nil {
+		s.mutex.Lock()
+		end := s.last.End
+		s.mutex.Unlock()
+		if time.Since(end.Time) > lagWarningInterval+s.options.SegmentInterval {
+			s.options.Logger.Warn("the log is behind", "ends_at", end.Time, "timeline", end.Timeline, "timestamp", end.Timestamp)
+		}
+	}
+	return ctx.Err()
 }
 
 // waitForSegment returns the newest stored segment, once that is above the sequence number after.
