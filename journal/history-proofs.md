@@ -62,6 +62,9 @@ does the simulated operator, only on that evidence.
 Then 3 of 1,000 new runs stalled. In two, a restarted replica learned from the third node that the lost history had replaced it, and ignored the leader of its own majority. It now follows a
 leader of a later term. In the third, one pause raised the collector's estimate of the fetch latency to a minute, so a lost fetch waited for two. The estimate now grows by steps.
 
+Of the next 1,200, one stalled. A replica asked a returning leader about its last common entry, just before it applied the first divergent one. It marked its disk as suspect, and then waited for that leader, which
+had yielded. It now asks again.
+
 ## Slow applies
 
 The acceptance test counted a round that applied every entry as a failure, and so failed if that round took 2 minutes. With seed 92000402 on four shared cores, the

@@ -16,12 +16,14 @@ import (
 type rollbackClaim struct {
 	leader       uint64
 	acknowledged EntryID
-	nonce        uint64
-	nextQuery    time.Duration
+	// committed is the replica's last committed entry at the first query with nonce.
+	committed EntryID
+	nonce     uint64
+	nextQuery time.Duration
 }
 
 func (m *Machine) recordClaim(v *View, leader uint64, acknowledged EntryID, effects *Effects) {
-	m.claim = &rollbackClaim{leader: leader, acknowledged: acknowledged, nonce: m.random()}
+	m.claim = &rollbackClaim{leader: leader, acknowledged: acknowledged, committed: v.getLastCommitted(), nonce: m.random()}
 	m.maybeQueryClaimant(v, effects)
 }
 
@@ -34,7 +36,13 @@ func (m *Machine) maybeQueryClaimant(v *View, effects *Effects) {
 
 func (m *Machine) recordClaimantReport(v *View, report *wire.LogReport, effects *Effects) {
 	claim := m.claim
-	if claim == nil || report.Nonce != claim.nonce {
+	// A pending write may hide the last committed entry.
+	if claim == nil || report.Nonce != claim.nonce || v.HasPendingWrites {
+		return
+	}
+	if claim.committed != v.getLastCommitted() {
+		// The leader has judged an entry that may precede the divergence.
+		m.recordClaim(v, claim.leader, claim.acknowledged, effects)
 		return
 	}
 	m.claim = nil
