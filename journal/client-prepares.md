@@ -49,3 +49,9 @@ in two of five runs and higher in three, so a gain there is not shown.
 
 Acknowledgments to the client gained another 11 to 12% at 30,000 commits/s. At the peak they lost, at least with this prototype. They were not kept: the client library would decide what is durable, from a
 vote that is predicted and not yet applied, and every node would push its log positions to every client.
+
+## Only for lock owners
+
+The price above is paid by each participant: a `settle` sent it about four prepares and four decisions, and got four votes. The hottest account
+is in a fifth of the cross-shard commits, so its worker had 1.8 times as many messages (calculated), and [saturated on 48 machines](hot-shard.md#4-the-stall-on-48-machines).
+The client now does this only for a commit with locks, where a whole queue gains the round trip.

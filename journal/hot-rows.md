@@ -243,7 +243,6 @@ A scan with a limit first locks only what it covered, because the requested rang
 
 **The lock table** walked all holders for every scan, and all range holders for every write. Two interval trees replace that. Written
 keys enter theirs only when a scan arrives.
-Validating a range still walks the commits since its snapshot.
 
 **A hot row with a second shard** paid for two log syncs in each turn, because the next owner waited until the decision was replicated.
 But the transaction has committed once its votes are, so a read now takes a decided write at once. The epoch fetch also runs beside the
@@ -271,3 +270,42 @@ No workload lost commits, but each took 3 to 10% more CPU. These are single veri
 | `freight-hot`, 1,000 | 913, then 922 | 9.1, then 8.0 | 3,101, then 3,265 |
 | `freight-heavy`, 1,000 | 999, then 1,000 | 5.1, then 5.6 | 2,904, then 3,205 |
 | `freight-scan`, 4,000 | 3,995, then 4,006 | 10.8, then 9.9 | 799, then 825 |
+
+## 9. Relayed grants (C8)
+
+At 150,000 commits/s with one of six primaries down, 5 minutes had 2,400 to 7,600 misses. The hottest shipment gets 69 updates a second.
+The misses began 3 to 7 s after the hot set had moved, at rates from which I calculated turns of 19 to 28 ms. A turn is a sum of *means*, and
+had four crossings of the network and five passes through event loops, four of them on the leader's machine.
+
+| Option | Verdict |
+|---|---|
+| Priority lanes in the mailboxes | Rejected on paper. A pass has a median of 0.2 ms and a p99 of 7 ms, so preempted threads make its mean, and no lane helps there. |
+| Run one client's queued functions back to back | Rejected: they would see uncommitted data. |
+| The client asks the followers for the entry after an early grant | Rejected on paper: three crossings after the append, as before. |
+| Followers push their log position to all waiting clients | Rejected on paper: each turn would cost as much as the queue is long. |
+| A longer queue | Rejected: it hides the overload behind the 10 s after which this workload's hot set moves. |
+| **The leader sends the next owner's result beside the entry, and each voter passes it on after its sync** | Chosen: three crossings and two passes |
+
+The follower's check of its term also confirms the leader, so the read needs no term probe. The leader's own response remains as the fallback.
+The gateway's call can therefore outlive the client's, which caused two faults. A repeated `Lock` took the lock again after its owner had committed. I found that by reading.
+The simulator found the other: a late wound made such a call release the locks of the running transaction. Only single locks are relayed now.
+
+A transaction with a second shard got three changes of its own:
+
+1. Its locks pass on at its vote, so the next owner gets its other locks and an epoch during the replication. That epoch is above the commit
+   timestamp unless another shard votes over a round trip later. Then the next owner fails validation, which did not happen once below.
+2. A further `GetForUpdate` locks and reads at the transaction's timestamp in one exchange, and moves the snapshot only if a row has changed.
+3. Its vote waits neither for the next entry nor for the flush interval.
+
+The client also locks a row that it overwrites after one conflict instead of two.
+
+## 10. Costs that grew with the backlog
+
+| Cost | Now |
+|---|---|
+| Validating a range decoded every commit since the snapshot: 9.5, 73 and 905 µs for 100, 1,000 and 10,000 | It searches the runs that scans have sorted: 0.5, 0.4 and 1.2 µs (`BenchmarkFindChangedKey`) |
+| An `Add` checked the bounds of every undecided `Add` on its key | One check against the tightest bounds, unless the counter is near one |
+| Each tick visited every lock waiter, and each 100 ms every undecided prepare | Queues by deadline |
+
+My first range validation relied on the scans alone, and its benchmark was flat. An overloaded local cluster under `freight-scan` still spent 18% of a node's CPU there,
+because scans and commits then arrive in bursts. A validation now sorts the rest itself, once decoding has cost as much. It then vanished from the profile, and `FindRangeWriter` had 4%.

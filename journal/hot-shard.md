@@ -111,3 +111,25 @@ Whether fewer moves would have done better is not known.
 Every move also raised the lag, on 6 + 2 machines to 0.7-0.9 s. A new leader dialed the standby only for its first batch, which
 takes three round trips. Followers now open that connection in advance (`798d9e0`). After a kill on 6 + 2, the highest
 lag sample was 945 and 1,098 ms before, and 527 and 573 ms after, in alternating runs. The runs on 36 + 12 were made before that change.
+
+## 4. The stall on 48 machines
+
+A later verified run at 1,000,000 commits/s [stalled for 11 s](flush-policy.md#result). Its own logs and metrics had the cause. The lag findings named the shards of
+one node, whose replications took 253 ms on average against about 25 elsewhere, and whose peers' send queues were long. One of its workers was busy for 11 s more than its neighbors.
+Later a shard changed leaders and then had 88,578 transactions in doubt. The site resolved 2.5 million transactions by queries. From that and the code I infer this chain:
+
+1. The hottest account's worker gets 77,000 `Add`s a second, at about 6 µs each. [Prepares from the client](client-prepares.md#only-for-lock-owners) nearly doubled its messages.
+2. The windows were lifted after a silent second, and by a leader change, so nothing bounded its queue just when it was slowest.
+3. A full mailbox blocks the node's readers, and so its other shards and its own acknowledgments.
+4. Without a window, the gateways saw no backlog. Every other participant then resolved its prepares every 300 ms, with more messages to that worker.
+5. Shedding moved the shard, which lost all queued decisions. The new leader reported all those prepares to its gateway at once.
+
+| Step | Change |
+|---|---|
+| 1 | Only lock owners send to all leaders. Transactions and prepares are reused: 4 allocations per `Add` instead of 10, but only 6.7 µs instead of 6.9 in one run of `BenchmarkHotAccount`. |
+| 2, 3 | The gateways share a fixed bound of 16,384 unanswered prepares per shard. |
+| 4 | A full window counts as a backlog. |
+| 5 | A replica passes the decisions that it cannot log to the next leader, and reports at most 512 prepares per tick. |
+
+A cheap reproduction failed. On 6 + 2 machines at 200,000 commits/s, an exponent of 2 sends about 65,000 `Add`s a second to one account, and the old version sustained that with a lag of at most 249 ms.
+The hot worker's profile is flat: cache misses in a dozen tables, none above 6% of the workers' time.
