@@ -78,6 +78,15 @@ func (r *Replica) RaiseTerm(minTerm uint64) bool {
 	return true
 }
 
+func (r *Replica) recordTermChange(previous raft.StateType) {
+	// A pre-candidate that was only behind in its term has waited already. A second backoff could exceed the 5 s of P3.
+	if previous == raft.StatePreCandidate && r.status.GetVote() == raft.None {
+		r.election.termChangeCount = 0
+	}
+	r.election.termChangeCount++
+	r.deferCampaign()
+}
+
 func (r *Replica) deferCampaign() {
 	r.election.deferCampaign(r.host.env.Now(), r.members.getCampaignDelay(), r.host.env.Random())
 }

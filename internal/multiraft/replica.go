@@ -236,8 +236,7 @@ func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.raft.BasicStatus()
 	if r.Term() != previous.GetTerm() {
-		r.election.termChangeCount++
-		r.deferCampaign()
+		r.recordTermChange(previous.RaftState)
 	}
 	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.leader.isShedding {
 		r.host.shedCount++
