@@ -216,3 +216,16 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAdvancingStandbyReportsUnknownPositionAsStalled(t *testing.T) {
+	f := newFixture(t)
+	f.site.Mode.Role = wire.Role_ROLE_STANDBY
+	opened := f.open(newResumeRequest(99, 1, 10))
+	for cut := range uint64(3) {
+		f.env.Deliver(f.hub, 1, &wire.SiteProgress{Timeline: testTimeline, VisibleCut: 100 + cut})
+		f.env.Advance(f.hub, timing.FeedStallTimeout/2)
+	}
+	if !opened.IsStalled() {
+		t.Error("the feed is not stalled, so its client would never ask the primary")
+	}
+}
