@@ -16,7 +16,7 @@ func TestAppenderRelaysOnlyForItsSyncedEntries(t *testing.T) {
 	}
 	voter, term, index := request.To, request.Term, request.Index+1
 	valid := newRelay(voter, term, index)
-	follower.appender.AppendEntries(1, []wire.Message{
+	follower.appender.HandleMessages(1, []wire.Message{
 		newRelay(voter+1, term, index), newRelay(voter, term-1, index), newRelay(voter, term, index+1), valid, request,
 	})
 	requireEqual(t, "relays before the sync", len(follower.relayed), 0)

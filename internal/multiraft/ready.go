@@ -94,6 +94,7 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 	}
 	r.host.updates = append(r.host.updates, update)
 	r.host.writers = append(r.host.writers, r)
+	r.host.acknowledgments = r.forwarding.moveRequests(r.host.acknowledgments, r.last)
 	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
 	if changesVote {
 		write.startedAt = r.host.env.Now()

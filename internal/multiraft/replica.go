@@ -88,6 +88,7 @@ type Replica struct {
 	confirmation    confirmationRounds
 	holds           logHolds
 	truncation      truncationNotice
+	forwarding      forwardingQueue
 
 	// mustSendProbes is set when the library may have produced an empty append
 	// for a reason other than announcing the commit index.

@@ -38,7 +38,7 @@ func (*testNode) SetLeading(bool)                                {}
 func (n *testNode) appendDirectly(from kv.NodeID, message wire.Message) bool {
 	messages := []wire.Message{message}
 	if n.appender != nil {
-		n.appender.AppendEntries(from, messages)
+		n.appender.HandleMessages(from, messages)
 	}
 	return messages[0] == nil
 }

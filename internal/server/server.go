@@ -305,7 +305,7 @@ func (s *server) startActors() (err error) {
 			actors[id], s.faultyWorkers = worker, append(s.faultyWorkers, worker)
 		}
 	}
-	s.runtime.SetInterceptor(s.node.Appender.AppendEntries)
+	s.runtime.SetInterceptor(s.node.Appender.HandleMessages)
 	s.runtime.Start(actors)
 	return nil
 }

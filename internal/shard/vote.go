@@ -155,8 +155,7 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 		return
 	}
 	l.appendRecords().AddCommit(commit)
-	// A GC threshold record ahead in the log is all that can override this vote (C4).
-	if t.id.Epoch().Timestamp() > max(l.gcThreshold, l.replica.state.GCThreshold()) {
+	if l.isVoteCertain(t) {
 		l.publishPendingWrites(t, vote)
 	}
 }
