@@ -53,3 +53,11 @@ func newRaftEntries(source []wal.Entry) []*raftpb.Entry {
 	}
 	return entries
 }
+
+func newLogEntries(source []*raftpb.Entry) []wal.Entry {
+	entries := make([]wal.Entry, len(source))
+	for i, entry := range source {
+		entries[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data}
+	}
+	return entries
+}

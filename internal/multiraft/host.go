@@ -38,12 +38,8 @@ type Host struct {
 	byGroup  map[kv.ShardID]*Replica
 	dirty    []*Replica // replicas that may have work for Flush
 
-	// updates and writers form the log batch that Flush is building.
-	// writers has one element per pendingWrite that the batch completes.
-	updates []wal.Update
-	writers []*Replica
-	// acknowledgments are sent as soon as that batch is durable.
-	acknowledgments []actor.Envelope
+	// batch is the log write that Flush is building.
+	batch logBatch
 	// due lists the followers whose postponed entries can wait no longer.
 	due       []*Replica
 	tickCount int
@@ -207,19 +203,19 @@ func (h *Host) FlushUrgent() {
 }
 
 func (h *Host) writeBatch() {
-	if len(h.writers) == 0 {
+	batch := h.batch
+	if len(batch.writers) == 0 {
 		return
 	}
-	batch, writers, acknowledgments := wal.Batch{Updates: h.updates}, h.writers, h.acknowledgments
-	h.updates, h.writers, h.acknowledgments = nil, nil, nil
+	h.batch = logBatch{}
 	complete := func() {
-		for _, r := range writers {
+		for _, r := range batch.writers {
 			r.completeWrite()
 		}
 	}
-	h.log.Append(batch, func() {
+	h.log.Append(wal.Batch{Updates: batch.updates}, func() {
 		h.env.Post(complete)
-		h.env.PostMessages(acknowledgments)
+		h.env.PostMessages(batch.afterSync)
 	})
 }
 

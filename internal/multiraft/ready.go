@@ -3,7 +3,6 @@ package multiraft
 import (
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -14,18 +13,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
-
-// pendingWrite is a log write that is not durable yet.
-type pendingWrite struct {
-	entries []*raftpb.Entry
-	// responses are delivered once the write is durable.
-	responses []*raftpb.Message
-	// commitsMembership means that the write has the commit index of a membership change.
-	commitsMembership bool
-	// changesVote means that the write has a new term or vote. startedAt is set only then.
-	changesVote bool
-	startedAt   time.Duration
-}
 
 // processReady performs all work that the library has pending.
 func (r *Replica) processReady() {
@@ -69,13 +56,10 @@ func (r *Replica) recordWrite(request *raftpb.Message) {
 
 // completeAfterPendingWrites finishes a MsgStorageAppend that needs no write of its own.
 func (r *Replica) completeAfterPendingWrites(entries []*raftpb.Entry, responses []*raftpb.Message) {
-	if len(r.writes) == 0 {
+	if !r.writes.extendNewest(entries, responses) {
 		r.log.appendDurable(entries)
 		r.deliverResponses(responses)
-		return
 	}
-	last := &r.writes[len(r.writes)-1]
-	last.entries, last.responses = append(slices.Clip(last.entries), entries...), append(last.responses, responses...)
 }
 
 // startWrite adds a MsgStorageAppend to the host's log batch. A change of the
@@ -88,13 +72,7 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 		r.completeAfterPendingWrites(nil, request.Responses)
 		return
 	}
-	update := wal.Update{Group: r.group, HardState: new(r.loggedState), Entries: make([]wal.Entry, len(request.Entries))}
-	for i, entry := range request.Entries {
-		update.Entries[i] = wal.Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Type: uint8(entry.GetType()), Data: entry.Data}
-	}
-	r.host.updates = append(r.host.updates, update)
-	r.host.writers = append(r.host.writers, r)
-	r.host.acknowledgments = r.forwarding.moveRequests(r.host.acknowledgments, r.last)
+	r.host.batch.afterSync = r.forwarding.moveRequests(r.host.batch.afterSync, r.last)
 	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
 	if changesVote {
 		write.startedAt = r.host.env.Now()
@@ -103,7 +81,7 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 	if r.election.pendingVoteCount == 0 {
 		write.responses = slices.DeleteFunc(write.responses, r.maybeAcknowledgeFromLog)
 	}
-	r.writes = append(r.writes, write)
+	r.host.batch.addWrite(r, write)
 }
 
 // maybeAcknowledgeFromLog returns true if the log's writer will send response, which saves it a pass through
@@ -114,7 +92,7 @@ func (r *Replica) maybeAcknowledgeFromLog(response *raftpb.Message) bool {
 	if !isAcknowledgment || acknowledged != r.last || acknowledged.Term != r.Term() {
 		return false
 	}
-	r.host.acknowledgments = append(r.host.acknowledgments, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
+	r.host.batch.afterSync = append(r.host.batch.afterSync, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
 	return true
 }
 
@@ -123,9 +101,7 @@ func (r *Replica) completeWrite() {
 	if r.isClosed {
 		return
 	}
-	write := r.writes[0]
-	r.writes[0] = pendingWrite{}
-	r.writes = r.writes[1:]
+	write := r.writes.takeOldest()
 	if write.changesVote {
 		now := r.host.env.Now()
 		r.election.finishVoteWrite(now, r.members.getCampaignDelay(), now-write.startedAt, r.host.env.Random)
@@ -174,10 +150,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
-	state := r.loggedState
-	r.host.updates = append(r.host.updates, wal.Update{Group: r.group, HardState: &state})
-	r.host.writers = append(r.host.writers, r)
-	r.writes = append(r.writes, pendingWrite{commitsMembership: true})
+	r.host.batch.addWrite(r, pendingWrite{commitsMembership: true})
 }
 
 // receiveRaft passes a peer's message to the library.

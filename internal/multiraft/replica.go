@@ -63,7 +63,7 @@ type Replica struct {
 	initialLastIndex uint64
 	// loggedState is the last HardState handed to the log.
 	loggedState wal.HardState
-	writes      []pendingWrite
+	writes      writeQueue
 	postponed   postponedApplies
 	// tail is nil unless the replica has delegated the end of its log. It continues last.
 	tail *logTail
