@@ -25,13 +25,16 @@ type bufferedFS struct {
 func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
 	isPebbleTable := hasExtension(name, ".sst")
-	if err != nil || !isPebbleTable && category != tiers.BatchWrites && category != tiers.CompactionWrites {
+	if err != nil || !isPebbleTable && category != tiers.BatchWrites && category != tiers.ImageWrites && category != tiers.CompactionWrites {
 		return file, err
 	}
 	buffer := writeBufferPool.Get().(*bufio.Writer)
 	paced := pacedWriter{file, fs.engine.admitCompactionWrite}
-	if category == tiers.BatchWrites {
+	switch category {
+	case tiers.BatchWrites:
 		paced.admitWrite = fs.engine.admitWrite
+	case tiers.ImageWrites:
+		paced.admitWrite = fs.engine.admitImageWrite
 	}
 	buffer.Reset(&paced)
 	buffered := &bufferedFile{File: file, buffer: buffer}

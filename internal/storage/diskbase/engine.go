@@ -270,6 +270,13 @@ func (engine *Engine) admitWrite(byteCount int) {
 	engine.writtenBytes.Add(uint64(byteCount))
 }
 
+// admitImageWrite paces a full copy like a compaction, because it has no bound of its own and would delay the checkpoints.
+func (engine *Engine) admitImageWrite(byteCount int) {
+	const urgency = 0.5
+	engine.options.WaitToCompact(byteCount, urgency)
+	engine.writtenBytes.Add(uint64(byteCount))
+}
+
 func (engine *Engine) reportFailure(err error) {
 	engine.options.Logger.Error("storage failure", "error", err)
 	if engine.options.OnFailure != nil {

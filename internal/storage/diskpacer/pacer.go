@@ -15,12 +15,6 @@ import (
 const (
 	// adjustmentInterval is how often the rate changes.
 	adjustmentInterval = 40 * time.Millisecond
-	// A log write is expected to take twice the fastest one, plus latencyMargin, plus
-	// its transfer at transferRate. The disk is congested if the excess over that is
-	// more than maxExcessShare of the time.
-	latencyMargin  = 2 * time.Millisecond
-	transferRate   = 400 << 20
-	maxExcessShare = 0.25
 
 	// Rates are in bytes per second.
 	minRate, maxRate = 4 << 20, 1 << 30
@@ -41,19 +35,16 @@ type Pacer struct {
 	getPressure              func() float64
 	checkpoints, compactions throttle
 
-	mutex sync.Mutex
-	// fastestWrite is the shortest log write so far.
-	fastestWrite time.Duration
-	// excess is the sum since intervalStart.
+	mutex          sync.Mutex
+	latencies      congestionDetector
 	intervalStart  time.Time
-	excess         time.Duration
 	congestionTime time.Duration
 }
 
 // New returns a Pacer. getPressure returns the share of their budget that the deltas use.
 func New(getPressure func() float64) *Pacer {
 	return &Pacer{
-		getPressure: getPressure, fastestWrite: time.Hour, intervalStart: time.Now(),
+		getPressure: getPressure, latencies: congestionDetector{fastestWrite: time.Hour}, intervalStart: time.Now(),
 		checkpoints: throttle{rate: maxRate}, compactions: throttle{rate: maxRate},
 	}
 }
@@ -62,9 +53,7 @@ func New(getPressure func() float64) *Pacer {
 func (p *Pacer) RecordLogWrite(duration time.Duration, byteCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.fastestWrite = min(p.fastestWrite, duration)
-	expected := 2*p.fastestWrite + latencyMargin + computeTransferTime(byteCount, transferRate)
-	p.excess += max(duration-expected, 0)
+	p.latencies.recordWrite(duration, byteCount)
 	p.adjustRates(time.Now())
 }
 
@@ -105,7 +94,7 @@ func (p *Pacer) adjustRates(now time.Time) {
 	if elapsed < adjustmentInterval {
 		return
 	}
-	if p.excess.Seconds() > maxExcessShare*elapsed.Seconds() {
+	if isCongested := p.latencies.endInterval(elapsed); isCongested {
 		p.checkpoints.halveRate(elapsed)
 		p.compactions.halveRate(elapsed)
 		p.congestionTime = min(p.congestionTime+elapsed, maxCongestionTime)
@@ -117,7 +106,7 @@ func (p *Pacer) adjustRates(now time.Time) {
 		}
 		p.congestionTime = max(p.congestionTime-elapsed/recoveryDivisor, 0)
 	}
-	p.intervalStart, p.excess = now, 0
+	p.intervalStart = now
 }
 
 func computeTransferTime(byteCount int, rate float64) time.Duration {

@@ -21,7 +21,7 @@ const (
 // drawBusyMachineLatency follows the log of a node with a healthy disk and few idle cores.
 func drawBusyMachineLatency(random *rand.Rand) time.Duration {
 	draw := random.IntN(10_000)
-	for _, bucket := range []struct{ cumulativeCount, microseconds int }{{1, 12_000}, {4, 9000}, {14, 6000}, {37, 4200}, {93, 3000}, {343, 2000}, {860, 1200}, {9000, 450}} {
+	for _, bucket := range []struct{ cumulativeCount, microseconds int }{{13, 15_000}, {40, 10_000}, {126, 7500}, {282, 5000}, {535, 3500}, {1251, 2000}, {2238, 1200}, {9000, 450}} {
 		if draw < bucket.cumulativeCount {
 			return time.Duration(bucket.microseconds) * time.Microsecond
 		}

@@ -13,6 +13,7 @@ import (
 // The categories with which tables are created.
 const (
 	BatchWrites      vfs.DiskWriteCategory = "batch"
+	ImageWrites      vfs.DiskWriteCategory = "image"
 	CompactionWrites vfs.DiskWriteCategory = "compaction"
 )
 

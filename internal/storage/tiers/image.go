@@ -124,7 +124,7 @@ func (w *ImageWriter) appendToTable(data []byte) (rest []byte, err error) {
 		return nil, errors.New("the image continues after its last table")
 	}
 	if w.output == nil {
-		if w.output, w.number, err = w.tree.createTable(BatchWrites); err != nil {
+		if w.output, w.number, err = w.tree.createTable(ImageWrites); err != nil {
 			return nil, err
 		}
 	}
