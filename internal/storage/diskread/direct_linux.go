@@ -52,7 +52,7 @@ type completionEvent struct {
 // newControlBlock describes request, which the caller must keep reachable until it completes.
 func newControlBlock(tag int, request *Request, flags uint32) controlBlock {
 	return controlBlock{
-		tag: uint64(tag), flags: flags, descriptor: uint32(request.handle.file.Fd()), offset: request.targetOffset,
+		tag: uint64(tag), flags: flags, descriptor: uint32(request.handle.descriptor), offset: request.targetOffset,
 		address: uint64(uintptr(unsafe.Pointer(unsafe.SliceData(request.target)))), length: uint64(len(request.target)),
 	}
 }

@@ -18,7 +18,8 @@ type File struct {
 
 // handle is an open file.
 type handle struct {
-	file vfs.File
+	file       vfs.File
+	descriptor uintptr
 	// alignment divides the offset and length of every read, since O_DIRECT may be set during one.
 	alignment int
 	// enableDirectReads sets O_DIRECT once, and reports whether the file system supports it.
@@ -44,7 +45,7 @@ func (file *File) acquireHandle() (*handle, error) {
 	if err != nil {
 		return nil, err
 	}
-	created := &handle{file: opened, alignment: getAlignment(opened)}
+	created := &handle{file: opened, descriptor: opened.Fd(), alignment: getAlignment(opened)}
 	created.enableDirectReads = sync.OnceValue(func() bool {
 		created.isDirect.Store(setDirect(opened))
 		return created.isDirect.Load()

@@ -30,8 +30,11 @@ type queue struct {
 	timer   *preciseTimer
 	// hasWork wakes the queue's goroutine.
 	hasWork, stopped chan struct{}
-	// requestCount is the number of incomplete requests.
-	requestCount atomic.Int64
+	// requestCount is the number of incomplete requests, of which runningCount have a tag.
+	requestCount, runningCount atomic.Int64
+	// nextSubmission is the time since startTime before which poll submits nothing.
+	startTime      time.Time
+	nextSubmission atomic.Int64
 	// callCount and wasPolled describe the time since the last round of the queue's goroutine.
 	callCount atomic.Int64
 	wasPolled atomic.Bool
@@ -40,7 +43,6 @@ type queue struct {
 	mutex sync.Mutex
 	// waiting has not been submitted, and refused only in a way that could not block. Their callers bound both.
 	waiting, refused []*Request
-	submitTime       time.Time
 	// A read at the disk has a tag, which is its index in running and blocks.
 	running  [queueDepth]*Request
 	blocks   [queueDepth]controlBlock
@@ -56,7 +58,7 @@ func startQueue() (*queue, error) {
 	if err != nil {
 		return nil, errors.Join(err, context.destroy())
 	}
-	q := &queue{hasWork: make(chan struct{}, 1), stopped: make(chan struct{}), context: context, timer: timer}
+	q := &queue{hasWork: make(chan struct{}, 1), stopped: make(chan struct{}), context: context, timer: timer, startTime: time.Now()}
 	for tag := range queueDepth {
 		q.freeTags = append(q.freeTags, tag)
 	}
@@ -119,14 +121,8 @@ func (q *queue) poll() {
 
 // claimSubmission returns true at most once per batchInterval, and only while requests are waiting.
 func (q *queue) claimSubmission() bool {
-	now := time.Now()
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	isDue := len(q.waiting) > 0 && now.Sub(q.submitTime) >= batchInterval
-	if isDue {
-		q.submitTime = now
-	}
-	return isDue
+	now, next := time.Since(q.startTime), q.nextSubmission.Load()
+	return int64(now) >= next && q.requestCount.Load() > q.runningCount.Load() && q.nextSubmission.CompareAndSwap(next, int64(now+batchInterval))
 }
 
 // submitReads submits as many of *requests, a field of q, as there are free tags. flags are those of preadv2.
@@ -137,7 +133,7 @@ func (q *queue) submitReads(requests *[]*Request, flags uint32) {
 		for isFull = len(batch) == len(buffer); len(batch) > 0; {
 			acceptedCount := q.context.submit(batch)
 			if acceptedCount == 0 {
-				q.finishRead(batch[0].tag, -1)
+				q.finishReads([]completionEvent{{tag: batch[0].tag, result: -1}})
 			}
 			batch = batch[max(acceptedCount, 1):]
 		}
@@ -153,37 +149,43 @@ func (q *queue) assignTags(requests *[]*Request, flags uint32, batch []*controlB
 		q.running[tag], q.blocks[tag] = request, newControlBlock(tag, request, flags)
 		batch, q.freeTags = append(batch, &q.blocks[tag]), q.freeTags[:len(q.freeTags)-1]
 	}
+	q.runningCount.Add(int64(len(batch)))
 	*requests = slices.Delete(*requests, 0, len(batch))
 	return batch
 }
 
 func (q *queue) completeReads() {
 	var buffer [maxBatchReadCount]completionEvent
-	for isFull := true; isFull; {
+	for isFull := true; isFull && q.runningCount.Load() > 0; {
 		events := q.context.pollEvents(buffer[:])
-		for _, event := range events {
-			q.finishRead(event.tag, int(event.result))
+		if isFull = len(events) == len(buffer); len(events) > 0 {
+			q.finishReads(events)
 		}
-		isFull = len(events) == len(buffer)
 	}
 }
 
-// finishRead takes the number of bytes that were read, which is negative after an error. An incomplete
-// read is repeated without its flags, or else as an ordinary read, which reports the cause.
-func (q *queue) finishRead(tag uint64, readBytes int) {
+// finishReads repeats an incomplete read without its flags, or else as an ordinary read, which reports the cause.
+func (q *queue) finishReads(events []completionEvent) {
+	var finished [maxBatchReadCount]*Request
 	q.mutex.Lock()
-	request := q.running[tag]
-	q.running[tag], q.freeTags = nil, append(q.freeTags, int(tag))
-	isComplete := request.isCoveredBy(readBytes)
-	if !isComplete && q.blocks[tag].flags != 0 {
-		defer q.mutex.Unlock()
-		q.refused = append(q.refused, request)
-		return
+	for index, event := range events {
+		if request := q.running[event.tag]; request.isCoveredBy(int(event.result)) || q.blocks[event.tag].flags == 0 {
+			finished[index] = request
+			q.requestCount.Add(-1)
+		} else {
+			q.refused = append(q.refused, request)
+		}
+		q.running[event.tag], q.freeTags = nil, append(q.freeTags, int(event.tag))
 	}
+	q.runningCount.Add(-int64(len(events)))
 	q.mutex.Unlock()
-	if q.requestCount.Add(-1); isComplete {
-		request.complete(readBytes, nil)
-	} else {
-		go request.readSynchronously()
+	for index, event := range events {
+		switch request := finished[index]; {
+		case request == nil:
+		case request.isCoveredBy(int(event.result)):
+			request.complete(int(event.result), nil)
+		default:
+			go request.readSynchronously()
+		}
 	}
 }

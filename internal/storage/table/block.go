@@ -80,23 +80,42 @@ func (cursor *blockCursor) next() bool {
 	if len(cursor.unread) == 0 {
 		return false
 	}
-	sharedBytes, data := cutUvarint(cursor.unread)
-	suffixBytes, data := cutUvarint(data)
-	header, data := cutUvarint(data)
-	cursor.key = append(cursor.key[:sharedBytes], data[:suffixBytes]...)
-	end := suffixBytes + header/kindCount
-	cursor.kind, cursor.payload, cursor.unread = kv.MutationKind(header%kindCount), data[suffixBytes:end:end], data[end:]
+	sharedBytes, suffix, header, rest := cutEntry(cursor.unread)
+	cursor.key = append(cursor.key[:sharedBytes], suffix...)
+	end := header / kindCount
+	cursor.kind, cursor.payload, cursor.unread = kv.MutationKind(header%kindCount), rest[:end:end], rest[end:]
 	return true
 }
 
 // seek advances to the first later entry that is not below key, and returns false if there is none.
 func (cursor *blockCursor) seek(key []byte) bool {
-	for cursor.next() {
-		if bytes.Compare(cursor.key, key) >= 0 {
-			return true
+	if !cursor.next() {
+		return false
+	}
+	if bytes.Compare(cursor.key, key) >= 0 {
+		return true
+	}
+	// The entries on the way are below key, and are not rebuilt. matchedBytes of the last one are a prefix of key.
+	matchedBytes := crbytes.CommonPrefix(cursor.key, key)
+	for len(cursor.unread) > 0 {
+		sharedBytes, suffix, header, rest := cutEntry(cursor.unread)
+		if sharedBytes < matchedBytes || sharedBytes == matchedBytes && bytes.Compare(suffix, key[matchedBytes:]) >= 0 {
+			cursor.key = append(cursor.key[:0], key[:sharedBytes]...)
+			return cursor.next()
+		}
+		if cursor.unread = rest[header/kindCount:]; sharedBytes == matchedBytes {
+			matchedBytes += crbytes.CommonPrefix(suffix, key[matchedBytes:])
 		}
 	}
 	return false
+}
+
+// cutEntry splits the first entry of data before its payload.
+func cutEntry(data []byte) (sharedBytes int, suffix []byte, header int, rest []byte) {
+	sharedBytes, data = cutUvarint(data)
+	suffixBytes, data := cutUvarint(data)
+	header, data = cutUvarint(data)
+	return sharedBytes, data[:suffixBytes], header, data[suffixBytes:]
 }
 
 func (cursor *blockCursor) getChange() storage.Change {

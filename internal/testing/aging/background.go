@@ -17,9 +17,9 @@ import (
 
 const (
 	// backgroundReplicaCount replicas share the rate, because each one waits for its reads and syncs.
-	backgroundReplicaCount = 4
-	// backgroundBurstBytes lets the replicas make up for such a wait.
-	backgroundBurstBytes = 4 << 20
+	backgroundReplicaCount = 3
+	// backgroundBurstBytes is that of a node's compactions.
+	backgroundBurstBytes = 1 << 20
 )
 
 // runBackgroundLoad ages replicas at -write-rate from SIGUSR1 until SIGUSR2, to stand in for the compactions of

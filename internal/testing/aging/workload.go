@@ -11,6 +11,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
 const (
@@ -159,7 +160,10 @@ func (w *workload) drawTransactions() (ids [rowKindCount][]int) {
 			ids[kind] = append(ids[kind], id)
 		}
 	}
+	// Beside a node, drawing must not hold a processor for longer than a compaction does.
+	var yielder background.Yielder
 	for range w.commitsPerCheckpoint {
+		yielder.CountRow()
 		percentile := w.random.IntN(100)
 		switch {
 		case percentile < 55:
@@ -192,7 +196,7 @@ func (w *workload) writeCheckpoint(base storage.Base) error {
 	w.timestamp += checkpointInterval
 	for index, ids := range w.drawTransactions() {
 		kind := rowKind(index)
-		if slices.Sort(ids); kind != event && kind != declaration {
+		if background.RunStep(func() { slices.Sort(ids) }); kind != event && kind != declaration {
 			ids = slices.Compact(ids)
 		}
 		for _, id := range ids {
