@@ -36,6 +36,8 @@ type startupCheck struct {
 	isSuspect bool
 	startedAt time.Duration
 	nextQuery time.Duration
+	// firstReportAt can be long after startedAt, because a node replays its log before it connects.
+	firstReportAt time.Duration
 	// membership is the newest that the replica or a report has applied.
 	membership *wire.LogPosition
 	reports    []logReport
@@ -136,6 +138,9 @@ func (m *Machine) recordStartupReport(v *View, from kv.NodeID, report *wire.LogR
 		return
 	}
 	last := EntryID{report.LastTerm, report.LastIndex}
+	if len(check.reports) == 0 {
+		check.firstReportAt = v.Now
+	}
 	check.recordLastEntry(report.From, last)
 	if check.hasReports {
 		return
@@ -210,7 +215,8 @@ func (c *startupCheck) hasEnoughReports(v *View) bool {
 		if kv.NodeOfReplica(voter) == v.Self || slices.ContainsFunc(c.reports, func(report logReport) bool { return report.from == voter }) {
 			reportedCount++
 		} else if !v.IsOnDeadNode(voter) {
-			expectsMoreReports = v.Now-c.startedAt < timing.LogReportTimeout
+			// Without the leader's report, the replica would skip terms and depose it.
+			expectsMoreReports = v.Now-c.firstReportAt < timing.LogReportTimeout
 		}
 	}
 	return reportedCount == len(voters) || !c.isSuspect && !expectsMoreReports && reportedCount > len(voters)/2
