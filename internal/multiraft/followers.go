@@ -38,7 +38,7 @@ func newFollowerTracker() followerTracker {
 }
 
 func (t *followerTracker) recordResponse(response *wire.Raft) {
-	load := NodeLoad{PeakPercent: response.LoadPercent, MeanPercent: response.MeanLoadPercent}
+	load := NodeLoad{PeakPercent: response.LoadPercent, QueueDelayUs: response.QueueDelayUs}
 	t.responses[response.From] = heartbeatResponse{true, t.heartbeatCount, load, response.DeclinesLeadership}
 }
 

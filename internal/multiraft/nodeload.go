@@ -6,18 +6,18 @@ const (
 	// A preferred follower is not offered its leadership while its peak is above both maxReturnPercent and the leader's load.
 	maxReturnPercent = 60
 
-	// A node whose mean load is at least minBalancedPercent sheds from balancingRatio times a follower's on,
-	// and gets its leaderships back up to returnRatio times the leader's. See journal/leader-balancing.md.
-	minBalancedPercent          = 20
-	balancingRatio, returnRatio = 1.4, 1.1
+	// A node whose queueing delay is at least minBalancedDelayUs sheds from balancingRatio times a follower's on,
+	// and gets its leaderships back below returnRatio times the leader's. See journal/leader-balancing.md.
+	minBalancedDelayUs          = 250
+	balancingRatio, returnRatio = 1.8, 1.2
 )
 
-// NodeLoad holds shares of time for which a node's actors are busy. Zero also means unknown.
+// NodeLoad describes how busy a node's actors are. Zero also means unknown.
 type NodeLoad struct {
-	// SustainedPercent and PeakPercent are the recent minimum and maximum of the busiest actor. A follower reports only the latter.
+	// SustainedPercent and PeakPercent are the recent minimum and maximum of wire.Load.Percent. A follower reports only the latter.
 	SustainedPercent, PeakPercent uint32
-	// MeanPercent is that of wire.Load.
-	MeanPercent uint32
+	// QueueDelayUs is that of wire.Load.
+	QueueDelayUs uint32
 }
 
 // ShedReason selects the loads that a leader compares before it sheds.
@@ -35,13 +35,13 @@ func (load NodeLoad) mayShedTo(follower NodeLoad, reason ShedReason) bool {
 	if reason == ShedForOverload {
 		return follower.PeakPercent+minLoadDifference <= load.SustainedPercent
 	}
-	return load.exceedsMean(follower, balancingRatio) && load.mayReturnTo(follower)
+	return load.exceedsDelay(follower, balancingRatio) && load.mayReturnTo(follower)
 }
 
 func (load NodeLoad) mayReturnTo(follower NodeLoad) bool {
-	return follower.PeakPercent <= max(maxReturnPercent, load.SustainedPercent) && !follower.exceedsMean(load, returnRatio)
+	return follower.PeakPercent <= max(maxReturnPercent, load.SustainedPercent) && !follower.exceedsDelay(load, returnRatio)
 }
 
-func (load NodeLoad) exceedsMean(other NodeLoad, ratio float64) bool {
-	return other.MeanPercent > 0 && float64(load.MeanPercent) >= max(minBalancedPercent, ratio*float64(other.MeanPercent))
+func (load NodeLoad) exceedsDelay(other NodeLoad, ratio float64) bool {
+	return other.QueueDelayUs > 0 && float64(load.QueueDelayUs) >= max(minBalancedDelayUs, ratio*float64(other.QueueDelayUs))
 }

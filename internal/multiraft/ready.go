@@ -218,7 +218,7 @@ func (r *Replica) sendRaft(message *raftpb.Message) {
 	case raftpb.MsgHeartbeatResp:
 		// The library uses neither Reject nor Index of this message.
 		encoded.Reject, encoded.Index = r.members.lacksState || r.recovery.IsSuspect(), r.applied.Index
-		encoded.DeclinesLeadership, encoded.LoadPercent, encoded.MeanLoadPercent = r.offer.isDeclined, r.host.site.load.PeakPercent, r.host.site.load.MeanPercent
+		encoded.DeclinesLeadership, encoded.LoadPercent, encoded.QueueDelayUs = r.offer.isDeclined, r.host.site.load.PeakPercent, r.host.site.load.QueueDelayUs
 	default:
 	}
 	r.host.env.Send(kv.NodeOfReplica(encoded.To), encoded)

@@ -34,7 +34,7 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 		// A worker that is about to be full too must not get the leaderships.
 		peakPercent = max(peakPercent, loadmeter.SaturationPercent)
 	}
-	w.host.SetLoad(multiraft.NodeLoad{SustainedPercent: percent, PeakPercent: peakPercent, MeanPercent: load.MeanPercent})
+	w.host.SetLoad(multiraft.NodeLoad{SustainedPercent: percent, PeakPercent: peakPercent, QueueDelayUs: load.QueueDelayUs})
 	switch {
 	case mayShed && percent >= sheddingPercent:
 		w.shedLeadership(multiraft.ShedForOverload, percent, isBusiest)

@@ -78,19 +78,19 @@ func TestShardThatSaturatesItsWorkerAloneMoves(t *testing.T) {
 func TestSlowMachineShedsAndRegainsLeadershipsWithHysteresis(t *testing.T) {
 	c := newCluster(t, 1)
 	for _, step := range []struct {
-		meanPercents [3]uint32
+		delaysUs     [3]uint32
 		leaderCounts [3]int64
 	}{
-		{[3]uint32{40, 30, 30}, [3]int64{1, 0, 0}},
-		{[3]uint32{19, 5, 5}, [3]int64{1, 0, 0}},
-		{[3]uint32{50, 0, 0}, [3]int64{1, 0, 0}},
-		{[3]uint32{50, 40, 30}, [3]int64{0, 0, 1}},
-		{[3]uint32{36, 36, 30}, [3]int64{0, 0, 1}},
-		{[3]uint32{32, 30, 30}, [3]int64{1, 0, 0}},
+		{[3]uint32{500, 300, 300}, [3]int64{1, 0, 0}},
+		{[3]uint32{240, 50, 50}, [3]int64{1, 0, 0}},
+		{[3]uint32{600, 0, 0}, [3]int64{1, 0, 0}},
+		{[3]uint32{600, 400, 300}, [3]int64{0, 0, 1}},
+		{[3]uint32{400, 400, 300}, [3]int64{0, 0, 1}},
+		{[3]uint32{340, 300, 300}, [3]int64{1, 0, 0}},
 	} {
 		for sample := range 30 {
 			for index, n := range c.primary.nodes {
-				n.worker.Receive(n.id, &wire.Load{MeanPercent: step.meanPercents[index], MayBalance: sample > 2})
+				n.worker.Receive(n.id, &wire.Load{QueueDelayUs: step.delaysUs[index], MayBalance: sample > 2})
 			}
 			c.advance(100 * time.Millisecond)
 		}

@@ -4,6 +4,7 @@
 package loadmeter
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,7 +23,9 @@ const (
 	// The workers shed round-robin, slowly enough for the load to show the effect.
 	samplesPerSlot = 2
 	// Balancing follows the speed of the machines, so its average is longer and its slots are further apart.
-	balancingSampleCount, samplesPerBalancingSlot = 20, 8
+	balancingSampleCount, samplesPerBalancingSlot = 20, 6
+	// Below minBalancedShare, a node's workers are too idle for fewer leaderships to shorten their queues.
+	minBalancedShare = 0.15
 	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.
 	bottleneckMargin = 0.1
 )
@@ -32,6 +35,9 @@ type Node struct {
 	SiteNodeCount int
 	// HasManyRequests permits shedding. The load of a node with few requests is not caused by its leaderships.
 	HasManyRequests bool
+	// QueueTime is the total time for which EventCount events have waited in the mailboxes.
+	QueueTime  time.Duration
+	EventCount uint64
 }
 
 // Meter measures the share of time for which each actor is busy. Only its timers are safe for concurrent use.
@@ -42,6 +48,7 @@ type Meter struct {
 	busyTimes []time.Duration
 	// shares are averages over averagedSampleCount samples, and longShares over balancingSampleCount.
 	shares, longShares []float64
+	queueDelay         delayAverage
 	// sampleCount selects the worker that may shed a leadership.
 	sampleCount int
 }
@@ -76,13 +83,13 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 		highest = 0
 	}
 	workerShares := m.shares[actor.FirstWorker:]
-	meanPercent, balancingWorker := m.planBalancing(node)
+	queueDelayUs, balancingWorker := m.planBalancing(node)
 	for index, share := range workerShares {
 		// The shards of another worker do not relieve the busiest one.
 		isBottleneck := max(share, slices.Max(m.shares[:actor.FirstWorker])) >= highest-bottleneckMargin
 		send(actor.FirstWorker+actor.ID(index), &wire.Load{
 			Percent:         uint32(100 * min(highest, 1)),
-			MeanPercent:     meanPercent,
+			QueueDelayUs:    queueDelayUs,
 			MayBalance:      index == balancingWorker,
 			IsBusiestWorker: share == highest,
 			MayShed:         index*samplesPerSlot == m.sampleCount%(samplesPerSlot*len(workerShares)) && node.HasManyRequests && isBottleneck,
@@ -90,18 +97,35 @@ func (m *Meter) MaybePublish(now time.Duration, node Node, send func(worker acto
 	}
 }
 
-// planBalancing returns wire.Load.MeanPercent, and the index of the worker that may balance now, or -1.
-func (m *Meter) planBalancing(node Node) (meanPercent uint32, worker int) {
-	if node.SiteNodeCount < MinSheddingNodeCount || !node.HasManyRequests {
+// planBalancing returns wire.Load.QueueDelayUs, and the index of the worker that may balance now, or -1.
+func (m *Meter) planBalancing(node Node) (queueDelayUs uint32, worker int) {
+	if queueDelayUs = m.queueDelay.addSample(node.QueueTime, node.EventCount); node.SiteNodeCount < MinSheddingNodeCount || !node.HasManyRequests {
 		return 0, -1
 	}
-	workerShares, total := m.longShares[actor.FirstWorker:], 0.0
+	workerShares, meanShare := m.longShares[actor.FirstWorker:], 0.0
 	for _, share := range workerShares {
-		total += share
+		meanShare += share / float64(len(workerShares))
 	}
 	worker = m.sampleCount / samplesPerBalancingSlot % len(workerShares)
-	if m.sampleCount%samplesPerBalancingSlot != 0 || workerShares[worker] < total/float64(len(workerShares)) {
+	if m.sampleCount%samplesPerBalancingSlot != 0 || workerShares[worker] < meanShare || meanShare < minBalancedShare {
 		worker = -1
 	}
-	return uint32(100 * (total + m.longShares[actor.Gateway]) / float64(len(workerShares)+1)), worker
+	return queueDelayUs, worker
+}
+
+// delayAverage is a moving geometric mean, which one long pause does not dominate.
+type delayAverage struct {
+	total      time.Duration
+	eventCount uint64
+	logarithm  float64
+}
+
+// addSample takes running totals, and returns the average in microseconds.
+func (a *delayAverage) addSample(total time.Duration, eventCount uint64) uint32 {
+	if eventCount > a.eventCount {
+		mean := float64((total - a.total).Microseconds()) / float64(eventCount-a.eventCount)
+		a.logarithm += (math.Log1p(mean) - a.logarithm) / balancingSampleCount
+	}
+	a.total, a.eventCount = total, eventCount
+	return uint32(math.Expm1(a.logarithm))
 }

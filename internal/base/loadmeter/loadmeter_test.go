@@ -69,9 +69,18 @@ func TestSmallSiteAndNodeWithFewRequestsDoNotShed(t *testing.T) {
 func TestOnlyWorkerAboveMeanBalances(t *testing.T) {
 	loads := sampleSaturatedNode(Node{SiteNodeCount: MinSheddingNodeCount, HasManyRequests: true}, actor.FirstWorker, timing.TickInterval)
 	for worker, expected := range []bool{true, false} {
-		mayBalance, percent := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayBalance), loads[worker][len(loads[worker])-1].MeanPercent
-		if mayBalance != expected || percent < 25 || percent > 33 {
-			t.Errorf("worker %d has MayBalance %v and MeanPercent %d, expected %v and nearly a third", worker, mayBalance, percent, expected)
+		if actual := slices.ContainsFunc(loads[worker], (*wire.Load).GetMayBalance); actual != expected {
+			t.Errorf("worker %d has MayBalance %v, expected %v", worker, actual, expected)
 		}
+	}
+}
+
+func TestOnePauseHardlyMovesQueueDelay(t *testing.T) {
+	var average delayAverage
+	for range 10 * balancingSampleCount {
+		average.addSample(average.total+300*time.Millisecond, average.eventCount+1000)
+	}
+	if delayUs := average.addSample(average.total+30*time.Second, average.eventCount+1000); delayUs < 300 || delayUs > 400 {
+		t.Errorf("the average of 300 µs is %d µs after one sample of 30 ms, expected 300 to 400", delayUs)
 	}
 }

@@ -30,3 +30,11 @@ func (h *Histogram) Record(duration time.Duration, count int) {
 	h.Counts[index].Add(uint64(count))
 	h.SumMicroseconds.Add(uint64((max(duration, 0) * time.Duration(count)).Microseconds()))
 }
+
+// GetTotals returns the sum, which may wrap around, and the number of the recorded durations.
+func (h *Histogram) GetTotals() (total time.Duration, count uint64) {
+	for index := range h.Counts {
+		count += h.Counts[index].Load()
+	}
+	return time.Duration(h.SumMicroseconds.Load()) * microsecond, count
+}

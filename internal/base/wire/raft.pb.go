@@ -43,11 +43,11 @@ type Raft struct {
 	OffersLeadership bool `protobuf:"varint,13,opt,name=offers_leadership,json=offersLeadership,proto3" json:"offers_leadership,omitempty"`
 	// A heartbeat's response says that its sender is not ready to lead.
 	DeclinesLeadership bool `protobuf:"varint,14,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
-	// In that response: the peak of the sender's Load.percent, and its Load.mean_percent.
-	LoadPercent     uint32 `protobuf:"varint,15,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
-	MeanLoadPercent uint32 `protobuf:"varint,30,opt,name=mean_load_percent,json=meanLoadPercent,proto3" json:"mean_load_percent,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In that response: the peak of the sender's Load.percent, and its Load.queue_delay_us.
+	LoadPercent   uint32 `protobuf:"varint,15,opt,name=load_percent,json=loadPercent,proto3" json:"load_percent,omitempty"`
+	QueueDelayUs  uint32 `protobuf:"varint,30,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Raft) Reset() {
@@ -185,9 +185,9 @@ func (x *Raft) GetLoadPercent() uint32 {
 	return 0
 }
 
-func (x *Raft) GetMeanLoadPercent() uint32 {
+func (x *Raft) GetQueueDelayUs() uint32 {
 	if x != nil {
-		return x.MeanLoadPercent
+		return x.QueueDelayUs
 	}
 	return 0
 }
@@ -1206,7 +1206,7 @@ var File_internal_base_wire_raft_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/base/wire/raft.proto\x12\rplimsoll.wire\"\xe5\x03\n" +
+	"\x1dinternal/base/wire/raft.proto\x12\rplimsoll.wire\"\xdf\x03\n" +
 	"\x04Raft\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +
@@ -1224,8 +1224,8 @@ const file_internal_base_wire_raft_proto_rawDesc = "" +
 	"\aentries\x18\f \x03(\v2\x18.plimsoll.wire.RaftEntryR\aentries\x12+\n" +
 	"\x11offers_leadership\x18\r \x01(\bR\x10offersLeadership\x12/\n" +
 	"\x13declines_leadership\x18\x0e \x01(\bR\x12declinesLeadership\x12!\n" +
-	"\fload_percent\x18\x0f \x01(\rR\vloadPercent\x12*\n" +
-	"\x11mean_load_percent\x18\x1e \x01(\rR\x0fmeanLoadPercent\"G\n" +
+	"\fload_percent\x18\x0f \x01(\rR\vloadPercent\x12$\n" +
+	"\x0equeue_delay_us\x18\x1e \x01(\rR\fqueueDelayUs\"G\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\rR\x04type\x12\x12\n" +

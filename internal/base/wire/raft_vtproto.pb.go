@@ -38,7 +38,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.OffersLeadership = m.OffersLeadership
 	r.DeclinesLeadership = m.DeclinesLeadership
 	r.LoadPercent = m.LoadPercent
-	r.MeanLoadPercent = m.MeanLoadPercent
+	r.QueueDelayUs = m.QueueDelayUs
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -386,8 +386,8 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MeanLoadPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanLoadPercent))
+	if m.QueueDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1409,8 +1409,8 @@ func (m *Raft) SizeVT() (n int) {
 	if m.LoadPercent != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LoadPercent))
 	}
-	if m.MeanLoadPercent != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.MeanLoadPercent))
+	if m.QueueDelayUs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2080,9 +2080,9 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoadPercent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
-			m.MeanLoadPercent = 0
+			m.QueueDelayUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2092,7 +2092,7 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MeanLoadPercent |= uint32(b&0x7F) << shift
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4421,9 +4421,9 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 30:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MeanLoadPercent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
-			m.MeanLoadPercent = 0
+			m.QueueDelayUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4433,7 +4433,7 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MeanLoadPercent |= uint32(b&0x7F) << shift
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

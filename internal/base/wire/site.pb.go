@@ -1720,9 +1720,9 @@ type Load struct {
 	IsBusiestWorker bool   `protobuf:"varint,2,opt,name=is_busiest_worker,json=isBusiestWorker,proto3" json:"is_busiest_worker,omitempty"`
 	// Set for one worker at a time, so that a node sheds its leaderships one by one.
 	MayShed bool `protobuf:"varint,3,opt,name=may_shed,json=mayShed,proto3" json:"may_shed,omitempty"`
-	// The mean busy share of the gateway and the workers over the last seconds. It is zero on a node with few requests.
-	MeanPercent uint32 `protobuf:"varint,4,opt,name=mean_percent,json=meanPercent,proto3" json:"mean_percent,omitempty"`
-	// Like may_shed, but slower, and for a node that is only busier than others.
+	// How long events have recently waited for the gateway and the workers. It is zero on a node with few requests.
+	QueueDelayUs uint32 `protobuf:"varint,4,opt,name=queue_delay_us,json=queueDelayUs,proto3" json:"queue_delay_us,omitempty"`
+	// Like may_shed, but slower, and for a node that is only slower than others.
 	MayBalance    bool `protobuf:"varint,5,opt,name=may_balance,json=mayBalance,proto3" json:"may_balance,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1779,9 +1779,9 @@ func (x *Load) GetMayShed() bool {
 	return false
 }
 
-func (x *Load) GetMeanPercent() uint32 {
+func (x *Load) GetQueueDelayUs() uint32 {
 	if x != nil {
-		return x.MeanPercent
+		return x.QueueDelayUs
 	}
 	return 0
 }
@@ -2525,12 +2525,12 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12%\n" +
 	"\x0edraining_peers\x18\x03 \x03(\rR\rdrainingPeers\x12\x1c\n" +
 	"\twithdrawn\x18\x04 \x01(\bR\twithdrawn\x122\n" +
-	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\xab\x01\n" +
+	"\x15has_unchecked_restore\x18d \x01(\bR\x13hasUncheckedRestore\"\xae\x01\n" +
 	"\x04Load\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\rR\apercent\x12*\n" +
 	"\x11is_busiest_worker\x18\x02 \x01(\bR\x0fisBusiestWorker\x12\x19\n" +
-	"\bmay_shed\x18\x03 \x01(\bR\amayShed\x12!\n" +
-	"\fmean_percent\x18\x04 \x01(\rR\vmeanPercent\x12\x1f\n" +
+	"\bmay_shed\x18\x03 \x01(\bR\amayShed\x12$\n" +
+	"\x0equeue_delay_us\x18\x04 \x01(\rR\fqueueDelayUs\x12\x1f\n" +
 	"\vmay_balance\x18\x05 \x01(\bR\n" +
 	"mayBalance\"\x10\n" +
 	"\x0eStateConfirmed\"$\n" +

@@ -459,7 +459,7 @@ func (m *Load) CloneVT() *Load {
 	r.Percent = m.Percent
 	r.IsBusiestWorker = m.IsBusiestWorker
 	r.MayShed = m.MayShed
-	r.MeanPercent = m.MeanPercent
+	r.QueueDelayUs = m.QueueDelayUs
 	r.MayBalance = m.MayBalance
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2093,8 +2093,8 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.MeanPercent != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MeanPercent))
+	if m.QueueDelayUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayUs))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -3170,8 +3170,8 @@ func (m *Load) SizeVT() (n int) {
 	if m.MayShed {
 		n += 2
 	}
-	if m.MeanPercent != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MeanPercent))
+	if m.QueueDelayUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.QueueDelayUs))
 	}
 	if m.MayBalance {
 		n += 2
@@ -7056,9 +7056,9 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 			m.MayShed = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MeanPercent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
-			m.MeanPercent = 0
+			m.QueueDelayUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7068,7 +7068,7 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MeanPercent |= uint32(b&0x7F) << shift
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12018,9 +12018,9 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.MayShed = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MeanPercent", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayUs", wireType)
 			}
-			m.MeanPercent = 0
+			m.QueueDelayUs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12030,7 +12030,7 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.MeanPercent |= uint32(b&0x7F) << shift
+				m.QueueDelayUs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

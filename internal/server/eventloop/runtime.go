@@ -129,6 +129,10 @@ func (r *Runtime) sendTicks() {
 
 func (r *Runtime) maybePublishLoad() {
 	node := loadmeter.Node{SiteNodeCount: int(r.siteNodeCount.Load()), HasManyRequests: r.GetFlushIntervals().Batch > 0}
+	for _, stage := range [...]stagetime.Stage{stagetime.GatewayMailbox, stagetime.WorkerMailbox} {
+		total, count := r.Stages[stage].GetTotals()
+		node.QueueTime, node.EventCount = node.QueueTime+total, node.EventCount+count
+	}
 	r.loadMeter.MaybePublish(r.Now(), node, func(worker actor.ID, load *wire.Load) {
 		r.loops[worker].mailbox.put(dropOnOverflow, 0, event{from: r.config.Node, message: load})
 	})
