@@ -1,0 +1,61 @@
+# Point-in-time recovery: a sorted log beside indexed bases
+
+**Problem.** A mistaken mass delete reached the standby in 150 ms, and only the last full backup could revert it, by restoring all
+of it elsewhere. The targets were a backup within 10 s of now at the peak, a restore at 200 MB/s per node, and a replay at twice the peak rate.
+
+## Where it runs
+
+A separate process on the public change feed, rather than code in the nodes (not built). It needs only the role `read`, a slow store cannot
+slow a commit, and the nodes never hold the store's credentials. The archive is its only state. The price is that one machine carries the whole log.
+
+## The store
+
+| Library, in an otherwise empty program | Binary | CPU time of a cold build |
+|---|---|---|
+| `gocloud.dev/blob` with `s3blob` and `fileblob` | 31 MB | 46 s |
+| `minio-go` (chosen) | 11 MB | 14 s |
+
+`fileblob` never calls `Sync`, so the directory store had to be ours anyway.
+
+Objects are immutable and created with `If-None-Match`, or `link` in a directory. A segment's name is only its sequence number, so two writers collide
+at their next segment and one exits. No lock or lease is needed, and a time is found by binary search over headers. A first design overwrote an empty
+segment with its successor, to save objects while idle. That would have lost the fencing, for 29,000 small objects a day.
+
+## One format, in key order
+
+The feed has no old values, so an undo takes them from the last base and the log since then: up to 6 TB and a day of log.
+
+| Order within a segment | Undo of a prefix | Replay |
+|---|---|---|
+| Commit order (not built) | reads the whole log | needs a hash table to merge a key's writes |
+| Shard, then key (not built) | 64 reads per segment | a process can read only its shards |
+| Key (chosen) | one read per segment | merges adjacent records; every process decodes the whole log |
+
+Sorting is 14% of the backup process's CPU, and compression 45%. Every record keeps its commit timestamp, and the header maps times to timestamps,
+so a restore can end anywhere within a segment.
+
+On 2.1 million rows (350 MB of base and log, everything on 3 shared cores), `delete --prefix` removed 1,168,819 of them. Their undo took 20 s and read 148 MB, and the
+export afterwards had the same SHA-256 as before. The undo of one of those rows read 7 MB. Each page of 1 GiB reads the headers of all
+segments since the base again. That is unmeasured at the customer's size, where a day has 100,000 segments: there, a restore should beat the undo of a billion rows.
+
+An undo compares a row's version with the window's last write, not with its end. A window in a history that a promotion has lost therefore matches no row that exists.
+An absent row has no version, so the log after the window is read too, and the backup must be running.
+
+## A cursor per shard of the backup
+
+The old restore kept one transaction in flight for each of 8 files, read all files twice, and read them twice again to resume. Now each
+shard of the backup is one sequence with one cursor, which names a file or a segment and a count.
+
+A design with a cursor per pair of source and target shard was dropped on paper. It resumed at the highest cursor, and a failover that lost one target shard's
+batch but not its neighbour's would have left a hole. A batch is therefore one transaction, across shards if the counts differ.
+
+`restore --part` never finishes the job. A final run without it does, and repairs whatever a failover took from a part, so the parts need no protocol between them.
+
+## What testing found
+
+- A property test of the segment builder found that a restore could include a commit from after its time. The resolved time had already
+  reached the next commit's time, so that commit got no entry in the index.
+- Under the fault that promotes both sites, the backup stood still without a word: a standby waited for ever for the timeline of an abandoned sibling. The feed now
+  reports that as a stall and the primary refuses the token, and the backup warns whenever its log is 30 s behind.
+- Reading the retention code again showed that a location with another program's `base/16384` would have been emptied. A new archive needs an empty location.
+- Times never decrease, so one jump of a node's clock would have expired every base. They are limited to a minute beyond the backup machine's clock.
