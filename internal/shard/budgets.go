@@ -97,6 +97,7 @@ func (w *Worker) divideRowCache() {
 		default:
 			r.store.SetRowCacheBytes(0)
 		}
+		r.store.SetServesReads(r.primary != nil || r.isSuccessor || r.store.RowCacheBytes() > 0)
 	}
 }
 

@@ -43,6 +43,12 @@ type Base interface {
 	Close() error
 }
 
+// CachingBase is a Base that can keep what it writes in the page cache.
+type CachingBase interface {
+	// SetServesReads says whether that is worth its cost. It does not block.
+	SetServesReads(servesReads bool)
+}
+
 // View is an immutable state of a Base. It is safe for concurrent use. Slices
 // passed to a visit function are valid only during that call.
 type View interface {

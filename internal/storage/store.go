@@ -106,6 +106,13 @@ func (s *Store) SetRowCacheBytes(byteCount int) {
 	}
 }
 
+// SetServesReads is that of CachingBase. It is initially true.
+func (s *Store) SetServesReads(servesReads bool) {
+	if base, isCaching := s.base.(CachingBase); isCaching {
+		base.SetServesReads(servesReads)
+	}
+}
+
 // RowCacheBytes returns the memory that the row cache uses.
 func (s *Store) RowCacheBytes() int { return s.cache.getChargeBytes() }
 

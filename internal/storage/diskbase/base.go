@@ -26,6 +26,9 @@ type base struct {
 	// compactionFailure is the result of the last background step.
 	compactionFailure atomic.Pointer[error]
 
+	// servesNoReads makes new tables bypass the page cache.
+	servesNoReads atomic.Bool
+
 	// closing tells long jobs to release useMutex.
 	closing atomic.Bool
 	// useMutex is held for reading during every use of tree and levels, and for writing by Close.
@@ -51,6 +54,9 @@ type base struct {
 }
 
 func (b *base) getPath(name string) string { return b.fs.PathJoin(b.directory, name) }
+
+// SetServesReads implements storage.CachingBase.
+func (b *base) SetServesReads(servesReads bool) { b.servesNoReads.Store(!servesReads) }
 
 // beginUse prevents Close until endUse. It returns false if Close has started.
 func (b *base) beginUse() bool {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/jinhai-freight/plimsoll/internal/storage/diskread"
 	"github.com/jinhai-freight/plimsoll/internal/storage/tiers"
 )
 
@@ -42,10 +43,20 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return buffered, nil // Pebble spreads the writeback itself.
 	}
 	options, isDirect := vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}, false
-	if paced.file, isDirect = fs.engine.environment.Reader.NewDirectWriter(file); isDirect {
+	if !fs.isWorthCaching(name) {
+		paced.file, isDirect = diskread.NewDirectWriter(file)
+	}
+	if isDirect {
 		options.BytesPerSync = 0
 	}
 	return vfs.NewSyncingFile(buffered, options), nil
+}
+
+// isWorthCaching reports whether lookups would find the file at path in the page cache.
+func (fs *bufferedFS) isWorthCaching(path string) bool {
+	directory := fs.PathDir(path)
+	return !fs.engine.environment.Reader.UsesQueue() &&
+		!slices.ContainsFunc(fs.engine.listOpenBases(), func(b *base) bool { return b.directory == directory && b.servesNoReads.Load() })
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }

@@ -10,10 +10,10 @@ import (
 )
 
 // NewDirectWriter returns a writer that appends to the empty file without the page cache, which
-// would only cost CPU time. It returns false while reads use that cache, or if the file needs it.
+// would only cost CPU time. It returns false if the file needs that cache.
 // The writer falls back to the cache from the first write that is not aligned, which is usually the last.
-func (reader *Reader) NewDirectWriter(file vfs.File) (io.Writer, bool) {
-	if !reader.UsesQueue() || !setDirect(file) {
+func NewDirectWriter(file vfs.File) (io.Writer, bool) {
+	if !setDirect(file) {
 		return file, false
 	}
 	return &directWriter{file: file, isDirect: true}, true

@@ -12,9 +12,6 @@ import (
 )
 
 func TestDirectWriterAcceptsAnyAlignment(t *testing.T) {
-	reader := NewReader(1)
-	_ = reader.BypassPageCache() // Without asynchronous I/O, the writer uses the page cache.
-	defer reader.Close()
 	data := allocateAligned(3 * maxAlignment)
 	rand.Read(data)
 	for name, writes := range map[string][][]byte{
@@ -26,7 +23,7 @@ func TestDirectWriterAcceptsAnyAlignment(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		writer, _ := reader.NewDirectWriter(file)
+		writer, _ := NewDirectWriter(file)
 		for _, part := range writes {
 			_, writeErr := writer.Write(part)
 			err = errors.Join(err, writeErr)
