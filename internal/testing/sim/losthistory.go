@@ -26,6 +26,8 @@ type historyLoss struct {
 	cut kv.Timestamp
 	// sequencerTerm is the last that issued epochs before the loss.
 	sequencerTerm uint64
+	// epochs were issued before the loss.
+	epochs []issuedEpoch
 	// survivor is the site whose history the operator keeps.
 	survivor string
 	isFenced bool
@@ -250,7 +252,7 @@ func (s *simulation) recordHistoryLoss(loss *historyLoss) {
 		loss.earlier[t], t.isFinal = true, true
 	}
 	s.faults.historyLoss, s.faults.hasChangedRoles = loss, true
-	s.monitor.timelineOrder[0].epochs = nil
+	loss.epochs, s.monitor.timelineOrder[0].epochs = s.monitor.timelineOrder[0].epochs, nil
 	maps.DeleteFunc(s.monitor.seenVersions, func(seen siteVersion, _ bool) bool { return seen.site == east })
 }
 

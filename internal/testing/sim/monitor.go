@@ -199,8 +199,12 @@ func (s *simulation) checkLag(m *machine, t *timeline, commitTimestamp kv.Timest
 	}
 	oldest := s.getClock() - m.instance.settings.lagLimit
 	visible := t.epochs[:t.countEpochsUpTo(t.visibleCut.Epoch())]
+	if loss := s.faults.historyLoss; loss != nil && m == loss.thirdNode && len(t.lineage) == 1 {
+		// That node may still measure the lag from an epoch of the lost history.
+		visible = slices.Concat(loss.epochs, visible)
+	}
 	for _, issued := range slices.Backward(visible) {
-		if issued.clock >= oldest {
+		if issued.clock >= oldest && issued.epoch <= t.visibleCut.Epoch() {
 			return
 		}
 	}
