@@ -63,7 +63,10 @@ Then 3 of 1,000 new runs stalled. In two, a restarted replica learned from the t
 leader of a later term. In the third, one pause raised the collector's estimate of the fetch latency to a minute, so a lost fetch waited for two. The estimate now grows by steps.
 
 Of the next 1,200, one stalled. A replica asked a returning leader about its last common entry, just before it applied the first divergent one. It marked its disk as suspect, and then waited for that leader, which
-had yielded. It now asks again.
+had yielded. It now asks again. My first fix missed that a pending write hides the commit index.
+
+Of the next 1,400, two failed. One was the monitor, which had forgotten the epochs from which the paused node measured its lag. The other lost data: a checkpoint that went in steps for a pinned snapshot
+continued to its old goal after a rollback, so one standby replica skipped the commits that were shipped again. Only a fork had ended the steps. Seed 400101 at ee5591f is the only evidence for that fix.
 
 ## Slow applies
 

@@ -111,7 +111,7 @@ func (r *replica) startCheckpointStep(goal kv.Timestamp) {
 	if !isPinned {
 		timestamp = goal
 	}
-	schedule, timeline := &r.checkpoints, r.state.Mode().Timeline
+	schedule, timeline, rollbackCount := &r.checkpoints, r.state.Mode().Timeline, r.state.GetRollbackCount()
 	checkpoint, replayIndex := r.state.BeginCheckpoint(timestamp)
 	schedule.isRunning = true
 	r.runJob(checkpoint.Run, func() {
@@ -119,8 +119,8 @@ func (r *replica) startCheckpointStep(goal kv.Timestamp) {
 		r.store.FinishCheckpoint(checkpoint)
 		schedule.replayIndex = cmp.Or(replayIndex, schedule.replayIndex)
 		r.worker.config.Stats.CheckpointCount.Add(1)
-		// A fork or a refill record has dropped the mark of goal.
-		if timestamp < goal && !r.isClosed && r.isOnTimeline(timeline) {
+		// A fork, a rollback or a refill record has dropped the mark of goal.
+		if timestamp < goal && !r.isClosed && r.isOnTimeline(timeline) && r.state.GetRollbackCount() == rollbackCount {
 			r.startCheckpointStep(goal)
 		}
 	})
