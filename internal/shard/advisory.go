@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"math"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -13,43 +12,29 @@ func (l *primaryLeader) receiveLock(from kv.NodeID, request *wire.Lock) {
 	switch {
 	case request.Read == nil:
 		l.advisory.receiveLock(from, request, 0)
-	case l.replica.worker.slowReads.isRunning(from, request.Read):
+	case l.reads.slowReads.isRunning(from, request.Read):
 		// The owner may have committed after a relayed read, and would never release the lock again.
 	default:
-		l.advisory.receiveLock(from, request, l.requestConfirmation(request.Read))
+		l.advisory.receiveLock(from, request, l.confirmations.requestRound(request.Read))
 	}
 }
 
 func (l *primaryLeader) answerLock(received lockRequest) {
 	request := received.request
-	if request.Read != nil && (request.Read.FetchSequence != 0 || l.isUnchanged(request.Read)) {
-		rd := l.replica.newRead(received.from, request.Read, l)
+	if request.Read != nil && (request.Read.FetchSequence != 0 || l.validator.isUnchanged(request.Read)) {
+		rd := l.reads.newRead(received.from, request.Read, l)
 		rd.result.Timestamp = request.Read.Timestamp
-		if mayRelay(request, l.replica.worker.site) {
+		if mayRelay(request, l.site.SiteState) {
 			rd.relayedLock = request
 		}
 		rd.serveAsLeader(received.round)
 		return
 	}
-	grant := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, HasPendingWrites: slices.ContainsFunc(request.Keys, l.hasUndecidedWriter)}
+	grant := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId, HasPendingWrites: slices.ContainsFunc(request.Keys, l.validator.hasUndecidedWriter)}
 	if request.Timeline == l.timeline {
 		grant.Timestamp = uint64(l.maxTimestamp)
 	}
 	l.env.Send(received.from, grant)
-}
-
-// isUnchanged reports whether request would return the latest values, and no write to them is under way.
-func (l *primaryLeader) isUnchanged(request *wire.Read) bool {
-	store, timestamp := l.replica.store, kv.Timestamp(request.Timestamp)
-	return timestamp >= store.CheckpointTimestamp() && !slices.ContainsFunc(request.Keys, func(key []byte) bool {
-		writer, found := l.locks.FindWriter(key, kv.MaxTimestamp)
-		return found && (writer.commitTimestamp == 0 || writer.commitTimestamp > timestamp) || store.HasChangedSince(key, timestamp)
-	})
-}
-
-func (l *primaryLeader) hasUndecidedWriter(key []byte) bool {
-	writer, found := l.locks.FindWriter(key, kv.MaxTimestamp)
-	return found && writer.commitTimestamp == 0
 }
 
 // releaseAtVote passes on the advisory locks of a cross-shard transaction before its decision, so that
@@ -81,7 +66,7 @@ func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 		return false
 	}
 	for mutation := range t.claim.Mutations.All() {
-		name, isLocked := l.findAdvisoryLock(t.request, mutation.Key)
+		name, isLocked := l.advisory.findBlockingLock(t.request, mutation.Key)
 		if !isLocked {
 			continue
 		}
@@ -105,17 +90,4 @@ func (l *primaryLeader) waitForAdvisoryLocks(t *transaction) bool {
 		return true
 	}
 	return false
-}
-
-// findAdvisoryLock returns the name of a lock that holds back request's write of key.
-// A transaction with locks of its own yields only to the range of an older one.
-func (l *primaryLeader) findAdvisoryLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
-	switch {
-	case request.LockOwner != 0:
-		return l.advisory.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
-	case l.advisory.IsHeld(key):
-		return key, true
-	default:
-		return l.advisory.FindRangeLock(key, 0, math.MaxUint64)
-	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
@@ -22,34 +23,43 @@ type appliedWaiter struct {
 	deadline       time.Duration
 }
 
-// waitUntilApplied calls resume once the store has every commit up to
-// timestamp. It drops the request after a timeout, or if too many are waiting.
-func (r *replica) waitUntilApplied(timestamp kv.Timestamp, resume func()) {
-	r.addAppliedWaiter(appliedWaiter{timestamp: timestamp, resume: resume})
+// appliedQueue holds the requests for timestamps that a replica has not applied yet.
+type appliedQueue struct {
+	env        actor.Env
+	getApplied func() kv.Timestamp
+	// requestClose is called with each timestamp that has to be waited for.
+	requestClose func(kv.Timestamp)
+	waiters      []appliedWaiter
 }
 
-func (r *replica) addAppliedWaiter(waiter appliedWaiter) {
-	now, applied := r.worker.env.Now(), r.state.Applied()
+// waitUntilApplied calls resume once the store has every commit up to
+// timestamp. It drops the request after a timeout, or if too many are waiting.
+func (q *appliedQueue) waitUntilApplied(timestamp kv.Timestamp, resume func()) {
+	q.addWaiter(appliedWaiter{timestamp: timestamp, resume: resume})
+}
+
+func (q *appliedQueue) addWaiter(waiter appliedWaiter) {
+	now, applied := q.env.Now(), q.getApplied()
 	if waiter.timestamp <= applied {
 		waiter.resume()
 		return
 	}
-	r.requestClose(waiter.timestamp)
-	for ; len(r.awaitingApplied) > 0 && r.awaitingApplied[0].deadline <= now; r.awaitingApplied = r.awaitingApplied[1:] {
-		if expired := r.awaitingApplied[0]; expired.onStall != nil && expired.initialApplied == applied {
+	q.requestClose(waiter.timestamp)
+	for ; len(q.waiters) > 0 && q.waiters[0].deadline <= now; q.waiters = q.waiters[1:] {
+		if expired := q.waiters[0]; expired.onStall != nil && expired.initialApplied == applied {
 			expired.onStall()
 		}
 	}
-	if len(r.awaitingApplied) < maxAppliedWaiterCount {
+	if len(q.waiters) < maxAppliedWaiterCount {
 		waiter.initialApplied, waiter.deadline = applied, now+timing.AppliedWaitTimeout
-		r.awaitingApplied = append(r.awaitingApplied, waiter)
+		q.waiters = append(q.waiters, waiter)
 	}
 }
 
-func (r *replica) resumeAppliedWaiters() {
+func (q *appliedQueue) resumeWaiters() {
 	var ready []func()
-	r.awaitingApplied = slices.DeleteFunc(r.awaitingApplied, func(waiter appliedWaiter) bool {
-		isReady := waiter.timestamp <= r.state.Applied()
+	q.waiters = slices.DeleteFunc(q.waiters, func(waiter appliedWaiter) bool {
+		isReady := waiter.timestamp <= q.getApplied()
 		if isReady {
 			ready = append(ready, waiter.resume)
 		}

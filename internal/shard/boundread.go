@@ -14,7 +14,7 @@ import (
 // would fail validation. It waits for the writers of keys with a vote at or below
 // voteLimit. It ignores later votes, so that a stream of Adds cannot starve the read.
 func (rd *read) chooseTimestamp(keys [][]byte, voteLimit kv.Timestamp) {
-	l, state := rd.leader, rd.replica.state
+	l, state := rd.leader, rd.server.state
 	if !l.isCurrent() {
 		return
 	}

@@ -39,6 +39,8 @@ type budgets struct {
 	// rowCacheBytes bounds the row caches of all workers together.
 	rowCacheBytes int
 
+	// replicaCount is the number of running replicas, which share the bounds equally.
+	replicaCount   int
 	usedDeltaBytes int
 	// outcomeBytes grows for as long as the watermark does not advance.
 	outcomeBytes   int
@@ -88,7 +90,7 @@ func (w *Worker) divideRowCache() {
 	stats, totalBytes := w.config.Stats, w.budgets.rowCacheBytes
 	successorBytes := totalBytes / 4 / max(int(stats.SuccessorCount.Load()), 1)
 	leaderBytes := (totalBytes - min(int(stats.SuccessorCacheBytes.Load()), totalBytes/4)) / max(int(stats.LeaderCount.Load()), 1)
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		switch {
 		case r.leader != nil:
 			r.store.SetRowCacheBytes(leaderBytes)
@@ -115,7 +117,7 @@ func (w *Worker) measureUsage() {
 	}, limitBytes)
 	logStats := w.log.GetStats()
 	if logStats.LowSpace && !b.isDiskSpaceLow {
-		w.releasePinsForSpace()
+		w.pins.releaseForSpace()
 	}
 	b.isDiskSpaceLow, b.pinningShards = logStats.LowSpace, logStats.PinningGroups
 }
@@ -148,13 +150,12 @@ func (b *budgets) checkCapacity(hasMutations bool) wire.Failure {
 // admitAppend returns false for entries that would take a follower far over its
 // budget. The retained log arrives faster than checkpoints free memory, and leaders
 // only check their own budgets. Such entries are sent again.
-func (r *replica) admitAppend(message *wire.Raft) bool {
-	w := r.worker
+func (w *Worker) admitAppend(r *replica, message *wire.Raft) bool {
 	isCommitted := len(message.Entries) > 0 && message.Commit >= message.Index+uint64(len(message.Entries))
 	isCatchingUp := isCommitted && r.state.Applied() < r.getCheckpointLimit()
 	// A follower that is current falls behind on purpose if its disk cannot keep up with the other replicas.
 	isDiskBound := len(message.Entries) > 0 && r.checkpoints.isRunning && w.budgets.usedDeltaBytes > w.budgets.deltaBytes/4*5
-	if !isCatchingUp && !isDiskBound || r.store.MeasureDeltaMemory() <= w.budgets.deltaBytes/len(w.replicas) {
+	if !isCatchingUp && !isDiskBound || r.store.MeasureDeltaMemory() <= w.budgets.deltaBytes/len(w.replicas.running) {
 		return true
 	}
 	if w.measureUsage(); !w.budgets.isDeltaFull() {

@@ -25,6 +25,18 @@ const (
 	fetchRetryDelay  = 200 * time.Millisecond
 )
 
+// importer replaces a base that is stale or behind the log, with a row diff from a peer or from the primary site.
+type importer struct {
+	*localShard
+	pacers *rowdiff.Pacers
+	stats  *Stats
+	// reopen closes the replica, runs job in the background, and opens a new replica.
+	reopen func(job func() error)
+	// catchUp is set while a diff is fetched.
+	catchUp *catchUp
+	repair  repairState
+}
+
 // catchUp is a row diff into the replica's base. No checkpoint runs meanwhile.
 type catchUp struct {
 	fetcher *rowdiff.Fetcher
@@ -50,98 +62,75 @@ type repairState struct {
 	nextAttempt  time.Duration
 }
 
-// invalidateBase is called when the entry at index makes the base stale.
-func (r *replica) invalidateBase(index uint64) {
+// invalidateBase is called when the entry at index makes the base stale. l is the current leader, or nil.
+func (i *importer) invalidateBase(index uint64, l *standbyLeader) {
 	// A checkpoint after the first such entry will do, because the later ones are replayed on it.
-	r.repair = repairState{staleIndex: cmp.Or(r.repair.staleIndex, index)}
-	r.raft.MarkStateLost()
-	r.worker.reporting.isDue = true
-	if c := r.catchUp; c != nil && c.refill != nil {
-		r.installRefill(c)
+	i.repair = repairState{staleIndex: cmp.Or(i.repair.staleIndex, index)}
+	i.raft.MarkStateLost()
+	if c := i.catchUp; c != nil && c.refill != nil {
+		i.installRefill(c, l)
 	}
 }
 
-func (r *replica) tickCatchUp() {
-	r.diffSource.Tick()
-	if c := r.catchUp; c != nil {
-		if fetcher := c.getFetcher(); fetcher != nil {
-			fetcher.Tick()
-		}
-		if c.refill != nil {
-			r.tickRefill(c)
-		}
+// maybeStartCatchUp takes the number of diffs that the worker is fetching.
+func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
+	if i.catchUp != nil || i.env.Now() < i.repair.nextAttempt || fetchCount >= maxFetchCount {
 		return
 	}
-	r.maybeStartCatchUp()
-}
-
-func (r *replica) maybeStartCatchUp() {
-	if r.catchUp != nil || r.checkpoints.isRunning || r.worker.env.Now() < r.repair.nextAttempt || r.worker.countFetches() >= maxFetchCount {
-		return
-	}
-	if source, found := r.findPeerSource(); found {
-		if r.store.CheckpointTimestamp() == 0 && r.worker.countFetches() >= maxFullCopyCount {
+	if source, found := i.findPeerSource(role.leader != nil); found {
+		if i.store.CheckpointTimestamp() == 0 && fetchCount >= maxFullCopyCount {
 			return
 		}
-		r.repair.attemptCount++
-		r.startCatchUp(&catchUp{}, source, func(err error) { r.finishCatchUp(source, err) })
-	} else if r.standby != nil && r.standby.mayStartRefill() {
-		r.startRefill()
+		i.repair.attemptCount++
+		i.startCatchUp(&catchUp{}, source, func(err error) { i.finishCatchUp(source, err) })
+	} else if role.standby != nil && role.standby.mayStartRefill() {
+		i.startRefill(role.standby)
 	}
 }
 
 // findPeerSource returns a replica of this site to copy a checkpoint from, if one is needed.
-func (r *replica) findPeerSource() (kv.NodeID, bool) {
-	if source, isNeeded := r.raft.GetSnapshotSource(); isNeeded || !r.state.IsStale() {
+func (i *importer) findPeerSource(isLeader bool) (kv.NodeID, bool) {
+	if source, isNeeded := i.raft.GetSnapshotSource(); isNeeded || !i.state.IsStale() {
 		return source, isNeeded
 	}
 	var peers []kv.NodeID
-	for _, voter := range r.raft.AppliedPosition().Voters {
+	for _, voter := range i.raft.AppliedPosition().Voters {
 		node := kv.NodeOfReplica(voter)
-		isKnownStale := r.leader != nil && slices.Contains(r.repair.stalePeers, node)
-		if node != r.worker.config.Node && !r.worker.host.IsDead(node) && !isKnownStale {
+		isKnownStale := isLeader && slices.Contains(i.repair.stalePeers, node)
+		if node != i.site.self && !i.site.isDead(node) && !isKnownStale {
 			peers = append(peers, node)
 		}
 	}
 	if len(peers) == 0 {
 		return 0, false
 	}
-	return peers[r.repair.attemptCount%len(peers)], true
+	return peers[i.repair.attemptCount%len(peers)], true
 }
 
-func (w *Worker) countFetches() (count int) {
-	for _, r := range w.replicas {
-		if c := r.catchUp; c != nil && (c.refill == nil || c.refill.phase < refillStaged) {
-			count++
-		}
-	}
-	return count
-}
-
-func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
-	w, since, history := r.worker, r.findCommonTimestamp(), r.state.GetHistory()
-	w.env.Logger().Debug("fetching a row diff", "shard", r.shard, "source", source, "since", since)
-	r.catchUp, c.target, c.timelines = c, r.store.NewImport(since), w.site.Timelines
-	request := &wire.DiffRequest{Shard: uint32(r.shard)}
-	pacer := w.pacers.GetSameSite()
+func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
+	since, history := i.findCommonTimestamp(), i.state.GetHistory()
+	i.env.Logger().Debug("fetching a row diff", "shard", i.shard, "source", source, "since", since)
+	i.catchUp, c.target, c.timelines = c, i.store.NewImport(since), i.site.Timelines
+	request := &wire.DiffRequest{Shard: uint32(i.shard)}
+	pacer := i.pacers.GetSameSite()
 	if c.refill != nil {
-		pacer = w.pacers.GetCrossSite()
-		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), r.describeHistoryEnd()
-	} else if !r.raft.NeedsSnapshotAsVoter() {
-		request.MinIndex = r.repair.staleIndex
+		pacer = i.pacers.GetCrossSite()
+		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), i.describeHistoryEnd()
+	} else if !i.raft.NeedsSnapshotAsVoter() {
+		request.MinIndex = i.repair.staleIndex
 	}
-	c.fetcher = rowdiff.StartFetcher(w.env, r.runInfallibleJob, rowdiff.Transfer{
-		Source: source, Request: request, Import: c.target, Pacer: pacer, Version: w.scratch.Version,
+	c.fetcher = rowdiff.StartFetcher(i.env, i.jobs.runInfallible, rowdiff.Transfer{
+		Source: source, Request: request, Import: c.target, Pacer: pacer, Version: i.scratch.Version,
 		MayWait: func() bool { return c.refill != nil && c.refill.isSource(source) },
 		OnResponse: func(response *wire.DiffResponse) {
 			c.initialPosition, c.wallTimes = response.InitialPosition.CloneVT(), response.WallTimes.CloneVT()
 			if response.Sequence == 1 {
 				c.sourceHistory = response.History
-				c.target.LimitCommonTimestamp(w.findProvenTimestamp(history, response.History))
+				c.target.LimitCommonTimestamp(i.site.findProvenTimestamp(history, response.History))
 			}
 			c.receivedBytes += uint64(len(response.Body))
 			c.expectedBytes = uint64(max(int64(response.BaseBytes)-c.target.EstimateBaseBytes(), 0))
-			w.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT()))
+			i.stats.CatchUpBytes.Add(uint64(response.SizeVT()))
 		},
 		OnDone: done,
 	})
@@ -149,21 +138,21 @@ func (r *replica) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) {
 
 // findCommonTimestamp returns how far the base can be a prefix of the site's
 // timeline. The source's history may lower that. Zero makes the diff compare digests.
-func (r *replica) findCommonTimestamp() kv.Timestamp {
-	descendants, isKnown := wire.ListDescendants(r.worker.site.Timelines, r.state.Mode().Timeline)
+func (i *importer) findCommonTimestamp() kv.Timestamp {
+	descendants, isKnown := wire.ListDescendants(i.site.Timelines, i.state.Mode().Timeline)
 	if !isKnown {
 		return 0
 	}
-	common := min(r.store.CheckpointTimestamp(), wire.FindLowestFork(descendants))
-	if staleness := r.state.GetStaleness(); staleness != nil {
+	common := min(i.store.CheckpointTimestamp(), wire.FindLowestFork(descendants))
+	if staleness := i.state.GetStaleness(); staleness != nil {
 		common = min(common, staleness.ValidUpTo)
 	}
 	return common
 }
 
-func (r *replica) receiveDiff(response *wire.DiffResponse) {
-	if r.catchUp != nil && r.catchUp.getFetcher() != nil {
-		r.catchUp.getFetcher().Receive(response)
+func (i *importer) receiveDiff(response *wire.DiffResponse) {
+	if i.catchUp != nil && i.catchUp.getFetcher() != nil {
+		i.catchUp.getFetcher().Receive(response)
 	}
 }
 
@@ -182,61 +171,58 @@ func (c *catchUp) stopFetcher() {
 	}
 }
 
-func (r *replica) finishCatchUp(source kv.NodeID, err error) {
+func (i *importer) finishCatchUp(source kv.NodeID, err error) {
 	// A valid peer declines until it has checkpointed, which a stale leader may itself prevent.
-	isUseless := errors.Is(err, rowdiff.ErrSourceStale) || errors.Is(err, rowdiff.ErrDeclined) && r.repair.attemptCount > maxDeclinedCount
-	if isUseless && !slices.Contains(r.repair.stalePeers, source) {
-		r.repair.stalePeers = append(r.repair.stalePeers, source)
+	isUseless := errors.Is(err, rowdiff.ErrSourceStale) || errors.Is(err, rowdiff.ErrDeclined) && i.repair.attemptCount > maxDeclinedCount
+	if isUseless && !slices.Contains(i.repair.stalePeers, source) {
+		i.repair.stalePeers = append(i.repair.stalePeers, source)
 	}
 	var metadata []storage.Meta
 	if err == nil {
-		minIndex := r.raft.AppliedPosition().Index + 1
-		if r.state.IsStale() {
-			minIndex = r.repair.staleIndex
+		minIndex := i.raft.AppliedPosition().Index + 1
+		if i.state.IsStale() {
+			minIndex = i.repair.staleIndex
 		}
-		metadata, err = r.checkDiffMetadata(source, minIndex)
+		metadata, err = i.checkDiffMetadata(source, minIndex)
 	}
 	if err != nil {
-		r.cancelCatchUp(err)
+		i.cancelCatchUp(err)
 	} else {
-		r.installDiff(metadata)
+		i.installDiff(metadata)
 	}
 }
 
 // cancelCatchUp discards a row diff whose fetcher has finished.
-func (r *replica) cancelCatchUp(reason error) {
+func (i *importer) cancelCatchUp(reason error) {
 	if errors.Is(reason, storage.ErrPieceNotCommitted) {
-		r.fail(reason)
+		i.jobs.fail(reason)
 	}
-	c, level := r.catchUp, slog.LevelWarn
+	c, level := i.catchUp, slog.LevelWarn
 	if errors.Is(reason, rowdiff.ErrSourceStale) || errors.Is(reason, rowdiff.ErrDeclined) {
 		level = slog.LevelDebug
 	}
-	r.worker.env.Logger().Log(context.Background(), level, "a row diff was cancelled", "shard", r.shard, "error", reason)
-	c.refill, r.repair.nextAttempt = nil, r.worker.env.Now()+fetchRetryDelay
-	r.runInfallibleJob(c.target.Abort, func() { r.catchUp = nil })
+	i.env.Logger().Log(context.Background(), level, "a row diff was cancelled", "shard", i.shard, "error", reason)
+	c.refill, i.repair.nextAttempt = nil, i.env.Now()+fetchRetryDelay
+	i.jobs.runInfallible(c.target.Abort, func() { i.catchUp = nil })
 }
 
 // installDiff replaces the base and reopens the replica at the position in metadata.
-func (r *replica) installDiff(metadata []storage.Meta) {
-	w, c := r.worker, r.catchUp
+func (i *importer) installDiff(metadata []storage.Meta) {
+	c := i.catchUp
 	progress := c.target.GetProgress()
-	w.env.Logger().Info("installing a row diff", "shard", r.shard, "rows", progress.RowCount, "bytes", progress.RowBytes, "used_digests", progress.UsesDigests)
-	r.close(func() error {
+	i.env.Logger().Info("installing a row diff", "shard", i.shard, "rows", progress.RowCount, "bytes", progress.RowBytes, "used_digests", progress.UsesDigests)
+	i.reopen(func() error {
 		if err := c.target.Install(metadata); err != nil {
 			return err
 		}
-		r.store.FinishImport(c.target)
+		i.store.FinishImport(c.target)
 		return nil
-	}, func() { w.openInBackground(r.shard) })
-	for _, other := range w.replicas {
-		other.maybeStartCatchUp()
-	}
+	})
 }
 
 // checkDiffMetadata returns the metadata to install with the staged rows.
-func (r *replica) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]storage.Meta, error) {
-	c := r.catchUp
+func (i *importer) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]storage.Meta, error) {
+	c := i.catchUp
 	metadata := c.target.Meta()
 	checkpoint, err := shardstate.DecodeCheckpoint(metadata)
 	if err != nil {
@@ -249,7 +235,7 @@ func (r *replica) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]storag
 	if checkpoint.Position.GetIndex() < minIndex {
 		return nil, errors.New("the source's checkpoint is not ahead of this replica")
 	}
-	if !r.raft.MayInstallSnapshot(source, checkpoint.Position) {
+	if !i.raft.MayInstallSnapshot(source, checkpoint.Position) {
 		return nil, errors.New("the source's log has diverged from this replica's")
 	}
 	_, isKnown := wire.ListDescendants(c.timelines, checkpoint.Mode.GetTimeline())
@@ -257,34 +243,4 @@ func (r *replica) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]storag
 		return nil, errors.New("the source is on a timeline that was unknown when the diff began")
 	}
 	return metadata, nil
-}
-
-// serveDiff serves the base to another replica, and keeps the log that follows it.
-func (r *replica) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
-	if r.state.IsStale() {
-		r.worker.env.Send(from, &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
-		return
-	}
-	r.diffSource.Serve(from, request, func() (rowdiff.Offer, bool) {
-		if request.Timeline != 0 {
-			return r.offerRefill(request)
-		}
-		// A log of another history can reach MinIndex without the record that has saved the target's lost commits.
-		if request.MinIndex > 0 && (!r.raft.MayAnswer() || r.raft.AppliedPosition().Term != r.raft.Term()) {
-			return rowdiff.Offer{}, false
-		}
-		if r.checkpoints.replayIndex < request.MinIndex {
-			r.checkpoints.isRequested = true
-			return rowdiff.Offer{}, false
-		}
-		initialPosition, err := r.raft.GetInitialPosition()
-		if err != nil {
-			r.fail(err)
-		}
-		replayIndex := r.checkpoints.replayIndex
-		return rowdiff.Offer{
-			Snapshot: r.store.Freeze(), InitialPosition: initialPosition,
-			OnProgress: func() { r.raft.HoldLog(from, replayIndex) },
-		}, true
-	})
 }

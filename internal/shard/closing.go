@@ -1,11 +1,8 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -13,44 +10,11 @@ import (
 // can release. They take at least 2.5 s, and cover the round trip to the standby.
 const maxUnusedCloseCount = 128
 
-// epochRequests is the state of a worker's requests to the gateway's epoch fetcher.
-type epochRequests struct {
-	sequence uint64
-	// lastClose is when the latest fetch for close records is or was due.
-	lastClose    time.Duration
-	lastActivity time.Duration
-}
-
-func (w *Worker) recordActivity() { w.epochs.lastActivity = w.env.Now() }
-
-// requestFreshEpoch asks for an epoch that is issued after this call. It returns
-// the lowest sequence number of a FreshEpoch that qualifies.
-func (w *Worker) requestFreshEpoch() uint64 { return w.requestEpochAt(0) }
-
-func (w *Worker) requestEpochAt(notBefore time.Duration) uint64 {
-	w.epochs.sequence++
-	w.env.Send(w.config.Node, &wire.FreshEpochRequest{Worker: uint32(w.config.Actor), Sequence: w.epochs.sequence, NotBefore: int64(notBefore)})
-	return w.epochs.sequence
-}
-
-// maybeRequestEpoch fetches the epoch for the next close records.
-func (w *Worker) maybeRequestEpoch() {
-	now, interval := w.env.Now(), timing.IdleCloseInterval
-	if now-w.epochs.lastActivity < timing.WriteActivityTimeout {
-		interval = timing.ActiveCloseInterval
-	}
-	// The workers of a node ask one tick ahead, so that they share one fetch and their log syncs.
-	if due := (now + timing.TickInterval).Truncate(interval); w.site.GetMode().GetRole().IsPrimary() && due > w.epochs.lastClose {
-		w.epochs.lastClose = due
-		w.requestEpochAt(due)
-	}
-}
-
 func (w *Worker) receiveFreshEpoch(fresh *wire.FreshEpoch) {
 	if fresh.Worker != uint32(w.config.Actor) {
 		return
 	}
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		if l := r.primary; l != nil && l.isCurrent() && l.isPrimaryOf(fresh.Timeline) && fresh.Sequence >= l.firstEpochSequence {
 			l.epochSequence = max(l.epochSequence, fresh.Sequence)
 			l.raiseToEpoch(kv.Epoch(fresh.Epoch).Timestamp(), fresh.FetchWallTime)
@@ -71,9 +35,9 @@ type closingState struct {
 }
 
 // requestClose makes a leader close timestamp, even if it is paused.
-func (r *replica) requestClose(timestamp kv.Timestamp) {
-	if r.primary != nil {
-		r.primary.closing.requested = max(r.primary.closing.requested, timestamp)
+func (l *leadership) requestClose(timestamp kv.Timestamp) {
+	if l.primary != nil {
+		l.primary.closing.requested = max(l.primary.closing.requested, timestamp)
 	}
 }
 
@@ -83,22 +47,21 @@ func (c *closingState) isPaused() bool { return c.unusedCount >= maxUnusedCloseC
 // isCloseNeeded is false while the standby or another shard has long held the frontier back.
 // This shard's closed timestamp is then above the frontier, so their return moves it without a further record.
 func (l *primaryLeader) isCloseNeeded() bool {
-	r, w := l.replica, l.replica.worker
-	frontier := r.getProgress().GetWatermark()
-	if len(w.remoteNodes) > 0 && w.site.LimitLiftedReason == "" {
-		frontier = r.getProgress().GetCut()
+	frontier := l.getProgress().GetWatermark()
+	if len(l.site.remoteNodes) > 0 && l.site.LimitLiftedReason == "" {
+		frontier = l.getProgress().GetCut()
 	}
 	if frontier != l.closing.frontier || len(l.awaitingEpoch) > 0 {
 		l.closing.frontier, l.closing.unusedCount = frontier, 0
 	}
-	return !l.closing.isPaused() || l.closing.requested > l.closing.closed || w.site.GetSiteProcedure().GetState() == plimsollv1.Procedure_RUNNING
+	return !l.closing.isPaused() || l.closing.requested > l.closing.closed || l.site.GetSiteProcedure().GetState() == plimsollv1.Procedure_RUNNING
 }
 
 // raiseToEpoch raises maxTimestamp to a fresh epoch and closes that timestamp.
 func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64) {
 	l.maxTimestamp, l.hasFreshEpoch = max(l.maxTimestamp, timestamp), true
 	// One close record at a time keeps a stalled log from growing.
-	if closed := l.replica.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
+	if closed := l.state.Closed(); l.isCloseNeeded() && l.closing.closed <= closed && timestamp > closed {
 		l.closing.closed = timestamp
 		l.closing.unusedCount++
 		l.appendRecords().AddClose(timestamp, fetchWallTime, l.env.WallTime().UnixNano())
@@ -112,7 +75,7 @@ func (l *primaryLeader) raiseToEpoch(timestamp kv.Timestamp, fetchWallTime int64
 
 func (l *primaryLeader) waitForEpoch(t *transaction) {
 	if len(l.awaitingEpoch) == 0 && l.hasFreshEpoch {
-		l.replica.worker.requestFreshEpoch()
+		l.epochs.requestFreshEpoch()
 	}
 	l.awaitingEpoch = append(l.awaitingEpoch, t)
 }

@@ -12,7 +12,12 @@ import (
 // rowComparison finds the rows of a base that a refill would replace, by range digests. It serves
 // a base without a proven common timestamp, all of whose rows would otherwise count as lost.
 type rowComparison struct {
-	snapshot *storage.Snapshot
+	*localShard
+	pacers *rowdiff.Pacers
+	stats  *Stats
+	// findSource returns the node of the primary to compare with, or zero.
+	findSource func() kv.NodeID
+	snapshot   *storage.Snapshot
 	// target and fetcher are nil before the transfer starts, and after it has failed.
 	target  *storage.Import
 	fetcher *rowdiff.Fetcher
@@ -24,26 +29,25 @@ type rowComparison struct {
 
 // compareNextRange makes one exchange with the primary unless keys remain, and then calls done.
 // After a failure, the next call starts over.
-func (c *rowComparison) compareNextRange(l *standbyLeader, done func()) {
+func (c *rowComparison) compareNextRange(done func()) {
 	switch c.onCompared = done; {
-	case len(c.keys) > 0 || !l.isReceiving():
+	case len(c.keys) > 0 || c.findSource() == 0:
 		done()
 	case c.fetcher != nil:
 		c.fetcher.Resume()
 	default:
-		c.startTransfer(l)
+		c.startTransfer()
 	}
 }
 
-func (c *rowComparison) startTransfer(l *standbyLeader) {
-	r := l.replica
-	c.target = r.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
-	c.fetcher = rowdiff.StartFetcher(l.env, r.runInfallibleJob, rowdiff.Transfer{
-		Source: l.receiver.GetSource(), Import: c.target, Pacer: r.worker.pacers.GetCrossSite(), Version: r.worker.scratch.Version,
+func (c *rowComparison) startTransfer() {
+	c.target = c.store.NewComparison(func(key []byte) { c.keys = append(c.keys, bytes.Clone(key)) })
+	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
+		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(), Version: c.scratch.Version,
 		Request: &wire.DiffRequest{
-			Shard: uint32(r.shard), Timeline: l.mode.Timeline, Timestamp: uint64(c.snapshot.Timestamp()), History: r.describeHistoryEnd(),
+			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.snapshot.Timestamp()), History: c.describeHistoryEnd(),
 		},
-		OnResponse: func(response *wire.DiffResponse) { r.worker.config.Stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
+		OnResponse: func(response *wire.DiffResponse) { c.stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
 		OnPause:    func() { c.onCompared() },
 		OnDone: func(err error) {
 			if err != nil {

@@ -16,6 +16,7 @@ type noticedRound struct{ fetchSequence, round uint64 }
 
 // confirmationQueue holds finished reads until the leadership is confirmed.
 type confirmationQueue struct {
+	*localShard
 	reads []*read
 	// round was requested after timestamp had been issued. It therefore serves
 	// every read at or below timestamp, including those that arrive later.
@@ -28,37 +29,37 @@ type confirmationQueue struct {
 	notices [noticeSlotCount]noticedRound
 }
 
-func (l *primaryLeader) receiveReadNotice(notice *wire.ReadNotice) {
-	l.confirmations.notices[notice.FetchSequence%noticeSlotCount] = noticedRound{notice.FetchSequence, l.replica.raft.ConfirmLeadership()}
+func (q *confirmationQueue) receiveReadNotice(notice *wire.ReadNotice) {
+	q.notices[notice.FetchSequence%noticeSlotCount] = noticedRound{notice.FetchSequence, q.raft.ConfirmLeadership()}
 }
 
-// requestConfirmation returns the round that request must wait for. Unless a
+// requestRound returns the round that request must wait for. Unless a
 // notice has announced request, that round begins after its timestamp was issued.
-func (l *primaryLeader) requestConfirmation(request *wire.Read) uint64 {
-	q, timestamp := &l.confirmations, kv.Timestamp(request.Timestamp)
+func (q *confirmationQueue) requestRound(request *wire.Read) uint64 {
+	timestamp := kv.Timestamp(request.Timestamp)
 	// Every later leader applies this log, and so votes above its closed timestamp and its last commit.
-	isSettled := timestamp <= max(l.replica.state.ResolvedTimestamp(), l.replica.state.Closed(), l.replica.state.LastCommit())
-	if isSettled || request.PendingFetch != 0 || !l.replica.isOnTimeline(request.Timeline) {
+	isSettled := timestamp <= max(q.state.ResolvedTimestamp(), q.state.Closed(), q.state.LastCommit())
+	if isSettled || request.PendingFetch != 0 || !q.isOnTimeline(request.Timeline) {
 		return 0
 	}
 	if notice := q.notices[request.FetchSequence%noticeSlotCount]; request.FetchSequence != 0 && notice.fetchSequence == request.FetchSequence {
 		return notice.round
 	}
 	if timestamp > q.timestamp {
-		q.round, q.timestamp = l.replica.raft.ConfirmLeadership(), timestamp
+		q.round, q.timestamp = q.raft.ConfirmLeadership(), timestamp
 	}
 	return q.round
 }
 
-func (l *primaryLeader) sendConfirmedResults() {
-	q, confirmed := &l.confirmations, l.replica.raft.ConfirmedRound()
+func (q *confirmationQueue) sendConfirmedResults() {
+	confirmed := q.raft.ConfirmedRound()
 	if confirmed == q.sentRound {
 		return
 	}
 	q.sentRound = confirmed
 	q.reads = slices.DeleteFunc(q.reads, func(rd *read) bool {
 		if rd.round <= confirmed {
-			l.env.RecordStage(stagetime.Confirmation, rd.finishTime)
+			q.env.RecordStage(stagetime.Confirmation, rd.finishTime)
 			rd.send()
 		}
 		return rd.round <= confirmed

@@ -11,7 +11,7 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 		return
 	}
 	id, fingerprint, commitTimestamp := request.TxnID(), kv.Fingerprint(request.Fingerprint), kv.Timestamp(request.CommitTimestamp)
-	t, _ := l.transactions.Get(id)
+	t, _ := l.transactions.byID.Get(id)
 	switch {
 	case t != nil && t.fingerprint != fingerprint:
 		// The decision is about a different request with the same ID (C7).
@@ -27,14 +27,14 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 		}
 		if t.phase != phaseDeciding {
 			t.phase, l.maxTimestamp = phaseDeciding, max(l.maxTimestamp, commitTimestamp)
-			l.inDoubt.remove(t)
+			l.transactions.inDoubt.remove(t)
 			l.appendRecords().AddDecision(id, commitTimestamp)
 			l.expediteGrant(t)
 			if commitTimestamp != 0 {
 				l.publishPendingWrites(t, commitTimestamp)
 			}
 		}
-	case commitTimestamp == 0 && l.replica.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN && !l.isLogSaturated():
+	case commitTimestamp == 0 && l.state.GetStatus(id).State == wire.TxnState_TXN_STATE_UNKNOWN && !l.transactions.isLogSaturated():
 		l.forceVote(id, fingerprint)
 	}
 }
@@ -42,15 +42,15 @@ func (l *primaryLeader) receiveDecide(request *wire.Decide) {
 // receiveQuery answers with the transaction's applied state, once it has one.
 func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 	if !l.isPrimaryOf(request.Timeline) {
-		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
-	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.newVote(id, fingerprint, status))
+	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		l.env.Send(from, l.transactions.newVote(id, fingerprint, status))
 		return
 	}
-	if !l.isLogSaturated() {
+	if !l.transactions.isLogSaturated() {
 		l.forceVote(id, fingerprint).addInquirer(from, fingerprint)
 	}
 }
@@ -58,52 +58,13 @@ func (l *primaryLeader) receiveQuery(from kv.NodeID, request *wire.Query) {
 // forceVote aborts an ID that has no applied record, unless its vote is
 // already in replication.
 func (l *primaryLeader) forceVote(id kv.TxnID, fingerprint kv.Fingerprint) *transaction {
-	t, _ := l.transactions.Get(id)
+	t, _ := l.transactions.byID.Get(id)
 	if t == nil {
 		t = &transaction{id: id, fingerprint: fingerprint}
-		l.transactions.Put(id, t)
+		l.transactions.byID.Put(id, t)
 	}
 	if t.phase == phaseWaiting {
 		l.voteNo(t, wire.Failure_FAILURE_NONE, nil)
 	}
 	return t
-}
-
-// maxReportCountPerTick keeps the resolution of a hot shard's backlog from saturating the gateway.
-const maxReportCountPerTick = 512
-
-// reportInDoubt asks the local gateway to resolve the prepares that are old,
-// were inherited from an earlier leader, or have lost their coordinator (C5).
-func (l *primaryLeader) reportInDoubt() {
-	w, now := l.replica.worker, l.env.Now()
-	for range maxReportCountPerTick {
-		t := l.inDoubt.takeDue(now)
-		if t == nil {
-			return
-		}
-		report := &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: l.timeline, Participants: t.getParticipants()}
-		if t.coordinator != 0 && !w.host.IsDead(t.coordinator) {
-			report.AgeWithLiveCoordinator = int64(now - t.stageStart)
-		}
-		w.env.Send(w.config.Node, report)
-	}
-}
-
-// reportOrphans follows a change of the failure detector's verdict.
-func (l *primaryLeader) reportOrphans() {
-	l.inDoubt.markOrphans(l.replica.worker.host.IsDead)
-	l.reportInDoubt()
-}
-
-// countResolvable returns the number of undecided prepares that a drain has to wait for.
-func (l *primaryLeader) countResolvable() int {
-	count := l.replica.state.InDoubtCount()
-	if len(l.replica.worker.site.DestroyedShards) > 0 {
-		for prepare := range l.replica.state.ListPrepares() {
-			if t, _ := l.transactions.Get(prepare.ID); t.isUnresolvable && t.phase == phasePrepared {
-				count--
-			}
-		}
-	}
-	return count
 }

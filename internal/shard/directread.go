@@ -114,8 +114,8 @@ type directReads struct {
 }
 
 func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
-	w.fetches.add(result, w.env.Now())
-	for _, r := range w.replicas {
+	w.epochs.fetches.add(result, w.env.Now())
+	for _, r := range w.replicas.running {
 		if l := r.primary; l != nil && l.isPrimaryOf(result.Timeline) {
 			l.maxTimestamp = max(l.maxTimestamp, kv.Epoch(result.Epoch).Timestamp())
 			l.direct.barriers = l.direct.barriers.removeUpTo(result.Number)
@@ -127,7 +127,7 @@ func (w *Worker) receiveFetchResult(result *wire.FetchResult) {
 }
 
 func (l *primaryLeader) getLatestFetch() fetchResult {
-	return l.replica.worker.fetches.getLatest(l.mode.Timeline)
+	return l.epochs.fetches.getLatest(l.mode.Timeline)
 }
 
 // startDirect reads at once if it can place its barriers, and otherwise as a bound read after the fetch.
@@ -137,7 +137,7 @@ func (rd *read) startDirect() {
 		return
 	}
 	l.direct.newestFetch = max(l.direct.newestFetch, request.PendingFetch)
-	raft := rd.replica.raft
+	raft := rd.server.raft
 	rd.result.Voters, rd.result.Leader, rd.result.Term = raft.AppliedPosition().Voters, raft.ID(), raft.Term()
 	switch latest := l.getLatestFetch(); {
 	case latest.number >= request.PendingFetch:
@@ -170,7 +170,7 @@ func (rd *read) reportFetchTimestamp() {
 	case fetch > l.getLatestFetch().number:
 		l.waiters.wait(&l.direct.waiters, rd.reportFetchTimestamp)
 	default:
-		timestamp, found := rd.replica.worker.fetches.findTimestamp(fetch)
+		timestamp, found := l.epochs.fetches.findTimestamp(fetch)
 		if !found {
 			rd.fail(wire.Failure_FAILURE_EXPIRED)
 			return

@@ -16,20 +16,25 @@ const (
 	minLogReaderBytesPerShard = 1 << 20
 )
 
-func (r *replica) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
-	// A feed of the other site must not use the link while commits wait for it. It asks again.
-	if r.worker.progress.LagCause != "" && slices.Contains(r.worker.remoteNodes, from) {
-		r.worker.env.Send(from, request.NewReply(wire.Changes_PENDING))
+func (w *Worker) serveChanges(from kv.NodeID, request *wire.FetchChanges) {
+	r := w.replicas.byShard[kv.ShardID(request.Shard)]
+	if r == nil {
+		w.replicas.receiveWithoutReplica(from, request)
 		return
 	}
-	r.changes.Serve(from, request, r.raft.GetAppliedLog(), r.worker.reserveLogReader)
+	// A feed of the other site must not use the link while commits wait for it. It asks again.
+	if w.site.progress.LagCause != "" && slices.Contains(w.site.remoteNodes, from) {
+		w.env.Send(from, request.NewReply(wire.Changes_PENDING))
+		return
+	}
+	r.changes.Serve(from, request, r.raft.GetAppliedLog(), w.reserveLogReader)
 }
 
 // reserveLogReader reports whether a further log reader fits into the budget, after evicting those of slow feeds if necessary.
 func (w *Worker) reserveLogReader() bool {
-	limitBytes := max(w.budgets.totalBytes/logReaderBudgetDivisor, len(w.replicas)*minLogReaderBytesPerShard)
+	limitBytes := max(w.budgets.totalBytes/logReaderBudgetDivisor, len(w.replicas.running)*minLogReaderBytesPerShard)
 	if w.measureLogReaders() >= limitBytes {
-		for _, r := range w.replicas {
+		for _, r := range w.replicas.running {
 			r.changes.RemoveIdleCursors(timing.FeedFetchTimeout)
 		}
 	}
@@ -45,7 +50,7 @@ func (r *replica) maintainChangeHistory() {
 }
 
 func (w *Worker) findHistoryStart() (wallTime int64) {
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		wallTime = max(wallTime, r.historyStart)
 	}
 	return wallTime
@@ -77,7 +82,7 @@ func (h *HistoryStarts) GetStart() (wallTime int64) {
 }
 
 func (w *Worker) measureLogReaders() (byteCount int) {
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		byteCount += r.changes.GetUsedBytes()
 	}
 	return byteCount

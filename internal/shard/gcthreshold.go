@@ -9,15 +9,15 @@ import (
 
 // maybeRaiseGCThreshold lets the shard forget outcomes that are old and that no
 // participant can still be waiting for (C4).
-func (l *leader) maybeRaiseGCThreshold() {
-	r, now := l.replica, l.env.Now()
+func (l *leader) maybeRaiseGCThreshold(history *timestampHistory) {
+	now := l.env.Now()
 	if now < l.nextGCThreshold || l.isForking() {
 		return
 	}
 	l.nextGCThreshold = now + timing.GCThresholdInterval
-	limit := r.getProgress().GetWatermark()
+	limit := l.getProgress().GetWatermark()
 	// Strictly below: a transaction may have its commit timestamp at the limit.
-	if gcThreshold := min(r.history.getTimestampAt(now-timing.OutcomeRetention), max(kv.Timestamp(limit), 1)-1); gcThreshold > r.state.GCThreshold() {
+	if gcThreshold := min(history.getTimestampAt(now-timing.OutcomeRetention), max(kv.Timestamp(limit), 1)-1); gcThreshold > l.state.GCThreshold() {
 		l.gcThreshold = max(l.gcThreshold, gcThreshold)
 		l.appendRecords().AddGCThreshold(gcThreshold)
 	}

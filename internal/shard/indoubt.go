@@ -5,6 +5,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
@@ -71,4 +72,30 @@ func (q *inDoubtQueue) takeDue(now time.Duration) *transaction {
 	t := node.Value
 	q.schedule(t, now)
 	return t
+}
+
+// maxReportCountPerTick keeps the resolution of a hot shard's backlog from saturating the gateway.
+const maxReportCountPerTick = 512
+
+// reportInDoubt asks the local gateway to resolve the prepares that are old,
+// were inherited from an earlier leader, or have lost their coordinator (C5).
+func (table *transactionTable) reportInDoubt() {
+	now := table.env.Now()
+	for range maxReportCountPerTick {
+		t := table.inDoubt.takeDue(now)
+		if t == nil {
+			return
+		}
+		report := &wire.InDoubt{IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint), Timeline: table.timeline, Participants: t.getParticipants()}
+		if t.coordinator != 0 && !table.site.isDead(t.coordinator) {
+			report.AgeWithLiveCoordinator = int64(now - t.stageStart)
+		}
+		table.env.Send(table.site.self, report)
+	}
+}
+
+// reportOrphans follows a change of the failure detector's verdict.
+func (table *transactionTable) reportOrphans() {
+	table.inDoubt.markOrphans(table.site.isDead)
+	table.reportInDoubt()
 }

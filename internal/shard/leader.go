@@ -3,7 +3,6 @@ package shard
 import (
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -12,15 +11,18 @@ import (
 // leader is the volatile state of a replica that leads, within one term and timeline.
 // primaryLeader and standbyLeader embed it, and add the state of their role.
 type leader struct {
-	replica *replica
-	env     actor.Env
+	*localShard
+	budgets   *budgets
+	responder *responder
+	// hasEnded is set when the replica drops or replaces this leader.
+	hasEnded bool
 
 	// entry has the records that are not proposed yet. Their order is final.
 	entry shardstate.EntryBuilder
 	// isEntryUrgent means that the queue of a hot row waits for entry.
 	isEntryUrgent bool
-	// unproposed has the transactions whose yes vote is in entry.
-	unproposed []*transaction
+	// hasUnproposedVotes means that entry has a yes vote.
+	hasUnproposedVotes bool
 	// proposalTime is when the latest entry was proposed.
 	proposalTime time.Duration
 	// mode is the newest Mode in the log or in entry.
@@ -37,48 +39,52 @@ type leader struct {
 	// and then above those commits. A refill as of it keeps the rows in this site too.
 	lostRowsBarrier kv.Timestamp
 	mergedLost      mergedPosition
+	// lostRows is set while those rows are exported.
+	lostRows *lostRows
 
 	lastReport *wire.ShardReport
 	nextReport time.Duration
 }
 
-func newLeader(r *replica) leader { return leader{replica: r, env: r.worker.env, mode: r.state.Mode()} }
+func newLeader(local *localShard, shared *resources) leader {
+	return leader{localShard: local, budgets: &shared.budgets, responder: &shared.responder, mode: local.state.Mode()}
+}
 
 // isCurrent reports whether l still leads. Callbacks must check it first.
-func (l *leader) isCurrent() bool { return l.replica.leader == l && l.replica.raft.IsLeading() }
+func (l *leader) isCurrent() bool { return !l.hasEnded && l.raft.IsLeading() }
 
 // appendRecords returns the next entry, and schedules its proposal.
 func (l *leader) appendRecords() *shardstate.EntryBuilder {
-	l.replica.markDirty()
+	l.flushTask.schedule()
 	return &l.entry
 }
 
 // maybeProposeMode appends the site's Mode if it is newer, one at a time.
 func (l *leader) maybeProposeMode() {
-	mode := l.replica.worker.site.Mode
-	isPending := l.mode.Version > l.replica.state.Mode().Version
+	mode := l.site.Mode
+	isPending := l.mode.Version > l.state.Mode().Version
 	if mode.GetVersion() <= l.mode.Version || isPending {
 		return
 	}
 	isFork := mode.Timeline != l.mode.Timeline
-	if isFork && !mode.ExportsPrepares && l.replica.state.InDoubtCount() > 0 {
+	if isFork && !mode.ExportsPrepares && l.state.InDoubtCount() > 0 {
 		return
 	}
 	// The version of a promotion's Mode is above every term that the standby has had, even on a disk
 	// that returns later. A node that has left the site may lead a competing group, which must stay below.
 	isPromotion := isFork && mode.Role.IsPrimary() && l.mode.Role == wire.Role_ROLE_FENCED_STANDBY
-	if w := l.replica.worker; isPromotion && w.site.FindMember(uint32(w.config.Node)) != nil && l.replica.raft.RaiseTerm(mode.Version) {
+	if isPromotion && l.site.isMember() && l.raft.RaiseTerm(mode.Version) {
 		return
 	}
-	l.mode = l.replica.worker.site.GetModeAfter(l.mode.Timeline)
+	l.mode = l.site.GetModeAfter(l.mode.Timeline)
 	l.appendRecords().AddMode(l.mode)
 }
 
 // isInRole reports whether both the applied and the newest Mode have role.
 func (l *leader) isInRole(role wire.Role) bool {
-	return l.mode.Role == role && l.replica.state.Mode().Role == role && !l.isForking()
+	return l.mode.Role == role && l.state.Mode().Role == role && !l.isForking()
 }
 
 // isForking reports whether a fork record is in flight. Nothing may follow it
 // in the log until it is applied, which replaces the leader.
-func (l *leader) isForking() bool { return l.mode.Timeline != l.replica.state.Mode().Timeline }
+func (l *leader) isForking() bool { return l.mode.Timeline != l.state.Mode().Timeline }

@@ -5,25 +5,36 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
+// leadership is the zero value unless a replica leads. Then exactly one of primary and standby is set, and contains leader.
+type leadership struct {
+	leader  *leader
+	primary *primaryLeader
+	standby *standbyLeader
+}
+
 // SetLeading implements multiraft.StateMachine.
 func (r *replica) SetLeading(leading bool) {
 	if r.primary != nil {
-		r.primary.keepUnappliedDecisions()
+		r.primary.transactions.keepUnappliedDecisions(&r.strayDecisions)
 	}
-	r.leader, r.primary, r.standby = nil, nil, nil
+	if r.leader != nil {
+		r.leader.hasEnded = true
+	}
+	r.leadership = leadership{}
 	if !leading {
 		return
 	}
 	if r.state.Mode().Role.IsPrimary() {
-		r.primary = newPrimaryLeader(r)
+		r.primary = newPrimaryLeader(r.localShard, r.shared, &r.reads)
 		r.leader = &r.primary.leader
 		r.primary.start()
+		r.subscription.Resume(r.primary.shipper.receiveStreamAck, r.env.Now())
 	} else {
-		r.standby = newStandbyLeader(r)
+		r.standby = newStandbyLeader(r.localShard, r.shared)
 		r.leader = &r.standby.leader
 		r.standby.maybeProposeMode()
 	}
-	r.worker.reporting.isDue, r.worker.reporting.nextAnnouncement = true, 0
+	r.shared.reporter.isDue, r.shared.reporter.nextAnnouncement = true, 0
 }
 
 func (r *replica) receiveAsLeader(from kv.NodeID, message wire.Message) {
@@ -31,7 +42,7 @@ func (r *replica) receiveAsLeader(from kv.NodeID, message wire.Message) {
 	if r.primary != nil {
 		r.primary.receive(from, message)
 	} else {
-		r.standby.receive(from, message)
+		r.standby.receive(from, message, r.imports.catchUp)
 	}
 }
 
@@ -39,10 +50,27 @@ func (r *replica) tickAsLeader() {
 	if r.primary != nil {
 		r.primary.tick()
 	} else {
-		r.standby.tick()
+		r.standby.tick(r.imports.catchUp)
 	}
 	// A handover that failed leaves records unproposed.
 	if r.leader.entry.Len() > 0 {
-		r.markDirty()
+		r.flushTask.schedule()
+	}
+}
+
+func (r *replica) flushAsLeader() {
+	if r.primary != nil {
+		r.primary.waiters.resumeReady()
+	}
+	switch {
+	case !r.leader.isProposalDue() || !r.raft.CanPropose():
+	case !r.leader.proposeEntry():
+		// The replica was removed from its group. Its votes are void.
+		r.SetLeading(false)
+	case r.primary != nil:
+		r.primary.finishProposal()
+	}
+	if r.primary != nil {
+		r.primary.advanceRelayedReads()
 	}
 }

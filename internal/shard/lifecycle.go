@@ -14,9 +14,68 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
+// replicaSet creates, opens, closes and deletes the replicas of a worker.
+type replicaSet struct {
+	*resources
+	engine storage.Engine
+	host   *multiraft.Host
+
+	// running is replaced by a copy when a replica leaves it, so a loop over it may close replicas.
+	running []*replica
+	byShard map[kv.ShardID]*replica
+	// changing has the shards whose replica is being created, reopened or deleted.
+	// closing has those of their replicas that still wait for background jobs.
+	changing map[kv.ShardID]bool
+	closing  []*replica
+	// retired has the replicas that have moved away, and remain for their pinned snapshots.
+	retired []*replica
+	// unusableLogs is empty once the site's state is known.
+	unusableLogs []unusableLog
+}
+
+func newReplicaSet(shared *resources, engine storage.Engine, host *multiraft.Host) *replicaSet {
+	s := &replicaSet{resources: shared, engine: engine, host: host, byShard: map[kv.ShardID]*replica{}, changing: map[kv.ShardID]bool{}}
+	shared.pins.listRetiredShards = s.listRetiredShards
+	return s
+}
+
+func (s *replicaSet) setRunning(replicas []*replica) {
+	s.running, s.budgets.replicaCount = replicas, len(replicas)
+}
+
+// receive passes a request to the replica of its shard, or rejects it.
+func (s *replicaSet) receive(from kv.NodeID, message wire.Message) {
+	if r := s.byShard[wire.GetShard(message)]; r == nil {
+		s.receiveWithoutReplica(from, message)
+	} else if !r.receive(from, message) {
+		s.responder.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
+	}
+}
+
+func (s *replicaSet) receiveWithoutReplica(from kv.NodeID, message wire.Message) {
+	isChanging := s.changing[wire.GetShard(message)]
+	switch request := message.(type) {
+	case *wire.FetchChanges:
+		if isChanging {
+			s.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
+		} else {
+			s.env.Send(from, request.NewReply(wire.Changes_NO_REPLICA))
+		}
+	case *wire.DiffRequest:
+		// A voter that has lost its replica must not be waited for as a source.
+		if !isChanging {
+			s.env.Send(from, &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
+		}
+	default:
+		if !s.receiveForRetired(from, message) {
+			s.responder.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
+		}
+	}
+}
+
 // loadReplica reads a shard's base. It blocks, and may run outside the loop.
-func (w *Worker) loadReplica(shard kv.ShardID) (*replica, *wire.LogPosition, error) {
-	base, err := w.engine.OpenBase(shard)
+func (s *replicaSet) loadReplica(shard kv.ShardID) (*replica, *wire.LogPosition, error) {
+	base, err := s.engine.OpenBase(shard)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -24,23 +83,25 @@ func (w *Worker) loadReplica(shard kv.ShardID) (*replica, *wire.LogPosition, err
 	if err != nil {
 		return nil, nil, errors.Join(err, base.Close())
 	}
-	state, position, err := shardstate.Open(store, metadata, &w.scratch)
+	state, position, err := shardstate.Open(store, metadata, &s.scratch)
 	if err != nil {
 		return nil, nil, errors.Join(err, store.Close())
 	}
-	return &replica{worker: w, shard: shard, store: store, state: state}, position, nil
+	r := newReplica(s.resources, shard, store, state)
+	r.imports.reopen = func(install func() error) { s.reopenWithDiff(r, install) }
+	return r, position, nil
 }
 
 // attachReplica starts the Raft replica of r, whose base is at position.
-func (w *Worker) attachReplica(r *replica, position *wire.LogPosition) (err error) {
-	if r.raft, err = w.host.OpenReplica(r.shard, position, r); err != nil {
+func (s *replicaSet) attachReplica(r *replica, position *wire.LogPosition) (err error) {
+	if r.raft, err = s.host.OpenReplica(r.shard, position, r); err != nil {
 		return errors.Join(err, r.store.Close())
 	}
 	r.checkpoints.replayIndex = position.GetIndex()
-	r.changes = changehistory.NewSource(w.env, r.state, r.runInfallibleJob)
-	r.diffSource = rowdiff.NewSource(w.env, r.runInfallibleJob, &w.scratch)
-	w.replicas = append(w.replicas, r)
-	w.byShard[r.shard] = r
+	r.changes = changehistory.NewSource(s.env, r.state, r.jobs.runInfallible)
+	r.exports.source = rowdiff.NewSource(s.env, r.jobs.runInfallible, &s.scratch)
+	s.setRunning(append(s.running, r))
+	s.byShard[r.shard] = r
 	r.followSiteState()
 	return nil
 }
@@ -53,129 +114,105 @@ type unusableLog struct {
 
 // restoreReplica opens a replica at startup. If its log is damaged or does not
 // continue its base, it leaves the replica to dropUnusableLogs.
-func (w *Worker) restoreReplica(shard kv.ShardID) error {
-	r, position, err := w.loadReplica(shard)
+func (s *replicaSet) restoreReplica(shard kv.ShardID) error {
+	r, position, err := s.loadReplica(shard)
 	if err != nil {
 		return err
 	}
-	err = w.attachReplica(r, position)
+	err = s.attachReplica(r, position)
 	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
 	if !isUnusable {
 		return err
 	}
-	w.changing[shard], w.unusableLogs = true, append(w.unusableLogs, unusableLog{shard, unusable})
+	s.changing[shard], s.unusableLogs = true, append(s.unusableLogs, unusableLog{shard, unusable})
 	return nil
 }
 
 // dropUnusableLogs lets the replicas rejoin under new IDs. It needs the site's
 // state: the only copy of a primary's shard is kept, but a standby can refill its own.
-func (w *Worker) dropUnusableLogs() {
-	for _, log := range w.unusableLogs {
-		isOnlyCopy := log.err.IsSoleVoter || slices.Equal(w.site.Shards[log.shard].Nodes, []uint32{uint32(w.config.Node)})
-		if isOnlyCopy && !w.site.Mode.Role.IsStandby() {
-			w.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
+func (s *replicaSet) dropUnusableLogs() {
+	for _, log := range s.unusableLogs {
+		isOnlyCopy := log.err.IsSoleVoter || slices.Equal(s.site.Shards[log.shard].Nodes, []uint32{uint32(s.site.self)})
+		if isOnlyCopy && !s.site.Mode.Role.IsStandby() {
+			s.env.Fail(fmt.Errorf("open shard %d, which has no other replica: %w", log.shard, log.err))
 		}
-		w.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
-		w.host.DeleteReplica(log.shard, func() { w.finishChange(log.shard) })
+		s.env.Logger().Error("the shard's log is unusable; it will be repaired from another copy", "shard", log.shard, "error", log.err)
+		s.host.DeleteReplica(log.shard, func() { s.finishChange(log.shard) })
 	}
-	w.unusableLogs = nil
-}
-
-// updateInitialHold keeps a shard from starting empty after `init` has run again on all
-// of its nodes. A standby's may: it is then below the cut, and is refilled.
-func (w *Worker) updateInitialHold() {
-	w.host.HoldInitialReplicas(!w.isStateConfirmed || w.site.HasStartedShards && w.site.Mode.Role.IsPrimary())
+	s.unusableLogs = nil
 }
 
 // followPlacement creates the replicas that the placement puts on this node. An
 // existing base is reused: it holds only committed data.
-func (w *Worker) followPlacement() {
-	for index := range w.site.Shards {
+func (s *replicaSet) followPlacement() {
+	for index := range s.site.Shards {
 		shard := kv.ShardID(index)
-		if w.isResponsibleFor(shard) && w.isPlacedHere(shard) && w.byShard[shard] == nil && !w.changing[shard] {
-			w.changing[shard] = true
-			w.host.CreateReplica(shard, func() { w.openInBackground(shard) })
+		if s.isResponsibleFor(shard) && s.site.isPlacedHere(shard) && s.byShard[shard] == nil && !s.changing[shard] {
+			s.changing[shard] = true
+			s.host.CreateReplica(shard, func() { s.openInBackground(shard) })
 		}
 	}
-}
-
-func (w *Worker) isPlacedHere(shard kv.ShardID) bool {
-	return int(shard) < len(w.site.Shards) && slices.Contains(w.site.Shards[shard].Nodes, uint32(w.config.Node))
 }
 
 // openInBackground opens a shard that is marked as changing.
-func (w *Worker) openInBackground(shard kv.ShardID) {
+func (s *replicaSet) openInBackground(shard kv.ShardID) {
 	var r *replica
 	var position *wire.LogPosition
 	var err error
-	w.env.Go(func() { r, position, err = w.loadReplica(shard) }, func() {
+	s.env.Go(func() { r, position, err = s.loadReplica(shard) }, func() {
 		if err == nil {
-			err = w.attachReplica(r, position)
+			err = s.attachReplica(r, position)
 		}
 		if err != nil {
-			w.env.Fail(fmt.Errorf("open shard %d: %w", shard, err))
+			s.env.Fail(fmt.Errorf("open shard %d: %w", shard, err))
 		}
-		w.finishChange(shard)
+		s.finishChange(shard)
 	})
 }
 
-func (w *Worker) finishChange(shard kv.ShardID) {
-	delete(w.changing, shard)
-	w.followPlacement()
+func (s *replicaSet) finishChange(shard kv.ShardID) {
+	delete(s.changing, shard)
+	s.followPlacement()
 }
 
-// close stops the replica, runs lastJob and closes the store in the background, and then calls done.
-func (r *replica) close(lastJob func() error, done func()) {
-	r.stop(func() {
-		r.closeExports()
-		r.runJob(func() error { return errors.Join(lastJob(), r.store.Close()) }, done)
+// closeReplica stops the replica, runs lastJob and closes the store in the background, and then calls done.
+func (s *replicaSet) closeReplica(r *replica, lastJob func() error, done func()) {
+	s.stopReplica(r, func() {
+		r.exports.close()
+		r.jobs.run(func() error { return errors.Join(lastJob(), r.store.Close()) }, done)
 	})
 }
 
-// stop takes the replica out of its worker, and calls done when its jobs and log writes have finished.
-func (r *replica) stop(done func()) {
-	w := r.worker
-	r.startScans()
-	r.catchUp.stopFetcher()
-	w.host.CloseReplica(r.raft)
-	delete(w.byShard, r.shard)
-	w.replicas = slices.DeleteFunc(slices.Clone(w.replicas), func(other *replica) bool { return other == r })
-	w.changing[r.shard], w.closing, r.isClosed = true, append(w.closing, r), true
-	w.host.WaitForWrites(func() {
-		r.afterClosing = func() {
-			w.closing = slices.DeleteFunc(w.closing, func(other *replica) bool { return other == r })
+// stopReplica takes the replica out of the set, and calls done when its jobs and log writes have finished.
+func (s *replicaSet) stopReplica(r *replica, done func()) {
+	r.reads.scans.startScans()
+	r.imports.catchUp.stopFetcher()
+	s.host.CloseReplica(r.raft)
+	delete(s.byShard, r.shard)
+	s.setRunning(slices.DeleteFunc(slices.Clone(s.running), func(other *replica) bool { return other == r }))
+	s.changing[r.shard], s.closing, r.isClosed = true, append(s.closing, r), true
+	s.host.WaitForWrites(func() {
+		r.jobs.waitUntilIdle(func() {
+			s.closing = slices.DeleteFunc(s.closing, func(other *replica) bool { return other == r })
 			done()
-		}
-		r.maybeFinishClosing()
+		})
 	})
-}
-
-func (r *replica) maybeFinishClosing() {
-	if finish := r.afterClosing; finish != nil && r.jobCount == 0 {
-		r.afterClosing = nil
-		finish()
-	}
-}
-
-func (r *replica) closeExports() {
-	r.refillPin.release()
-	r.diffSource.Close()
 }
 
 // deleteRemovedReplicas deletes the log first. A base that a crash leaves behind is harmless.
-func (w *Worker) deleteRemovedReplicas() {
-	for _, r := range w.replicas {
-		if !r.raft.IsRemoved() || r.catchUp != nil {
+func (s *replicaSet) deleteRemovedReplicas() {
+	for _, r := range s.running {
+		if !r.raft.IsRemoved() || r.imports.catchUp != nil {
 			continue
 		}
-		if len(r.snapshots) > 0 && !w.isPlacedHere(r.shard) {
-			r.retire()
+		if len(r.snapshots.held) > 0 && !s.site.isPlacedHere(r.shard) {
+			s.retireReplica(r)
 			continue
 		}
-		w.env.Logger().Info("deleting a replica that has moved to another node", "shard", r.shard)
-		r.close(func() error { return nil }, func() {
-			w.host.DeleteReplica(r.shard, func() {
-				r.runJob(func() error { return w.engine.DestroyBase(r.shard) }, func() { w.finishChange(r.shard) })
+		s.env.Logger().Info("deleting a replica that has moved to another node", "shard", r.shard)
+		s.closeReplica(r, func() error { return nil }, func() {
+			s.host.DeleteReplica(r.shard, func() {
+				r.jobs.run(func() error { return s.engine.DestroyBase(r.shard) }, func() { s.finishChange(r.shard) })
 			})
 		})
 	}
@@ -183,31 +220,45 @@ func (w *Worker) deleteRemovedReplicas() {
 
 // recoverLostQuorums recovers the groups that have lost their majority for good. A
 // standby does so by itself, and then refills the shard from the primary.
-func (w *Worker) recoverLostQuorums() {
-	isStandby := w.site.GetMode().GetRole().IsStandby()
-	for _, r := range w.replicas {
-		if r.catchUp != nil && !r.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
+func (s *replicaSet) recoverLostQuorums() {
+	isStandby := s.site.GetMode().GetRole().IsStandby()
+	for _, r := range s.running {
+		if r.imports.catchUp != nil && !r.imports.catchUp.isInstallingRefill() || !r.raft.ShouldRecoverQuorum(isStandby) {
 			continue
 		}
-		if r.catchUp != nil {
+		if r.imports.catchUp != nil {
 			// The refill's record cannot commit without a majority.
-			r.cancelCatchUp(errRefillAbandoned)
+			r.imports.cancelCatchUp(errRefillAbandoned)
 			continue
 		}
 		var entry shardstate.EntryBuilder
 		if isStandby {
 			// The base stays stale, and so serves nothing, should the site have been promoted meanwhile.
 			entry.AddRefill(0)
-			entry.AddMode(w.site.GetModeAfter(r.state.Mode().Timeline))
+			entry.AddMode(s.site.GetModeAfter(r.state.Mode().Timeline))
 		} else {
 			recovered := r.newIncarnation()
 			recovered.FollowsRecovery = true
 			entry.AddIncarnation(recovered, nil)
 		}
-		firstEntry := entry.Finish(&w.scratch)
-		w.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
-		r.close(func() error { return nil }, func() {
-			w.host.RecoverQuorum(r.raft, firstEntry, func() { w.openInBackground(r.shard) })
+		firstEntry := entry.Finish(&s.scratch)
+		s.env.Logger().Warn("re-forming a shard that has lost its majority", "shard", r.shard)
+		s.closeReplica(r, func() error { return nil }, func() {
+			s.host.RecoverQuorum(r.raft, firstEntry, func() { s.openInBackground(r.shard) })
 		})
 	}
+}
+
+func (s *replicaSet) isResponsibleFor(shard kv.ShardID) bool {
+	return shard != kv.ControlGroup && s.config.GetWorker(shard) == s.config.Actor
+}
+
+// closeStores closes the stores. The loop and all jobs must have stopped.
+func (s *replicaSet) closeStores() error {
+	var errs []error
+	for _, r := range slices.Concat(s.running, s.closing, s.listStoppedRetired()) {
+		r.exports.close()
+		errs = append(errs, r.store.Close())
+	}
+	return errors.Join(errs...)
 }

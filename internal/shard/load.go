@@ -17,6 +17,7 @@ const (
 
 // loadQueue batches a replica's reads of the base.
 type loadQueue struct {
+	*localShard
 	batches      []loadBatch
 	waiterCount  int
 	runningCount int
@@ -37,27 +38,25 @@ type loadWaiter struct {
 func (q *loadQueue) isFull() bool { return q.waiterCount >= maxWaiterCount }
 
 // load calls resume with a Load that includes keys.
-func (r *replica) load(keys [][]byte, resume func(*storage.Load)) {
-	r.loadUpTo(math.MaxInt, keys, resume)
+func (q *loadQueue) load(keys [][]byte, resume func(*storage.Load)) {
+	q.loadUpTo(math.MaxInt, keys, resume)
 }
 
 // loadUpTo is load, except that it may skip values that are longer than maxValueBytes.
-func (r *replica) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storage.Load)) {
-	q := &r.loads
+func (q *loadQueue) loadUpTo(maxValueBytes int, keys [][]byte, resume func(*storage.Load)) {
 	if len(q.batches) == 0 || len(q.batches[len(q.batches)-1].keys) >= maxLoadKeyCount {
 		q.batches = append(q.batches, loadBatch{})
 	}
 	batch := &q.batches[len(q.batches)-1]
-	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, loadWaiter{resume, r.worker.env.Now()})
+	batch.keys, batch.waiters = append(batch.keys, keys...), append(batch.waiters, loadWaiter{resume, q.env.Now()})
 	batch.maxValueBytes = max(batch.maxValueBytes, maxValueBytes)
 	q.waiterCount++
-	r.markDirty()
+	q.flushTask.schedule()
 }
 
-func (r *replica) maybeStartLoad() {
-	q := &r.loads
-	for len(q.batches) > 0 && q.runningCount < maxRunningLoads && !r.isClosed {
-		running := &runningLoad{replica: r, load: r.store.NewLoad(q.batches[0].keys), waiters: q.batches[0].waiters}
+func (q *loadQueue) startLoads() {
+	for len(q.batches) > 0 && q.runningCount < maxRunningLoads && !q.isClosed {
+		running := &runningLoad{queue: q, load: q.store.NewLoad(q.batches[0].keys), waiters: q.batches[0].waiters}
 		running.load.SkipValuesAbove(q.batches[0].maxValueBytes)
 		q.batches[0] = loadBatch{}
 		q.batches = q.batches[1:]
@@ -69,40 +68,36 @@ func (r *replica) maybeStartLoad() {
 // runningLoad is a loadBatch that has started. It runs on the worker's loop if that cannot
 // block, because each handover to another goroutine may wait for a core. See journal/cold-lookups.md.
 type runningLoad struct {
-	replica *replica
+	queue   *loadQueue
 	load    *storage.Load
 	waiters []loadWaiter
 }
 
 func (running *runningLoad) runStep() {
-	switch r := running.replica; running.load.RunStep(running.postNextStep) {
+	switch q := running.queue; running.load.RunStep(running.postNextStep) {
 	case storage.LookupFinished:
 		running.resumeWaiters()
 	case storage.LookupPending:
-		r.jobCount++
+		q.jobs.count++
 	case storage.LookupWouldBlock:
-		r.runJob(running.load.Run, running.resumeWaiters)
+		q.jobs.run(running.load.Run, running.resumeWaiters)
 	}
 }
 
 // postNextStep may be called on any goroutine.
 func (running *runningLoad) postNextStep() {
-	r := running.replica
-	r.worker.env.Post(func() {
-		r.jobCount--
-		running.runStep()
-		r.maybeFinishClosing()
-	})
+	q := running.queue
+	q.env.Post(func() { q.jobs.finishJob(running.runStep) })
 }
 
 func (running *runningLoad) resumeWaiters() {
-	r := running.replica
-	r.loads.runningCount--
-	r.loads.waiterCount -= len(running.waiters)
-	r.store.FinishLoad(running.load)
+	q := running.queue
+	q.runningCount--
+	q.waiterCount -= len(running.waiters)
+	q.store.FinishLoad(running.load)
 	for _, waiter := range running.waiters {
-		r.worker.env.RecordStage(stagetime.DiskRead, waiter.queueTime)
+		q.env.RecordStage(stagetime.DiskRead, waiter.queueTime)
 		waiter.resume(running.load)
 	}
-	r.markDirty()
+	q.flushTask.schedule()
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"time"
 
@@ -133,4 +134,17 @@ func (s *lockService) tick() {
 	s.waits.expire(s.env.Now(), func(wait *advisoryWait) {
 		s.cancelWait(wait, wire.Failure_FAILURE_LOCK_QUEUE_FULL, wait.Requested)
 	})
+}
+
+// findBlockingLock returns the name of a lock that holds back request's write of key.
+// A transaction with locks of its own yields only to the range of an older one.
+func (s *lockService) findBlockingLock(request *wire.Prepare, key []byte) (name []byte, found bool) {
+	switch {
+	case request.LockOwner != 0:
+		return s.FindRangeLock(key, request.LockOwner, max(request.Priority, 1)-1)
+	case s.IsHeld(key):
+		return key, true
+	default:
+		return s.FindRangeLock(key, 0, math.MaxUint64)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
 const lostRowPageBytes = 1 << 20
@@ -20,7 +21,12 @@ const lostRowPageBytes = 1 << 20
 // There can be any amount of these, so the collector pulls them from the base a
 // page at a time. Nothing is logged: a new leader starts over, which is harmless.
 type lostRows struct {
-	leader    *standbyLeader
+	*localShard
+	// isLeading is false once the leader that has opened the export has ended.
+	isLeading func() bool
+	// onMerged is called with a timestamp above the commits that have merged the last page.
+	onMerged func(barrier kv.Timestamp)
+
 	staleness *shardstate.Staleness
 	snapshot  *storage.Snapshot
 	reader    changeReader
@@ -41,25 +47,29 @@ type changeReader interface {
 // countLostBatches counts rows that are still to be exported as one batch.
 func (l *leader) countLostBatches() int {
 	if l.hasLostRows() {
-		return len(l.replica.state.LostBatches()) + 1
+		return len(l.state.LostBatches()) + 1
 	}
-	return len(l.replica.state.LostBatches())
+	return len(l.state.LostBatches())
 }
 
 func (l *leader) hasLostRows() bool {
-	staleness := l.replica.state.GetStaleness()
+	staleness := l.state.GetStaleness()
 	return staleness != nil && staleness.LostTimeline != 0 && l.lostRowsBarrier == 0
 }
 
-func (l *standbyLeader) openLostRows() *lostRows {
-	staleness, snapshot := l.replica.state.GetStaleness(), l.replica.store.Freeze()
-	rows := &lostRows{leader: l, staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo)}
+func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lostRows {
+	staleness, snapshot := l.state.GetStaleness(), l.store.Freeze()
+	rows := &lostRows{
+		localShard: l.localShard, isLeading: l.isCurrent, onMerged: func(barrier kv.Timestamp) { l.lostRowsBarrier = barrier },
+		staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo),
+	}
 	if staleness.ValidUpTo == 0 {
-		rows.comparison = &rowComparison{snapshot: snapshot}
+		rows.comparison = &rowComparison{localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot}
 		rows.reader = rows.comparison
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
 	rows.readPage(l.env.Random()>>1 + 1)
+	l.lostRows = rows
 	return rows
 }
 
@@ -77,20 +87,20 @@ func (rows *lostRows) readPage(sequence uint64) {
 		rows.startPageJob(sequence)
 		return
 	}
-	rows.comparison.compareNextRange(rows.leader, func() { rows.startPageJob(sequence) })
+	rows.comparison.compareNextRange(func() { rows.startPageJob(sequence) })
 }
 
 func (rows *lostRows) startPageJob(sequence uint64) {
 	var commits []byte
 	var hasMore bool
-	scratch := rows.leader.replica.worker.scratch.Clone()
-	rows.leader.replica.runJob(func() error {
+	scratch := rows.scratch.Clone()
+	rows.jobs.run(func() error {
 		changes, more, err := rows.reader.ReadPage(lostRowPageBytes)
 		commits, hasMore = scratch.Compress(nil, encodeLostChanges(changes, rows.staleness.IsDiverged)), more
 		return err
 	}, func() {
 		rows.page, rows.hasMore = rows.newBatch(sequence, commits), hasMore
-		if request := rows.request; request != nil && rows.leader.isCurrent() {
+		if request := rows.request; request != nil && rows.isLeading() {
 			rows.request = nil
 			rows.serve(rows.requester, request)
 		}
@@ -101,7 +111,7 @@ func (rows *lostRows) newBatch(sequence uint64, commits []byte) *wire.LostBatch 
 	fork, checkpoint := uint64(rows.staleness.ValidUpTo), rows.snapshot.Timestamp()
 	return &wire.LostBatch{Sequence: sequence, ForkTimestamp: fork, Diverged: rows.staleness.IsDiverged, Batch: &wire.ChangeBatch{
 		Timeline: rows.staleness.LostTimeline, After: fork, UpTo: uint64(checkpoint),
-		WallTime: rows.leader.replica.state.GetWallTime(checkpoint), Commits: commits,
+		WallTime: rows.state.GetWallTime(checkpoint), Commits: commits,
 	}}
 }
 
@@ -118,16 +128,16 @@ func (rows *lostRows) serve(from kv.NodeID, request *wire.FetchLost) {
 	if rows.page.Sequence != request.AfterSequence {
 		result.Lost = []*wire.LostBatch{rows.page}
 	} else if request.Barrier != 0 {
-		rows.leader.lostRowsBarrier = kv.Timestamp(request.Barrier)
+		rows.onMerged(kv.Timestamp(request.Barrier))
 	}
-	rows.leader.env.Send(from, result)
+	rows.env.Send(from, result)
 }
 
 // fetchLostRows answers the collector while the base is stale. The lost batches
 // have to wait, because the replicas of a stale shard may number them differently.
 func (l *leader) fetchLostRows(from kv.NodeID, request *wire.FetchLost) {
-	if c := l.replica.catchUp; c != nil && c.refill != nil && c.refill.lostRows != nil && &c.refill.leader.leader == l {
-		c.refill.lostRows.serve(from, request)
+	if l.lostRows != nil {
+		l.lostRows.serve(from, request)
 		return
 	}
 	l.env.Send(from, &wire.FetchLostResult{Shard: request.Shard, RequestId: request.RequestId})

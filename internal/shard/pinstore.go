@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -17,65 +16,66 @@ const (
 	maxWorkerCount = 256
 )
 
+// pinStore is a pinTable that survives restarts.
+type pinStore struct {
+	pinTable
+	env    actor.Env
+	log    wal.Log
+	site   *siteView
+	worker actor.ID
+	// listRetiredShards returns the shards whose bases are kept only for their snapshots.
+	listRetiredShards func() []uint32
+	// obsoleteKeys are the metadata keys of workers that this node no longer has.
+	obsoleteKeys []string
+}
+
 func formatPinsKey(worker actor.ID) string { return fmt.Sprintf("pins/%d", worker-actor.FirstWorker) }
 
-// ListPins returns the worker's pins. The records are immutable.
-func (w *Worker) ListPins() []*wire.PinRecord { return w.pins.listRecords() }
-
-// ReleasePins removes the pins that have one of ids, and returns them.
-func (w *Worker) ReleasePins(ids []uint64) []*wire.PinRecord {
-	released := slices.DeleteFunc(w.pins.listRecords(), func(record *wire.PinRecord) bool { return !slices.Contains(ids, record.Id) })
-	w.pins.removeFunc(func(p *pin) bool { return slices.Contains(released, p.PinRecord) })
-	w.savePins()
-	return released
-}
-
-// savePins writes the pins to the log's metadata if they have changed. A renewal
+// save writes the pins to the log's metadata if they have changed. A renewal
 // writes nothing, because a restart gives every pin its whole TTL again.
-func (w *Worker) savePins() {
-	if !w.pins.isChanged || !w.site.Allows(version.V2) {
+func (s *pinStore) save() {
+	if !s.isChanged || !s.site.Allows(version.V2) {
 		return
 	}
-	w.pins.isChanged = false
-	stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: w.pins.listRecords()}
-	for _, r := range w.retired {
-		stored.RetiredShards = append(stored.RetiredShards, uint32(r.shard))
-	}
-	metadata := []wal.Metadata{{Key: formatPinsKey(w.config.Actor), Value: wire.Marshal(stored)}}
-	for _, key := range w.obsoletePinKeys {
+	s.isChanged = false
+	stored := &wire.StoredPins{FormatVersion: storedPinsFormatVersion, Pins: s.listRecords(), RetiredShards: s.listRetiredShards()}
+	metadata := []wal.Metadata{{Key: formatPinsKey(s.worker), Value: wire.Marshal(stored)}}
+	for _, key := range s.obsoleteKeys {
 		metadata = append(metadata, wal.Metadata{Key: key})
 	}
-	w.obsoletePinKeys = nil
-	w.log.Append(wal.Batch{Metadata: metadata}, nil)
+	s.obsoleteKeys = nil
+	s.log.Append(wal.Batch{Metadata: metadata}, nil)
 }
 
-// restorePins reads the pins of all workers, because their number may have changed, and opens the retired replicas. It blocks.
-func (w *Worker) restorePins() error {
-	var retiredShards []uint32
+// restore reads the pins of all workers, because their number may have changed.
+func (s *pinStore) restore(workerCount int) (retiredShards []uint32, err error) {
 	for index := range maxWorkerCount {
 		key, stored := formatPinsKey(actor.FirstWorker+actor.ID(index)), &wire.StoredPins{}
-		value := w.log.GetMetadata(key)
+		value := s.log.GetMetadata(key)
 		if err := stored.UnmarshalVT(value); err != nil {
-			return fmt.Errorf("decode %s: %w", key, err)
+			return nil, fmt.Errorf("decode %s: %w", key, err)
 		}
 		if stored.FormatVersion > storedPinsFormatVersion {
-			return fmt.Errorf("%s has format version %d, but this binary supports at most %d", key, stored.FormatVersion, storedPinsFormatVersion)
+			return nil, fmt.Errorf("%s has format version %d, but this binary supports at most %d", key, stored.FormatVersion, storedPinsFormatVersion)
 		}
-		if value != nil && index >= w.config.WorkerCount {
-			w.obsoletePinKeys = append(w.obsoletePinKeys, key)
+		if value != nil && index >= workerCount {
+			s.obsoleteKeys = append(s.obsoleteKeys, key)
 		}
 		for _, record := range stored.Pins {
-			if w.pins.find(record.Id, record.Timestamp) == nil {
-				w.pins.add(record, w.env.Now())
+			if s.find(record.Id, record.Timestamp) == nil {
+				s.add(record, s.env.Now())
 			}
 		}
 		retiredShards = append(retiredShards, stored.RetiredShards...)
 	}
 	slices.Sort(retiredShards)
-	for _, shard := range slices.Compact(retiredShards) {
-		if err := w.restoreRetiredReplica(kv.ShardID(shard)); err != nil {
-			return fmt.Errorf("open the pinned snapshots of shard %d: %w", shard, err)
-		}
+	return slices.Compact(retiredShards), nil
+}
+
+// releaseForSpace releases this worker's copies of all snapshots, because their files keep writes refused.
+func (s *pinStore) releaseForSpace() {
+	if count := len(s.pins); count > 0 {
+		s.env.Logger().Warn("releasing pinned snapshots because disk space is low", "count", count)
+		s.removeFunc(func(*pin) bool { return true })
 	}
-	return nil
 }

@@ -52,11 +52,11 @@ func (t *transaction) findPendingWrite(key []byte) (kv.Mutation, bool) {
 func (l *primaryLeader) waitForLocks(t *transaction) bool {
 	holder, key, found := l.locks.FindConflict(&t.claim)
 	if found && holder.commitTimestamp != 0 && len(t.claim.ReadRanges) == 0 && len(t.claim.ReadKeys) <= maxPipelinedKeyCount {
-		if key, isStale := l.findOverwrittenRead(t); isStale {
+		if key, isStale := l.validator.findOverwrittenRead(t); isStale {
 			l.voteNo(t, wire.Failure_FAILURE_CONFLICT, key)
 			return true
 		}
-		holder, key, found = l.findBlockingLock(t, holder, key)
+		holder, key, found = l.validator.findBlockingLock(t, holder, key)
 	}
 	if found {
 		l.waitOrDie(t, holder, key)
@@ -65,9 +65,9 @@ func (l *primaryLeader) waitForLocks(t *transaction) bool {
 }
 
 // findOverwrittenRead is validateReads for the commits that are not applied yet.
-func (l *primaryLeader) findOverwrittenRead(t *transaction) ([]byte, bool) {
+func (v *validator) findOverwrittenRead(t *transaction) ([]byte, bool) {
 	for _, key := range t.request.ReadKeys {
-		if writer, found := l.locks.FindWriter(key, kv.MaxTimestamp); found && writer.commitTimestamp > kv.Timestamp(t.request.StartTimestamp) {
+		if writer, found := v.locks.FindWriter(key, kv.MaxTimestamp); found && writer.commitTimestamp > kv.Timestamp(t.request.StartTimestamp) {
 			return key, true
 		}
 	}
@@ -79,9 +79,9 @@ func (l *primaryLeader) findOverwrittenRead(t *transaction) ([]byte, bool) {
 //
 // The newest conflicting lock of each key suffices: a pending write conflicts
 // with every older lock on its key, so those are pending writes too.
-func (l *primaryLeader) findBlockingLock(t, firstHolder *transaction, firstKey []byte) (*transaction, []byte, bool) {
+func (v *validator) findBlockingLock(t, firstHolder *transaction, firstKey []byte) (*transaction, []byte, bool) {
 	findHolder := func(claim locks.Claim, key []byte, needsAppliedRow bool) (*transaction, bool) {
-		holder, _, found := l.locks.FindConflict(&claim)
+		holder, _, found := v.locks.FindConflict(&claim)
 		if !found || needsAppliedRow {
 			return holder, found
 		}

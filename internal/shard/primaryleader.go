@@ -3,9 +3,7 @@ package shard
 import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
-	"github.com/jinhai-freight/plimsoll/internal/sys/intrusive"
 )
 
 const (
@@ -22,6 +20,8 @@ const (
 // transactions, serves reads and locks, closes timestamps and sends the change stream.
 type primaryLeader struct {
 	leader
+	reads  *readServer
+	epochs *epochSource
 	// token is random, and tells this leader from every other (T5).
 	token uint64
 	// timeline is the applied one. A fork replaces the leader.
@@ -36,13 +36,13 @@ type primaryLeader struct {
 	awaitingEpoch                     []*transaction
 	closing                           closingState
 
-	// transactions has every transaction that is waiting, proposed or undecided.
-	transactions kv.TxnMap[*transaction]
-	recycled     intrusive.FreeList[transaction]
-	locks        *locks.Table[*transaction]
-	inDoubt      inDoubtQueue
-	intents      intentTable
-	advisory     *lockService
+	transactions transactionTable
+	// unproposed has the transactions whose yes vote is in entry.
+	unproposed []*transaction
+	locks      *locks.Table[*transaction]
+	validator  validator
+	intents    intentTable
+	advisory   *lockService
 	// lockWaits and grantWaits, the cross-shard waits for an advisory lock, are in deadline order.
 	lockWaits, grantWaits []lockWait
 	waiters               waiterQueue
@@ -51,41 +51,41 @@ type primaryLeader struct {
 	direct        directReads
 	relayed       relayedReads
 
-	sender         *changestream.Sender
-	incarnation    *wire.Incarnation
-	historyChecker *changestream.HistoryChecker
-	fencingTokens  *changestream.TokenHolder
+	shipper     shipper
+	incarnation *wire.Incarnation
 }
 
-func newPrimaryLeader(r *replica) *primaryLeader {
-	w := r.worker
+func newPrimaryLeader(local *localShard, shared *resources, reads *readServer) *primaryLeader {
 	l := &primaryLeader{
-		leader:         newLeader(r),
-		token:          w.env.Random() | 1,
-		timeline:       r.state.Mode().Timeline,
-		maxTimestamp:   max(r.state.Closed(), r.state.LastCommit(), r.state.GetUnloggedCheckpoint()),
-		locks:          locks.NewTable[*transaction](),
-		waiters:        waiterQueue{env: w.env, scheduleResume: r.markDirty},
-		sender:         changestream.NewSender(w.env, r.shard, r.state.Mode().Timeline, r.state, &w.scratch),
-		historyChecker: changestream.NewHistoryChecker(r.raft, r.state.ResolvedTimestamp()),
-		fencingTokens:  changestream.NewTokenHolder(r, w.env.Random),
+		leader:       newLeader(local, shared),
+		reads:        reads,
+		epochs:       &shared.epochs,
+		token:        local.env.Random() | 1,
+		timeline:     local.state.Mode().Timeline,
+		maxTimestamp: max(local.state.Closed(), local.state.LastCommit(), local.state.GetUnloggedCheckpoint()),
+		locks:        locks.NewTable[*transaction](),
+		waiters:      waiterQueue{env: local.env, scheduleResume: local.flushTask.schedule},
 	}
-	l.advisory = newLockService(w.env, &l.waiters, l.answerLock)
+	l.advisory = newLockService(local.env, &l.waiters, l.answerLock)
+	l.transactions = transactionTable{localShard: local, timeline: l.timeline, locks: l.locks, waiters: &l.waiters}
+	l.validator = validator{store: local.store, locks: l.locks}
+	l.shipper = newShipper(local, &l.leader)
+	l.confirmations = confirmationQueue{localShard: local}
 	return l
 }
 
 // start takes over the undecided prepares and begins to resolve them.
 func (l *primaryLeader) start() {
 	l.maybeBeginIncarnation()
-	for prepare := range l.replica.state.ListPrepares() {
-		l.recoverPrepare(prepare)
+	for prepare := range l.state.ListPrepares() {
+		l.transactions.recoverPrepare(prepare)
+		l.maxTimestamp = max(l.maxTimestamp, prepare.Timestamp)
 	}
-	l.reportInDoubt()
+	l.transactions.reportInDoubt()
 	l.maybeProposeMode()
 	if l.mode.Role.IsPrimary() {
-		l.firstEpochSequence = l.replica.worker.requestFreshEpoch()
+		l.firstEpochSequence = l.epochs.requestFreshEpoch()
 	}
-	l.replica.subscription.Resume(l.receiveStreamAck, l.env.Now())
 }
 
 func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
@@ -97,9 +97,9 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 	case *wire.Query:
 		l.receiveQuery(from, request)
 	case *wire.Read:
-		l.replica.newRead(from, request, l).serveAsLeader(l.requestConfirmation(request))
+		l.reads.newRead(from, request, l).serveAsLeader(l.confirmations.requestRound(request))
 	case *wire.ReadNotice:
-		l.receiveReadNotice(request)
+		l.confirmations.receiveReadNotice(request)
 	case *wire.Lock:
 		l.receiveLock(from, request)
 	case *wire.FetchLost:
@@ -108,10 +108,10 @@ func (l *primaryLeader) receive(from kv.NodeID, message wire.Message) {
 }
 
 func (l *primaryLeader) tick() {
-	l.reportInDoubt()
+	l.transactions.reportInDoubt()
 	l.advisory.tick()
 	l.lockWaits, l.grantWaits = l.expireLockWaits(l.lockWaits), l.expireLockWaits(l.grantWaits)
-	l.tickStream()
+	l.shipper.tickStream()
 }
 
 // acceptsToken reports whether a snapshot that is bound to token, or to none, is valid under l.
@@ -119,5 +119,5 @@ func (l *primaryLeader) acceptsToken(token uint64) bool { return token == 0 || t
 
 // isPrimaryOf reports whether the shard decides the transactions of timeline, fenced or not.
 func (l *primaryLeader) isPrimaryOf(timeline uint64) bool {
-	return l.mode.Role.IsPrimary() && l.replica.isOnTimeline(timeline) && !l.isForking()
+	return l.mode.Role.IsPrimary() && l.isOnTimeline(timeline) && !l.isForking()
 }

@@ -20,43 +20,38 @@ func (l *leader) isProposalDue() bool {
 	if l.entry.Len() == 0 {
 		return false
 	}
-	depth := l.replica.raft.UnappliedCount()
+	depth := l.raft.UnappliedCount()
 	// Other records do not justify an entry of their own, because no client waits for them.
-	hasOverdueVotes := len(l.unproposed) > 0 && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetRound()
+	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetRound()
 	return depth == 0 || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
 }
 
-func (l *leader) maybePropose() {
-	if !l.isProposalDue() || !l.replica.raft.CanPropose() {
-		return
-	}
-	l.isEntryUrgent, l.proposalTime = false, l.env.Now()
+// proposeEntry requires that Raft accepts proposals. It returns false if the replica has been removed from its group.
+func (l *leader) proposeEntry() bool {
+	l.isEntryUrgent, l.hasUnproposedVotes, l.proposalTime = false, false, l.env.Now()
+	return l.raft.Propose(l.entry.Finish(l.scratch))
+}
+
+// finishProposal follows a successful proposeEntry.
+func (l *primaryLeader) finishProposal() {
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime
-	}
-	if !l.replica.raft.Propose(l.entry.Finish(&l.replica.worker.scratch)) {
-		// The replica was removed from its group. Its votes are void.
-		l.replica.SetLeading(false)
-		return
-	}
-	for _, t := range l.unproposed {
-		l.replica.primary.maybeForwardVote(t)
+		l.maybeForwardVote(t)
 	}
 	l.unproposed = slices.Delete(l.unproposed, 0, len(l.unproposed))
 }
 
 // maybeForwardVote follows the proposal of t's yes vote. A coordinator on another node gets it sooner from a follower (C9).
 func (l *primaryLeader) maybeForwardVote(t *transaction) {
-	w := l.replica.worker
-	if t.isCrossShard() && t.coordinator != w.config.Node && l.isVoteCertain(t) && w.site.Allows(version.V2) {
+	if t.isCrossShard() && t.coordinator != l.site.self && l.isVoteCertain(t) && l.site.Allows(version.V2) {
 		status := shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: t.vote, Fingerprint: t.fingerprint}
-		l.replica.raft.ForwardVote(t.coordinator, l.newVote(t.id, t.fingerprint, status))
+		l.raft.ForwardVote(t.coordinator, l.transactions.newVote(t.id, t.fingerprint, status))
 	}
 }
 
 // isVoteCertain reports whether t's yes vote holds if its record is committed.
 // A GC threshold record ahead in the log is all that can override it (C4).
 func (l *primaryLeader) isVoteCertain(t *transaction) bool {
-	return t.id.Epoch().Timestamp() > max(l.gcThreshold, l.replica.state.GCThreshold())
+	return t.id.Epoch().Timestamp() > max(l.gcThreshold, l.state.GCThreshold())
 }

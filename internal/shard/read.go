@@ -18,9 +18,20 @@ const (
 	maxReadAheadKeyCount = 64
 )
 
+// readServer has what the reads of one replica need, whether or not it leads.
+type readServer struct {
+	*localShard
+	loads *loadQueue
+	scans scanBatcher
+	// The worker's replicas share the remaining fields.
+	responder *responder
+	slowReads slowReads
+	sizeHints sizeHints
+}
+
 // read is a wire.Read in progress.
 type read struct {
-	replica *replica
+	server *readServer
 	// leader is nil for a read that no undecided write can affect.
 	leader *primaryLeader
 	// round must be confirmed before the result is sent. Zero needs no confirmation.
@@ -30,7 +41,7 @@ type read struct {
 	// at is the timestamp of the snapshot.
 	at               kv.Timestamp
 	hasExtendedLimit bool
-	// isSlow means that the read has been added to Worker.slowReads.
+	// isSlow means that the read has been added to slowReads.
 	isSlow         bool
 	hasMetLargeRow bool
 	// relayedLock is the request for the locks of a relayed read (C8), or nil.
@@ -42,9 +53,9 @@ type read struct {
 	byteCount int
 }
 
-func (r *replica) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) *read {
+func (s *readServer) newRead(from kv.NodeID, request *wire.Read, l *primaryLeader) *read {
 	result := &wire.ReadResult{Shard: request.Shard, RequestId: request.RequestId}
-	return &read{replica: r, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
+	return &read{server: s, leader: l, at: kv.Timestamp(request.Timestamp), from: from, request: request, result: result}
 }
 
 // serveAsLeader serves a strictly serializable read. It raises maxTimestamp so that
@@ -71,7 +82,7 @@ func (rd *read) serveAsLeader(round uint64) {
 
 func (l *primaryLeader) checkRead(request *wire.Read) wire.Failure {
 	switch {
-	case !l.isInRole(wire.Role_ROLE_PRIMARY) || !l.replica.isOnTimeline(request.Timeline):
+	case !l.isInRole(wire.Role_ROLE_PRIMARY) || !l.isOnTimeline(request.Timeline):
 		return wire.Failure_FAILURE_WRONG_MODE
 	case l.waiters.count+len(l.confirmations.reads) >= maxWaiterCount:
 		return wire.Failure_FAILURE_OVERLOADED
@@ -85,19 +96,19 @@ func (rd *read) run() { rd.resume(nil) }
 
 // isAbandoned reports whether the read will never be answered.
 func (rd *read) isAbandoned() bool {
-	return rd.replica.isClosed || rd.leader != nil && !rd.leader.isCurrent()
+	return rd.server.isClosed || rd.leader != nil && !rd.leader.isCurrent()
 }
 
 // markSlow precedes a wait for the disk or for a lock.
 func (rd *read) markSlow() {
-	rd.replica.worker.slowReads.add(rd, rd.replica.worker.env.Now()+timing.SlowReadLifetime)
+	rd.server.slowReads.add(rd, rd.server.env.Now()+timing.SlowReadLifetime)
 }
 
 func (rd *read) resume(loaded *storage.Load) {
 	switch {
 	case rd.isAbandoned():
-		rd.replica.worker.slowReads.remove(rd)
-	case !rd.replica.isOnTimeline(rd.request.Timeline):
+		rd.server.slowReads.remove(rd)
+	case !rd.server.isOnTimeline(rd.request.Timeline):
 		rd.fail(wire.Failure_FAILURE_WRONG_MODE)
 	case rd.request.Range != nil:
 		rd.scan()
@@ -126,7 +137,7 @@ func (rd *read) excludeIfTooLarge(byteCount int) bool {
 
 // get continues with the first key that has no value yet.
 func (rd *read) get(loaded *storage.Load) {
-	store, at := rd.replica.store, rd.at
+	store, at := rd.server.store, rd.at
 	for len(rd.result.Values) < len(rd.request.Keys) && !rd.isFull() {
 		key := rd.request.Keys[len(rd.result.Values)]
 		if rd.leader != nil {
@@ -150,7 +161,7 @@ func (rd *read) get(loaded *storage.Load) {
 				return
 			}
 		default:
-			rd.replica.worker.sizeHints.record(key, len(value))
+			rd.server.sizeHints.record(key, len(value))
 			rd.addValue(kv.Row{Value: value, Version: version}, result == storage.Found)
 		}
 	}
@@ -159,8 +170,8 @@ func (rd *read) get(loaded *storage.Load) {
 
 // estimateValueBytes returns zero unless the value of key is known to be large. loaded may be nil.
 func (rd *read) estimateValueBytes(key []byte, loaded *storage.Load) int {
-	hints := rd.replica.worker.sizeHints
-	if row, isSkipped := rd.replica.store.FindSkippedRow(key, loaded); isSkipped {
+	hints := rd.server.sizeHints
+	if row, isSkipped := rd.server.store.FindSkippedRow(key, loaded); isSkipped {
 		hints.record(key, row.ValueBytes)
 	}
 	return hints.get(key)
@@ -177,7 +188,7 @@ func (rd *read) addValue(row kv.Row, found bool) {
 
 // loadAhead loads the next key together with those after it.
 func (rd *read) loadAhead() {
-	if rd.replica.loads.isFull() {
+	if rd.server.loads.isFull() {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
@@ -190,12 +201,12 @@ func (rd *read) loadAhead() {
 		maxValueBytes = max(remainingBytes, maxAlwaysLoadedBytes)
 	}
 	rd.markSlow()
-	rd.replica.loadUpTo(maxValueBytes, keys[:min(len(keys), keyCount)], rd.resume)
+	rd.server.loads.loadUpTo(maxValueBytes, keys[:min(len(keys), keyCount)], rd.resume)
 }
 
 func (rd *read) fail(failure wire.Failure) {
-	rd.replica.worker.slowReads.remove(rd)
-	rd.replica.worker.reject(rd.from, rd.request, failure)
+	rd.server.slowReads.remove(rd)
+	rd.server.responder.reject(rd.from, rd.request, failure)
 }
 
 func (rd *read) finish() {
@@ -203,10 +214,10 @@ func (rd *read) finish() {
 	case l == nil:
 		rd.send()
 	case !l.isCurrent():
-		rd.replica.worker.slowReads.remove(rd)
+		rd.server.slowReads.remove(rd)
 	case rd.relayedLock != nil && rd.result.HasPendingWrites:
 		l.holdUntilCommitted(rd)
-	case rd.round <= rd.replica.raft.ConfirmedRound():
+	case rd.round <= rd.server.raft.ConfirmedRound():
 		rd.send()
 	default:
 		rd.finishTime, l.confirmations.reads = l.env.Now(), append(l.confirmations.reads, rd)
@@ -214,14 +225,11 @@ func (rd *read) finish() {
 }
 
 func (rd *read) send() {
-	w := rd.replica.worker
 	if rd.relayedLock != nil && rd.isSlow {
 		// A repeat of the request may cross the result.
-		w.slowReads.add(rd, w.env.Now()+timing.RequestRetransmitTimeout/2)
+		rd.server.slowReads.add(rd, rd.server.env.Now()+timing.RequestRetransmitTimeout/2)
 	} else {
-		w.slowReads.remove(rd)
+		rd.server.slowReads.remove(rd)
 	}
-	if deliver := w.config.DeliverReadResult; deliver == nil || rd.from != w.config.Node || !deliver(rd.result, w.env.Now()) {
-		w.env.Send(rd.from, rd.result)
-	}
+	rd.server.responder.sendReadResult(rd.from, rd.result)
 }

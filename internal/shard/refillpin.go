@@ -27,22 +27,22 @@ func (p *refillPin) release() {
 }
 
 // updateRefillPin keeps the rows as of the standby's round while checkpoints pass its timestamp.
-func (r *replica) updateRefillPin(ack *wire.StreamAck) {
+func (e *exporter) updateRefillPin(ack *wire.StreamAck) {
 	at := kv.Timestamp(ack.RefillTimestamp)
-	if !r.state.Mode().Role.IsPrimary() || !r.isOnTimeline(ack.Timeline) {
+	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(ack.Timeline) {
 		return
 	}
-	if !r.refillPin.isAt(at) {
-		if r.refillPin.release(); at != 0 && at <= r.state.Applied() {
+	if !e.refillPin.isAt(at) {
+		if e.refillPin.release(); at != 0 && at <= e.state.Applied() {
 			// If that fails, offerRefill falls back to the checkpoint.
-			r.refillPin.snapshot = r.store.Pin(at, "")
+			e.refillPin.snapshot = e.store.Pin(at, "")
 		}
 	}
-	r.refillPin.expiry = r.worker.env.Now() + timing.RefillPinTTL
+	e.refillPin.expiry = e.env.Now() + timing.RefillPinTTL
 }
 
-func (r *replica) expireRefillPin() {
-	if r.refillPin.expiry <= r.worker.env.Now() {
-		r.refillPin.release()
+func (e *exporter) expireRefillPin() {
+	if e.refillPin.expiry <= e.env.Now() {
+		e.refillPin.release()
 	}
 }

@@ -46,12 +46,12 @@ type relayedRead struct {
 func (l *primaryLeader) holdUntilCommitted(rd *read) {
 	rd.markSlow()
 	l.relayed.unproposed, l.isEntryUrgent = append(l.relayed.unproposed, rd), l.entry.Len() > 0
-	l.replica.markDirty()
+	l.flushTask.schedule()
 }
 
 // advanceRelayedReads follows every proposal and every applied entry.
 func (l *primaryLeader) advanceRelayedReads() {
-	q, raft := &l.relayed, l.replica.raft
+	q, raft := &l.relayed, l.raft
 	if len(q.unproposed)+len(q.proposed) == 0 || !l.isCurrent() {
 		return
 	}
@@ -69,7 +69,7 @@ func (l *primaryLeader) advanceRelayedReads() {
 }
 
 func (rd *read) sendToVoters(entryIndex uint64) {
-	result, raft := rd.result, rd.replica.raft
+	result, raft := rd.result, rd.server.raft
 	if rd.byteCount > maxRelayedBytes || len(result.Values) < len(rd.request.Keys) || len(result.Values) > maxPipelinedKeyCount {
 		return
 	}
@@ -106,8 +106,8 @@ func (r *replica) deliverRelays() {
 		copied := held.Response.GetRelay()
 		isProven := copied.GetVoter() == r.raft.ID() && r.raft.HasAcceptedEntry(held.Response.Term, copied.Index)
 		if isProven {
-			r.worker.config.DeliverRelay(held.Relay)
+			r.shared.config.DeliverRelay(held.Relay)
 		}
-		return isProven || r.worker.env.Now() >= held.expiry
+		return isProven || r.env.Now() >= held.expiry
 	})
 }

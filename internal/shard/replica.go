@@ -6,76 +6,78 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changehistory"
 	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 )
 
-// replica is this node's copy of one shard. It implements multiraft.StateMachine.
+// replica is this node's member of one shard. It passes entries and requests to its
+// parts, which have no reference to it. It implements multiraft.StateMachine.
 type replica struct {
-	worker *Worker
-	shard  kv.ShardID
-	raft   *multiraft.Replica
-	store  *storage.Store
-	state  *shardstate.State
-	// leader is nil unless the replica leads.
-	leader *leader
-	// While it leads, exactly one of primary and standby is set, and contains leader.
-	primary        *primaryLeader
-	standby        *standbyLeader
-	strayDecisions strayDecisions
-	relays         relayQueue
-	// isSuccessor marks the follower that would win the election if the leader failed.
-	isSuccessor bool
-	// hasLargeRows describes the rows that the last scans have met.
-	hasLargeRows bool
+	*localShard
+	leadership
+	shared *resources
 
 	loads       loadQueue
-	scans       []pendingScan
-	checkpoints checkpointSchedule
-	snapshots   []heldSnapshot
-	refillPin   refillPin
-	history     timestampHistory
-	// awaitingApplied holds the requests for timestamps above state.Applied().
-	awaitingApplied []appliedWaiter
-	subscription    changestream.Subscription
-	changes         *changehistory.Source
+	reads       readServer
+	applied     appliedQueue
+	snapshots   snapshotSet
+	pins        pinServer
+	checkpoints checkpointer
+	imports     importer
+	exports     exporter
+
+	strayDecisions strayDecisions
+	relays         relayQueue
+	history        timestampHistory
+	subscription   changestream.Subscription
+	changes        *changehistory.Source
 	// historyStart is the wall time of the oldest commits that changes can serve, or zero.
 	historyStart int64
-	// diffSource serves other replicas. catchUp is set while this one fetches a diff.
-	diffSource *rowdiff.Source
-	catchUp    *catchUp
-	repair     repairState
 	// nextThrottledAppend is when a replica that is over its budget takes further entries.
 	nextThrottledAppend time.Duration
-	// jobCount is the number of background jobs that use the store.
-	jobCount int
-	isDirty  bool
-	isClosed bool
+	// isSuccessor marks the follower that would win the election if the leader failed.
+	isSuccessor bool
 	// hasRetiredLog is set while a retired replica deletes its log.
 	hasRetiredLog bool
-	// afterClosing runs once a closed replica has no job left.
-	afterClosing func()
+}
+
+// newReplica connects the parts. It may run outside the loop.
+func newReplica(shared *resources, shard kv.ShardID, store *storage.Store, state *shardstate.State) *replica {
+	env, stats := shared.env, shared.config.Stats
+	local := &localShard{env: env, site: &shared.site, scratch: &shared.scratch, shard: shard, store: store, state: state, jobs: jobTracker{env: env, shard: shard}}
+	r := &replica{localShard: local, shared: shared, loads: loadQueue{localShard: local}}
+	r.flushTask = flushTask{queue: &shared.flushes, run: r.flush}
+	r.reads = readServer{
+		localShard: local, loads: &r.loads, scans: scanBatcher{localShard: local, queues: &shared.scanQueues},
+		responder: &shared.responder, slowReads: shared.slowReads, sizeHints: shared.sizeHints,
+	}
+	r.applied = appliedQueue{env: env, getApplied: state.Applied, requestClose: r.requestClose}
+	r.snapshots = snapshotSet{localShard: local, table: &shared.pins.pinTable}
+	r.pins = pinServer{localShard: local, pins: &shared.pins, snapshots: &r.snapshots, applied: &r.applied, responder: &shared.responder}
+	r.checkpoints = checkpointer{localShard: local, budgets: &shared.budgets, stats: stats, snapshots: &r.snapshots}
+	r.imports = importer{localShard: local, pacers: &shared.pacers, stats: stats}
+	r.exports = exporter{localShard: local, checkpoints: &r.checkpoints, requestClose: r.requestClose}
+	return r
 }
 
 // Apply implements multiraft.StateMachine.
 func (r *replica) Apply(index uint64, data []byte) {
 	var observe shardstate.Observer
 	if r.primary != nil {
-		observe = r.primary.observe
+		observe = r.primary.transactions.observe
 	}
 	if r.leader != nil {
-		r.markDirty()
+		r.flushTask.schedule()
 	}
 	previous, staleness, rollbackCount := r.state.Mode(), r.state.GetStaleness(), r.state.GetRollbackCount()
 	if err := r.state.Apply(data, observe); err != nil {
-		r.fail(fmt.Errorf("apply entry %d: %w", index, err))
+		r.jobs.fail(fmt.Errorf("apply entry %d: %w", index, err))
 	}
 	if r.state.GetStaleness() != staleness {
-		r.invalidateBase(index)
+		r.shared.reporter.isDue = true
+		r.imports.invalidateBase(index, r.standby)
 	}
 	if mode := r.state.Mode(); mode != previous {
 		r.changeMode(previous, mode)
@@ -84,11 +86,11 @@ func (r *replica) Apply(index uint64, data []byte) {
 		r.removeDivergedPins()
 		r.restartHistory()
 	}
-	r.resumeAppliedWaiters()
+	r.applied.resumeWaiters()
 }
 
 func (r *replica) changeMode(previous, mode *wire.Mode) {
-	r.worker.reporting.isDue = true
+	r.shared.reporter.isDue = true
 	if mode.Timeline == previous.Timeline {
 		r.followSiteState()
 		return
@@ -102,16 +104,16 @@ func (r *replica) restartHistory() {
 		// Each replica's own checkpoint decides whether its base is past the fork.
 		r.raft.RecheckFollowers()
 	}
-	r.refillPin.release()
+	r.exports.refillPin.release()
 	// A snapshot on the new timeline can move to disk only if a mark precedes it.
 	r.state.AddMark(r.raft.AppliedPosition())
-	r.awaitingApplied = nil
+	r.applied.waiters = nil
 	// A leader's timestamps and streams belong to one timeline.
 	r.SetLeading(r.leader != nil)
 }
 
 func (r *replica) followSiteState() {
-	if shards := r.worker.site.Shards; int(r.shard) < len(shards) {
+	if shards := r.site.Shards; int(r.shard) < len(shards) {
 		r.raft.SetPlacement(shards[r.shard].Nodes)
 	}
 	if r.primary != nil {
@@ -127,35 +129,34 @@ func (r *replica) followSiteState() {
 func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	switch request := message.(type) {
 	case *wire.DiffRequest:
-		r.serveDiff(from, request)
+		r.exports.serveDiff(from, request)
 		return true
 	case *wire.DiffResponse:
-		r.receiveDiff(request)
+		r.imports.receiveDiff(request)
 		return true
 	case *wire.StreamAck:
 		r.receiveStreamAck(from, request)
 		return true
-	case *wire.FetchChanges:
-		r.serveChanges(from, request)
-		return true
 	case *wire.Relay:
-		r.relays.add(request, r.worker.env.Now())
+		r.relays.add(request, r.env.Now())
 		return true
 	case *wire.EndFetch:
 		r.changes.RemoveCursor(request.FeedId)
 		return true
 	case *wire.Pin:
-		r.receivePin(from, request)
+		r.pins.receivePin(from, request)
 		return true
 	case *wire.Digest:
-		r.receiveDigest(from, request)
+		r.applied.waitUntilApplied(kv.Timestamp(request.Timestamp), func() {
+			r.shared.digests.addRequest(pendingDigest{&r.snapshots, from, request}, maxPinCount*r.shared.budgets.replicaCount)
+		})
 		return true
 	case *wire.Read:
-		if r.worker.slowReads.isRunning(from, request) {
+		if r.shared.slowReads.isRunning(from, request) {
 			return true
 		}
 		if request.Pinned {
-			r.readPinned(from, request)
+			r.pins.readPinned(r.reads.newRead(from, request, nil))
 			return true
 		}
 		if request.Standby {
@@ -165,7 +166,7 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	}
 	if r.leader == nil || !r.raft.IsLeading() {
 		if decision, isDecision := message.(*wire.Decide); isDecision {
-			r.strayDecisions.add(decision, r.worker.env.Now())
+			r.strayDecisions.add(decision, r.env.Now())
 		}
 		return false
 	}
@@ -173,54 +174,32 @@ func (r *replica) receive(from kv.NodeID, message wire.Message) bool {
 	return true
 }
 
-func (r *replica) markDirty() {
-	if !r.isDirty {
-		r.isDirty = true
-		r.worker.dirty = append(r.worker.dirty, r)
-	}
-}
-
 func (r *replica) flush() {
-	r.maybeStartLoad()
-	r.startScans()
-	if r.primary != nil {
-		r.primary.waiters.resumeReady()
-	}
+	r.loads.startLoads()
+	r.reads.scans.startScans()
 	if r.leader != nil {
-		r.leader.maybePropose()
+		r.flushAsLeader()
 	}
+}
+
+// findDueCheckpoint takes a mark if one is due, and returns the timestamp of a checkpoint that is.
+func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
+	now := r.env.Now()
+	if r.checkpoints.pollMark() {
+		r.maintainChangeHistory()
+		r.state.AddMark(r.raft.AppliedPosition())
+		r.history.record(now, r.state.Applied())
+		r.raft.ReleaseLog(r.checkpoints.getReleasableIndex())
+	}
+	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
+	return timestamp, found && r.imports.catchUp == nil && r.checkpoints.isDue()
+}
+
+func (r *replica) getCheckpointLimit() kv.Timestamp {
 	if r.primary != nil {
-		r.primary.advanceRelayedReads()
-	}
-}
-
-// runJob runs job in the background, and then done. A storage error stops the node.
-func (r *replica) runJob(job func() error, done func()) {
-	r.jobCount++
-	var err error
-	r.worker.env.Go(func() { err = job() }, func() {
-		r.jobCount--
-		if err != nil {
-			r.fail(err)
+		if shipped, isSubscribed := r.primary.shipper.sender.GetPosition(); isSubscribed {
+			return r.checkpoints.getLimit(shipped)
 		}
-		done()
-		r.maybeFinishClosing()
-	})
-}
-
-func (r *replica) fail(err error) { r.worker.env.Fail(fmt.Errorf("shard %d: %w", r.shard, err)) }
-
-// getProgress returns the site's watermarks. They are all zero unless they belong
-// to the timeline that this replica has applied: compared with the timestamps of
-// another timeline they would mean nothing.
-func (r *replica) getProgress() *wire.SiteProgress {
-	if progress := r.worker.progress; progress.Timeline == r.state.Mode().Timeline {
-		return progress
 	}
-	return nil
-}
-
-// runInfallibleJob implements rowdiff.JobRunner.
-func (r *replica) runInfallibleJob(job, done func()) {
-	r.runJob(func() error { job(); return nil }, done)
+	return r.checkpoints.getLimit(kv.MaxTimestamp)
 }

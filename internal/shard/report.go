@@ -3,53 +3,57 @@ package shard
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-type reportingState struct {
+// reporter tells other actors about the shards that a worker leads.
+type reporter struct {
+	env  actor.Env
+	site *siteView
 	// isDue makes the next Flush look for changes.
 	isDue            bool
 	nextAnnouncement time.Duration
 	capacity         capacity
 }
 
-// reportCapacity announces at once that the worker has run out of capacity, or regained it.
-func (w *Worker) reportCapacity() {
-	if current := w.budgets.getCapacity(); current != w.reporting.capacity {
-		w.reporting = reportingState{isDue: true, capacity: current}
+// setCapacity announces at once that the worker has run out of capacity, or regained it.
+func (p *reporter) setCapacity(current capacity) {
+	if current != p.capacity {
+		p.isDue, p.nextAnnouncement, p.capacity = true, 0, current
 	}
 }
 
 // sendReports tells the control agent about the led shards that have changed,
 // and the site's gateways which shards this worker leads.
-func (w *Worker) sendReports() {
-	if !w.reporting.isDue {
+func (p *reporter) sendReports(replicas []*replica) {
+	if !p.isDue {
 		return
 	}
-	w.reporting.isDue = false
+	p.isDue = false
 	var reports []*wire.ShardReport
-	for _, r := range w.replicas {
+	for _, r := range replicas {
 		if r.leader != nil && r.isReportDue() {
 			reports = append(reports, r.buildReport())
 		}
 	}
 	if len(reports) > 0 {
-		w.env.Send(w.config.Node, &wire.ShardReports{Reports: reports})
+		p.env.Send(p.site.self, &wire.ShardReports{Reports: reports})
 	}
-	if now := w.env.Now(); now >= w.reporting.nextAnnouncement {
-		nodes := w.site.ListLocalNodes()
+	if now := p.env.Now(); now >= p.nextAnnouncement {
+		nodes := p.site.ListLocalNodes()
 		interval := min(max(time.Duration(len(nodes))*timing.AnnouncementIntervalPerNode, timing.MinAnnouncementInterval), timing.MaxAnnouncementInterval)
-		w.reporting.nextAnnouncement = now.Truncate(interval) + interval
-		w.announceLeaders(nodes)
+		p.nextAnnouncement = now.Truncate(interval) + interval
+		p.announceLeaders(replicas, nodes)
 	}
 }
 
-func (w *Worker) announceLeaders(nodes []kv.NodeID) {
-	c := w.reporting.capacity
+func (p *reporter) announceLeaders(replicas []*replica, nodes []kv.NodeID) {
+	c := p.capacity
 	leaders := &wire.Leaders{WriteFailure: c.writeFailure, ValidationFailure: c.validationFailure, AcceptsDeletes: c.acceptsDeletes, MaxWriteBytes: c.maxWriteBytes}
-	for _, r := range w.replicas {
+	for _, r := range replicas {
 		if r.leader != nil {
 			leaders.Shards, leaders.Terms = append(leaders.Shards, uint32(r.shard)), append(leaders.Terms, r.raft.Term())
 		}
@@ -58,7 +62,7 @@ func (w *Worker) announceLeaders(nodes []kv.NodeID) {
 		return
 	}
 	for _, node := range nodes {
-		w.env.Send(node, leaders)
+		p.env.Send(node, leaders)
 	}
 }
 
@@ -72,9 +76,9 @@ type roleProgress struct {
 
 func (r *replica) getRoleProgress() roleProgress {
 	if l := r.primary; l != nil {
-		return roleProgress{inDoubtCount: uint32(l.countResolvable()), historyCheck: l.getHistoryVerdict(), historyChallenge: l.fencingTokens.GetAnsweredChallenge()}
+		return roleProgress{inDoubtCount: uint32(l.transactions.countResolvable()), historyCheck: l.shipper.getHistoryVerdict(), historyChallenge: l.shipper.fencingTokens.GetAnsweredChallenge()}
 	}
-	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress()}
+	return roleProgress{historyCheck: wire.HistoryCheck_HISTORY_ASSUMED, refill: r.standby.getRefillProgress(r.imports.catchUp)}
 }
 
 func (r *replica) isReportDue() bool {
@@ -97,7 +101,7 @@ func (r *replica) buildReport() *wire.ShardReport {
 		Refill: role.refill, BaseStale: state.IsStale(), FloorTimestamp: uint64(r.store.CheckpointTimestamp()), HistoryChallenge: role.historyChallenge,
 	}
 	if r.standby != nil {
-		r.standby.describeRefill(report)
+		r.standby.describeRefill(report, r.imports.catchUp)
 	}
 	members := r.raft.ListMembers()
 	report.Voters, report.Learners, report.Synchronized = members.Voters, members.Learners, members.CurrentVoters

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -13,71 +14,85 @@ import (
 // its Raft group and deletes its log, but serves those snapshots until the last is released.
 // Its shard counts as changing meanwhile.
 
-// retire replaces the deletion of a replica that the placement has dropped.
-func (r *replica) retire() {
-	w := r.worker
-	w.retired, w.pins.isChanged = append(w.retired, r), true
-	w.savePins()
-	r.hasRetiredLog = true
-	r.stop(func() {
-		r.closeExports()
+// retireReplica replaces the deletion of a replica that the placement has dropped.
+func (s *replicaSet) retireReplica(r *replica) {
+	s.retired, s.pins.isChanged = append(s.retired, r), true
+	s.pins.save()
+	r.hasRetiredLog, r.snapshots.isRetired = true, true
+	s.stopReplica(r, func() {
+		r.exports.close()
 		r.store.SetRowCacheBytes(0)
 		r.store.Rollback(slices.Max(append(r.store.ListPendingPins(kv.MaxTimestamp), r.store.CheckpointTimestamp())))
-		w.host.DeleteReplica(r.shard, func() { r.hasRetiredLog = false })
+		s.host.DeleteReplica(r.shard, func() { r.hasRetiredLog = false })
 	})
 }
 
-// restoreRetiredReplica opens the base of shard, unless another worker or a restored replica has it. It blocks.
-func (w *Worker) restoreRetiredReplica(shard kv.ShardID) error {
-	if !w.isResponsibleFor(shard) || w.byShard[shard] != nil || w.changing[shard] {
-		return nil
-	}
-	r, _, err := w.loadReplica(shard)
+// restorePins reads the stored pins, and opens the retired replicas. It blocks.
+func (s *replicaSet) restorePins() error {
+	retiredShards, err := s.pins.restore(s.config.WorkerCount)
 	if err != nil {
 		return err
 	}
-	r.isClosed, r.diffSource = true, rowdiff.NewSource(w.env, r.runInfallibleJob, &w.scratch)
-	w.retired, w.changing[shard] = append(w.retired, r), true
+	for _, shard := range retiredShards {
+		if err := s.restoreRetiredReplica(kv.ShardID(shard)); err != nil {
+			return fmt.Errorf("open the pinned snapshots of shard %d: %w", shard, err)
+		}
+	}
+	return nil
+}
+
+// restoreRetiredReplica opens the base of shard, unless another worker or a restored replica has it. It blocks.
+func (s *replicaSet) restoreRetiredReplica(shard kv.ShardID) error {
+	if !s.isResponsibleFor(shard) || s.byShard[shard] != nil || s.changing[shard] {
+		return nil
+	}
+	r, _, err := s.loadReplica(shard)
+	if err != nil {
+		return err
+	}
+	r.isClosed, r.snapshots.isRetired = true, true
+	r.exports.source = rowdiff.NewSource(s.env, r.jobs.runInfallible, &s.scratch)
+	s.retired, s.changing[shard] = append(s.retired, r), true
 	return nil
 }
 
 // tickRetiredReplicas moves the snapshots that still need the delta to disk, and closes the replicas without any.
-func (w *Worker) tickRetiredReplicas() {
-	for _, r := range w.retired {
-		r.syncPins()
+func (s *replicaSet) tickRetiredReplicas() {
+	for _, r := range s.retired {
+		r.snapshots.syncPins()
 		switch {
-		case r.hasRetiredLog || r.jobCount > 0 || len(w.site.Shards) == 0:
-		case len(r.snapshots) == 0 || w.isPlacedHere(r.shard):
-			r.closeRetired()
+		case r.hasRetiredLog || r.jobs.count > 0 || len(s.site.Shards) == 0:
+		case len(r.snapshots.held) == 0 || s.site.isPlacedHere(r.shard):
+			s.closeRetired(r)
 		default:
-			limit, _ := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), w.env.Now())
-			if timestamp, found := r.findPinnedCheckpoint(limit); found {
-				r.startCheckpoint(timestamp)
+			limit, _ := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), s.env.Now())
+			if timestamp, found := r.checkpoints.findPinnedCheckpoint(limit); found {
+				r.checkpoints.startCheckpoint(timestamp)
 			}
-			r.collectUnpinned()
+			r.checkpoints.collectUnpinned()
 		}
 	}
 }
 
 // closeRetired keeps the base, and so the snapshots, if the shard has returned to this node.
-func (r *replica) closeRetired() {
-	w := r.worker
-	w.retired = slices.DeleteFunc(slices.Clone(w.retired), func(other *replica) bool { return other == r })
-	keepsBase := w.isPlacedHere(r.shard)
-	r.runJob(func() error {
+func (s *replicaSet) closeRetired(r *replica) {
+	s.retired = slices.DeleteFunc(slices.Clone(s.retired), func(other *replica) bool { return other == r })
+	r.snapshots.isRetired = false
+	keepsBase := s.site.isPlacedHere(r.shard)
+	r.jobs.run(func() error {
 		if keepsBase {
 			return r.store.Close()
 		}
-		return errors.Join(r.store.Close(), w.engine.DestroyBase(r.shard))
+		return errors.Join(r.store.Close(), s.engine.DestroyBase(r.shard))
 	}, func() {
-		w.pins.isChanged = true
-		w.finishChange(r.shard)
+		s.pins.isChanged = true
+		s.finishChange(r.shard)
 	})
 }
 
-// receiveWithoutReplica handles a request for a pinned snapshot of a shard that has no running
+// receiveForRetired handles a request for a pinned snapshot of a shard that has no running
 // replica here. It returns false for any other message, and if this node lacks the snapshot.
-func (w *Worker) receiveWithoutReplica(from kv.NodeID, message wire.Message) bool {
+func (s *replicaSet) receiveForRetired(from kv.NodeID, message wire.Message) bool {
 	var timestamp, timeline uint64
 	if request, isRead := message.(*wire.Read); isRead && request.Pinned {
 		timestamp, timeline = request.Timestamp, request.Timeline
@@ -85,12 +100,12 @@ func (w *Worker) receiveWithoutReplica(from kv.NodeID, message wire.Message) boo
 		timestamp, timeline = request.Timestamp, request.Timeline
 	}
 	shard := wire.GetShard(message)
-	if timestamp == 0 || !w.changing[shard] || !w.pins.hasTimestamp(timestamp) {
+	if timestamp == 0 || !s.changing[shard] || !s.pins.hasTimestamp(timestamp) {
 		return false
 	}
-	for _, r := range w.retired {
+	for _, r := range s.retired {
 		if r.shard == shard {
-			return r.findPinnedSnapshot(timestamp, timeline) != nil && r.receive(from, message)
+			return r.snapshots.findSnapshot(timestamp, timeline) != nil && r.receive(from, message)
 		}
 	}
 	// The replica is being reopened, and the gateway repeats the request.
@@ -98,6 +113,13 @@ func (w *Worker) receiveWithoutReplica(from kv.NodeID, message wire.Message) boo
 }
 
 // listStoppedRetired returns the retired replicas that are not among those that are closing.
-func (w *Worker) listStoppedRetired() []*replica {
-	return slices.DeleteFunc(slices.Clone(w.retired), func(r *replica) bool { return slices.Contains(w.closing, r) })
+func (s *replicaSet) listStoppedRetired() []*replica {
+	return slices.DeleteFunc(slices.Clone(s.retired), func(r *replica) bool { return slices.Contains(s.closing, r) })
+}
+
+func (s *replicaSet) listRetiredShards() (shards []uint32) {
+	for _, r := range s.retired {
+		shards = append(shards, uint32(r.shard))
+	}
+	return shards
 }

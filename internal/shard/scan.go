@@ -42,11 +42,20 @@ func newScanQueues() scanQueues {
 	return scanQueues{smallRows: scanQueue{maxRunningCount: maxRunningScanJobs}, largeRows: scanQueue{maxRunningCount: 1}}
 }
 
-func (r *replica) getScanQueue() *scanQueue {
-	if r.hasLargeRows {
-		return &r.worker.scanQueues.largeRows
+// scanBatcher runs a replica's scans as background jobs.
+type scanBatcher struct {
+	*localShard
+	queues  *scanQueues
+	pending []pendingScan
+	// hasLargeRows describes the rows that the last scans have met.
+	hasLargeRows bool
+}
+
+func (s *scanBatcher) getQueue() *scanQueue {
+	if s.hasLargeRows {
+		return &s.queues.largeRows
 	}
-	return &r.worker.scanQueues.smallRows
+	return &s.queues.smallRows
 }
 
 func (queue *scanQueue) isSaturated() bool { return queue.runningCount >= queue.maxRunningCount }
@@ -60,7 +69,7 @@ func (queue *scanQueue) finishJob() {
 }
 
 func (rd *read) scan() {
-	r, keyRange, at := rd.replica, toRange(rd.request.Range), rd.at
+	keyRange, at := toRange(rd.request.Range), rd.at
 	rd.markSlow()
 	if rd.leader != nil {
 		if writer, found := rd.leader.locks.FindRangeWriter(kv.RangeSet{keyRange}, at); found {
@@ -68,8 +77,12 @@ func (rd *read) scan() {
 			return
 		}
 	}
-	queue := r.getScanQueue()
-	if r.jobCount >= maxJobCount || len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob {
+	rd.server.scans.addScan(rd, keyRange)
+}
+
+func (s *scanBatcher) addScan(rd *read, keyRange kv.Range) {
+	queue := s.getQueue()
+	if s.jobs.count >= maxJobCount || len(queue.waiting) >= queue.maxRunningCount*maxWaitingScansPerJob {
 		rd.fail(wire.Failure_FAILURE_OVERLOADED)
 		return
 	}
@@ -77,34 +90,34 @@ func (rd *read) scan() {
 		queue.waiting = append(queue.waiting, rd)
 		return
 	}
-	scan, ok := r.store.NewScan(keyRange, at, int(rd.request.RowLimit), rd.admitRow)
+	scan, ok := s.store.NewScan(keyRange, rd.at, int(rd.request.RowLimit), rd.admitRow)
 	if !ok {
 		rd.fail(wire.Failure_FAILURE_EXPIRED)
 		return
 	}
-	r.scans = append(r.scans, pendingScan{rd, scan})
-	if limit := rd.request.RowLimit; limit == 0 || limit > maxShortScanRowCount || len(r.scans) >= maxBatchScanCount || r.hasLargeRows {
-		r.startScans()
+	s.pending = append(s.pending, pendingScan{rd, scan})
+	if limit := rd.request.RowLimit; limit == 0 || limit > maxShortScanRowCount || len(s.pending) >= maxBatchScanCount || s.hasLargeRows {
+		s.startScans()
 	} else {
-		r.markDirty()
+		s.flushTask.schedule()
 	}
 }
 
 // startScans runs the pending scans in order, in one job.
-func (r *replica) startScans() {
-	scans := r.scans
-	if r.scans = nil; len(scans) == 0 {
+func (s *scanBatcher) startScans() {
+	scans := s.pending
+	if s.pending = nil; len(scans) == 0 {
 		return
 	}
-	queue := r.getScanQueue()
+	queue := s.getQueue()
 	queue.runningCount++
-	r.runJob(func() (err error) {
+	s.jobs.run(func() (err error) {
 		for _, pending := range scans {
 			err = errors.Join(err, pending.read.setRows(pending.job.Run()))
 		}
 		return err
 	}, func() {
-		r.hasLargeRows = slices.ContainsFunc(scans, func(pending pendingScan) bool { return pending.read.hasMetLargeRow })
+		s.hasLargeRows = slices.ContainsFunc(scans, func(pending pendingScan) bool { return pending.read.hasMetLargeRow })
 		for _, pending := range scans {
 			pending.read.finish()
 		}

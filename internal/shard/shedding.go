@@ -41,7 +41,7 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 	case load.MayBalance:
 		w.shedLeadership(multiraft.ShedForBalance, percent, isBusiest)
 	}
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		if r.leader != nil {
 			r.leader.requestCount -= r.leader.requestCount / requestCountDecayDivisor
 		}
@@ -49,7 +49,7 @@ func (w *Worker) receiveLoad(load *wire.Load) {
 }
 
 func (w *Worker) shedLeadership(reason multiraft.ShedReason, percent uint32, isBusiest bool) {
-	leading := slices.DeleteFunc(slices.Clone(w.replicas), func(r *replica) bool { return r.leader == nil })
+	leading := slices.DeleteFunc(slices.Clone(w.replicas.running), func(r *replica) bool { return r.leader == nil })
 	slices.SortStableFunc(leading, func(left, right *replica) int {
 		return cmp.Compare(right.leader.requestCount, left.leader.requestCount)
 	})

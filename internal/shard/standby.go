@@ -19,7 +19,7 @@ func (w *Worker) applyBacklogs() {
 	}
 	w.isApplyDue = false
 	hasMore := false
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		hasMore = r.applyUpToCut() || hasMore
 	}
 	if hasMore {
@@ -35,56 +35,46 @@ func (r *replica) applyUpToCut() (hasMore bool) {
 		return false
 	}
 	// The replica that holds the watermark back must go on, or no checkpoint could free memory.
-	if r.worker.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetWatermark())) {
+	if r.shared.budgets.isDeltaFull() && (r.checkpoints.isRunning || r.state.Applied() > kv.Timestamp(r.getProgress().GetWatermark())) {
 		return false
 	}
 	if err := r.state.ApplyUpTo(cut, applySliceBytes); err != nil {
-		r.fail(err)
+		r.jobs.fail(err)
 	}
-	r.worker.reporting.isDue = true
-	r.resumeAppliedWaiters()
+	r.shared.reporter.isDue = true
+	r.applied.resumeWaiters()
 	return r.state.Applied() < cut && r.state.BacklogBytes() > 0
-}
-
-// isOnTimeline reports whether the replica's data belongs to timeline.
-func (r *replica) isOnTimeline(timeline uint64) bool {
-	return r.state.Mode().Timeline == timeline && !r.state.IsStale()
 }
 
 // readStandby serves a read at or below the cut. Any replica can, because what
 // it has applied never changes within a timeline.
 func (r *replica) readStandby(from kv.NodeID, request *wire.Read) {
 	if !r.isOnTimeline(request.Timeline) || !r.state.Mode().Role.IsStandby() {
-		r.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		r.shared.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
-	r.waitUntilApplied(kv.Timestamp(request.Timestamp), r.newRead(from, request, nil).run)
+	r.applied.waitUntilApplied(kv.Timestamp(request.Timestamp), r.reads.newRead(from, request, nil).run)
 }
 
 // receiveStreamAck advances a leader's stream, and prepares the other replicas to take it over.
 func (r *replica) receiveStreamAck(from kv.NodeID, ack *wire.StreamAck) {
-	w := r.worker
-	r.subscription.Record(from, ack, w.env.Now())
-	r.updateRefillPin(ack)
+	r.subscription.Record(from, ack, r.env.Now())
+	r.exports.updateRefillPin(ack)
 	if ack.Subscriber != 0 {
-		r.subscription.MaybeSendProbe(w.env)
+		r.subscription.MaybeSendProbe(r.env)
 		return
 	}
 	if r.primary == nil {
 		return
 	}
-	r.primary.receiveStreamAck(from, ack)
-	if copied := r.subscription.TakeCopy(w.env.Now()); copied != nil {
+	r.primary.shipper.receiveStreamAck(from, ack)
+	if copied := r.subscription.TakeCopy(r.env.Now()); copied != nil {
 		for _, voter := range r.raft.AppliedPosition().Voters {
-			if node := kv.NodeOfReplica(voter); node != w.config.Node {
-				w.env.Send(node, copied)
+			if node := kv.NodeOfReplica(voter); node != r.site.self {
+				r.env.Send(node, copied)
 			}
 		}
 	}
-}
-
-func (r *replica) getFreeBacklogBytes() int {
-	return r.worker.budgets.backlogBytes/len(r.worker.replicas) - r.state.BacklogBytes()
 }
 
 // mergedPosition is the last lost batch that a collector has reported as merged into
@@ -99,14 +89,14 @@ func (p *mergedPosition) recordRequest(request *wire.FetchLost) {
 
 // fetchLost serves the commits that forks have saved for the reconciliation log.
 func (l *leader) fetchLost(from kv.NodeID, request *wire.FetchLost) {
-	if request.BaseStale != l.replica.state.IsStale() {
+	if request.BaseStale != l.state.IsStale() {
 		return
 	}
 	if request.BaseStale {
 		l.fetchLostRows(from, request)
 		return
 	}
-	lost := l.replica.state.LostBatches()
+	lost := l.state.LostBatches()
 	if len(lost) > 0 && lost[0].Sequence <= request.DiscardUpTo {
 		l.appendRecords().AddDiscardLost(request.DiscardUpTo)
 	}

@@ -7,63 +7,69 @@ import (
 )
 
 // standbyLeader leads a shard that is not primary. It appends the primary's change
-// stream to the log, and refills the shard if the stream cannot continue.
+// stream to the log, and refills the shard if the stream cannot continue. Its methods take
+// the running catchUp, or nil, because that can outlast a leader.
 type standbyLeader struct {
 	leader
 	// receiver is nil before the shard's first Mode, and behind a rollback record.
 	receiver *changestream.Receiver
 }
 
-func newStandbyLeader(r *replica) *standbyLeader {
-	l := &standbyLeader{leader: newLeader(r)}
+func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
+	l := &standbyLeader{leader: newLeader(local, shared)}
 	if l.mode.Role.IsStandby() {
-		l.receiver = changestream.NewReceiver(l.env, r.raft, r.shard, l.mode.Timeline, r.state.ResolvedTimestamp(), r.describeHistoryEnd())
+		l.receiver = changestream.NewReceiver(l.env, l.raft, l.shard, l.mode.Timeline, l.state.ResolvedTimestamp(), l.describeHistoryEnd())
 	}
 	return l
 }
 
-func (l *standbyLeader) receive(from kv.NodeID, message wire.Message) {
+func (l *standbyLeader) receive(from kv.NodeID, message wire.Message, c *catchUp) {
 	switch request := message.(type) {
 	case *wire.ChangeBatch:
-		l.receiveChangeBatch(from, request)
+		if !c.isInstallingRefill() {
+			l.receiveChangeBatch(from, request)
+		}
 	case *wire.HistoryMismatch:
 		l.receiveHistoryMismatch(request)
 	case *wire.FetchLost:
 		l.fetchLost(from, request)
 	case *wire.Lock:
 		if !request.Unlock {
-			l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+			l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		}
 	default:
-		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 	}
 }
 
 // receiveChangeBatch appends the next batch of the primary's stream to the log.
 func (l *standbyLeader) receiveChangeBatch(from kv.NodeID, batch *wire.ChangeBatch) {
-	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) || l.replica.isInstallingRefill() {
+	if l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
 		return
 	}
 	for _, accepted := range l.receiver.Accept(from, batch) {
-		if !l.replica.state.IsStale() {
+		if !l.state.IsStale() {
 			l.appendRecords().AddChangeBatch(accepted)
 		}
 	}
 }
 
-func (l *standbyLeader) tick() {
-	r, w := l.replica, l.replica.worker
+func (l *standbyLeader) tick(c *catchUp) {
 	// A node that was removed while it was down must not take the stream from the recovered shard.
-	if w.site.FindMember(uint32(w.config.Node)) == nil || l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
+	if !l.site.isMember() || l.receiver == nil || !l.isInRole(wire.Role_ROLE_STANDBY) {
 		return
 	}
-	freeBytes := r.getFreeBacklogBytes()
+	freeBytes := l.getFreeBacklogBytes()
 	// A stale replica would discard the batches, and its refill brings the same rows.
-	if w.budgets.isDiskSpaceLow || r.state.IsStale() {
+	if l.budgets.isDiskSpaceLow || l.state.IsStale() {
 		freeBytes = 0
 	}
 	l.receiver.SetRefillTimestamp(l.getRefillTimestamp())
-	l.receiver.SetRefillHistory(r.catchUp.getRefillHistory())
-	l.receiver.SetVersion(w.scratch.Version)
-	l.receiver.Tick(r.state, freeBytes, w.remoteNodes)
+	l.receiver.SetRefillHistory(c.getRefillHistory())
+	l.receiver.SetVersion(l.scratch.Version)
+	l.receiver.Tick(l.state, freeBytes, l.site.remoteNodes)
+}
+
+func (l *standbyLeader) getFreeBacklogBytes() int {
+	return l.budgets.backlogBytes/l.budgets.replicaCount - l.state.BacklogBytes()
 }

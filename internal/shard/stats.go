@@ -35,15 +35,15 @@ type publishedStats struct {
 }
 
 func (w *Worker) publishStats() {
-	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas), logReaderBytes: w.measureLogReaders()}
+	current := publishedStats{electionCount: w.host.ElectionCount(), replicaCount: len(w.replicas.running), logReaderBytes: w.measureLogReaders()}
 	current.shedCount, current.deltaLimitBytes = w.host.ShedCount(), w.budgets.deltaBytes
-	for _, r := range w.retired {
+	for _, r := range w.replicas.retired {
 		current.retainedBytes += r.store.MeasureDeltaMemory() + r.store.MeasurePinnedBytes() + r.state.OutcomeBytes()
 	}
 	if w.budgets.isCheckpointUrgent() {
 		current.urgentCount = 1
 	}
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		current.deltaBytes += r.store.MeasureDeltaMemory()
 		current.retainedBytes += r.state.LostBytes() + r.store.MeasurePinnedBytes()
 		current.outcomeBytes += r.state.OutcomeBytes()

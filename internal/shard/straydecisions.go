@@ -37,21 +37,20 @@ func (s *strayDecisions) take(hasLeader bool, now time.Duration) (taken []*wire.
 
 // forwardStrayDecisions cannot form a cycle, because a leader that has stepped down knows only leaders of higher terms.
 func (r *replica) forwardStrayDecisions() {
-	w, leader := r.worker, r.raft.Leader()
-	for _, decision := range r.strayDecisions.take(r.raft.IsLeading() || leader != 0 && leader != w.config.Node, w.env.Now()) {
-		w.env.Send(leader, decision)
+	leader := r.raft.Leader()
+	for _, decision := range r.strayDecisions.take(r.raft.IsLeading() || leader != 0 && leader != r.site.self, r.env.Now()) {
+		r.env.Send(leader, decision)
 	}
 }
 
 // keepUnappliedDecisions precedes the end of l.
-func (l *primaryLeader) keepUnappliedDecisions() {
-	r := l.replica
-	for prepare := range r.state.ListPrepares() {
-		if t, _ := l.transactions.Get(prepare.ID); t != nil && t.phase == phaseDeciding {
-			r.strayDecisions.add(&wire.Decide{
-				Shard: uint32(r.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint),
-				Timeline: l.timeline, CommitTimestamp: uint64(t.commitTimestamp),
-			}, l.env.Now())
+func (table *transactionTable) keepUnappliedDecisions(stray *strayDecisions) {
+	for prepare := range table.state.ListPrepares() {
+		if t, _ := table.byID.Get(prepare.ID); t != nil && t.phase == phaseDeciding {
+			stray.add(&wire.Decide{
+				Shard: uint32(table.shard), IdHigh: t.id.High, IdLow: t.id.Low, Fingerprint: uint64(t.fingerprint),
+				Timeline: table.timeline, CommitTimestamp: uint64(t.commitTimestamp),
+			}, table.env.Now())
 		}
 	}
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -21,7 +20,9 @@ const (
 	warmedCounterCount = 16
 )
 
-type takeoverState struct {
+// takeoverPacer prepares a worker's replicas for leading, one at a time.
+type takeoverPacer struct {
+	site *siteView
 	// replica is the one that may take over now, or nil.
 	replica      *replica
 	isIndexing   bool
@@ -29,21 +30,20 @@ type takeoverState struct {
 }
 
 // paceTakeovers decides which replicas accept an offered leadership.
-func (w *Worker) paceTakeovers() {
-	state, now := &w.takeover, w.env.Now()
-	if r := state.replica; r != nil && !r.isAwaitingTakeover() {
-		state.replica, state.nextTakeover = nil, now+timing.TakeoverInterval
+func (p *takeoverPacer) paceTakeovers(replicas []*replica, now time.Duration) {
+	if r := p.replica; r != nil && !r.isAwaitingTakeover() {
+		p.replica, p.nextTakeover = nil, now+timing.TakeoverInterval
 	}
-	if state.replica == nil && now >= state.nextTakeover {
-		if index := slices.IndexFunc(w.replicas, (*replica).isAwaitingTakeover); index >= 0 {
-			state.replica = w.replicas[index]
+	if p.replica == nil && now >= p.nextTakeover {
+		if index := slices.IndexFunc(replicas, (*replica).isAwaitingTakeover); index >= 0 {
+			p.replica = replicas[index]
 		}
 	}
-	if state.replica != nil {
-		state.replica.maybeBuildIndex()
+	if p.replica != nil {
+		p.maybeBuildIndex(p.replica)
 	}
-	for _, r := range w.replicas {
-		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != state.replica || !r.store.IsIndexed()))
+	for _, r := range replicas {
+		r.raft.SetDeclinesLeadership(r.needsPreparation() && (r != p.replica || !r.store.IsIndexed()))
 	}
 }
 
@@ -54,49 +54,34 @@ func (r *replica) isAwaitingTakeover() bool {
 }
 
 // maybeBuildIndex indexes the delta in the background, unless another replica of the worker does.
-func (r *replica) maybeBuildIndex() {
-	state := &r.worker.takeover
-	if state.isIndexing || r.store.IsIndexed() {
+func (p *takeoverPacer) maybeBuildIndex(r *replica) {
+	if p.isIndexing || r.store.IsIndexed() {
 		return
 	}
 	build := r.store.BeginIndexBuild()
-	state.isIndexing = true
-	r.runInfallibleJob(build.Run, func() {
-		state.isIndexing = false
+	p.isIndexing = true
+	r.jobs.runInfallible(build.Run, func() {
+		p.isIndexing = false
 		r.store.FinishIndexBuild(build)
 	})
 }
 
 // prepareSuccessors keeps the replicas that would lead next ready for it.
-func (w *Worker) prepareSuccessors() {
-	for _, r := range w.replicas {
+func (p *takeoverPacer) prepareSuccessors(replicas []*replica) {
+	for _, r := range replicas {
 		// During an election, the previous answer stands.
 		if leader := r.raft.Leader(); leader != 0 {
-			r.isSuccessor = r.leader == nil && r.state.Mode().Role.IsPrimary() && (leader == w.config.Node || r.findSuccessor(leader) == w.config.Node)
+			r.isSuccessor = r.leader == nil && r.state.Mode().Role.IsPrimary() && (leader == p.site.self || p.site.findSuccessor(r.shard, leader) == p.site.self)
 		}
-		if !r.isSuccessor || r.catchUp != nil || r.state.IsStale() {
+		if !r.isSuccessor || r.imports.catchUp != nil || r.state.IsStale() {
 			continue
 		}
 		if r.needsPreparation() {
-			r.maybeBuildIndex()
+			p.maybeBuildIndex(r)
 			r.store.KeepIndex()
 		}
 		if keys := r.store.TakeColdCounters(warmedCounterCount); len(keys) > 0 && !r.loads.isFull() {
-			r.load(keys, func(*storage.Load) {})
+			r.loads.load(keys, func(*storage.Load) {})
 		}
 	}
-}
-
-// findSuccessor returns the node that campaigns first if leader fails, or zero.
-func (r *replica) findSuccessor(leader kv.NodeID) kv.NodeID {
-	w := r.worker
-	if int(r.shard) >= len(w.site.Shards) {
-		return 0
-	}
-	for _, placed := range w.site.Shards[r.shard].Nodes {
-		if node := kv.NodeID(placed); node != leader && !w.host.IsDead(node) {
-			return node
-		}
-	}
-	return 0
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/locks"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
@@ -89,75 +88,5 @@ func (t *transaction) getParticipants() kv.ShardList {
 func (t *transaction) addInquirer(node kv.NodeID, fingerprint kv.Fingerprint) {
 	if fingerprint == t.fingerprint && node != t.coordinator && !slices.Contains(t.inquirers, node) {
 		t.inquirers = append(t.inquirers, node)
-	}
-}
-
-// recoverPrepare takes the locks of a prepare that an earlier leader replicated.
-func (l *primaryLeader) recoverPrepare(prepare *shardstate.Prepare) {
-	t := &transaction{id: prepare.ID, fingerprint: prepare.Fingerprint, phase: phasePrepared, inherited: prepare, claim: prepare.DecodeClaim(), vote: prepare.Timestamp}
-	l.transactions.Put(t.id, t)
-	t.grant = l.locks.Acquire(t)
-	l.inDoubt.addOrphan(t)
-	l.maxTimestamp = max(l.maxTimestamp, t.vote)
-}
-
-// observe implements shardstate.Observer. Every answer about a transaction comes
-// from here or from the applied state, never from what the leader intended (C3).
-func (l *primaryLeader) observe(id kv.TxnID, status shardstate.Status) {
-	t, _ := l.transactions.Get(id)
-	if t == nil {
-		return
-	}
-	if t.phase == phaseVoting && t.vote != 0 {
-		l.env.RecordStage(stagetime.Quorum, t.stageStart)
-	}
-	if t.phase == phaseVoting || len(t.inquirers) > 0 {
-		vote := l.newVote(id, t.fingerprint, status)
-		vote.Failure, vote.Key, vote.IsUrgent = t.failure, t.failedKey, t.request.GetLockOwner() != 0
-		if t.coordinator != 0 {
-			l.env.Send(t.coordinator, vote)
-		}
-		for _, node := range t.inquirers {
-			l.env.Send(node, vote)
-		}
-		t.inquirers = nil
-	}
-	if status.State != wire.TxnState_TXN_STATE_PREPARED {
-		l.finish(t)
-	} else if t.phase == phaseVoting {
-		t.phase = phasePrepared
-		if l.inDoubt.schedule(t, l.env.Now()); l.replica.worker.host.IsDead(t.coordinator) {
-			l.inDoubt.addOrphan(t)
-		}
-	}
-}
-
-// newVote returns what the status of id means for the request with fingerprint (C7).
-func (l *primaryLeader) newVote(id kv.TxnID, fingerprint kv.Fingerprint, status shardstate.Status) *wire.Vote {
-	vote := &wire.Vote{
-		Shard: uint32(l.replica.shard), IdHigh: id.High, IdLow: id.Low, Fingerprint: uint64(fingerprint), Timeline: l.replica.state.Mode().Timeline,
-	}
-	if status.BelongsToOtherRequest(fingerprint) {
-		vote.State, vote.Failure = wire.TxnState_TXN_STATE_ABORTED, wire.Failure_FAILURE_ID_IN_USE
-	} else {
-		vote.State, vote.Timestamp = status.State, uint64(status.Timestamp)
-	}
-	return vote
-}
-
-// finish releases the locks of a transaction whose outcome is applied.
-func (l *primaryLeader) finish(t *transaction) {
-	t.phase = phaseFinished
-	l.transactions.Delete(t.id)
-	l.inDoubt.remove(t)
-	if t.vote == 0 {
-		return
-	}
-	l.locks.Release(t.grant)
-	t.grant = nil
-	l.waiters.wake(&t.waiters)
-	if t.isRecyclable {
-		*t = transaction{}
-		l.recycled.Put(t)
 	}
 }

@@ -20,28 +20,28 @@ type lockWait struct {
 // receivePrepare votes on a transaction, or repeats the vote that it has.
 func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 	if !l.isPrimaryOf(request.Timeline) {
-		l.replica.worker.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
+		l.responder.reject(from, request, wire.Failure_FAILURE_WRONG_MODE)
 		return
 	}
 	id, fingerprint := request.TxnID(), kv.Fingerprint(request.Fingerprint)
-	if status := l.replica.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
-		l.env.Send(from, l.newVote(id, fingerprint, status))
+	if status := l.state.GetStatus(id); status.State != wire.TxnState_TXN_STATE_UNKNOWN {
+		l.env.Send(from, l.transactions.newVote(id, fingerprint, status))
 		return
 	}
-	if t, _ := l.transactions.Get(id); t != nil {
+	if t, _ := l.transactions.byID.Get(id); t != nil {
 		t.addInquirer(from, fingerprint)
 		return
 	}
-	if l.isLogSaturated() {
+	if l.transactions.isLogSaturated() {
 		return
 	}
-	t := l.recycled.Take()
+	t := l.transactions.recycled.Take()
 	*t = transaction{id: id, fingerprint: fingerprint, request: request, coordinator: from, claim: newClaim(request)}
 	if l.isRecordingDeletions() {
 		t.claim.Mutations = t.claim.Mutations.WithTombstones()
 	}
-	l.transactions.Put(id, t)
-	l.replica.worker.recordActivity()
+	l.transactions.byID.Put(id, t)
+	l.epochs.recordActivity()
 	l.tryVote(t, nil)
 	t.isRecyclable = t.vote != 0
 }
@@ -49,12 +49,7 @@ func (l *primaryLeader) receivePrepare(from kv.NodeID, request *wire.Prepare) {
 // isRecordingDeletions reports whether deletions must leave tombstones. The log
 // can be on a timeline that this node has not heard of yet, which may need them.
 func (l *primaryLeader) isRecordingDeletions() bool {
-	w := l.replica.worker
-	return w.isRecordingDeletions || w.site.GetMode().GetTimeline() != l.mode.Timeline
-}
-
-func (l *primaryLeader) isLogSaturated() bool {
-	return l.transactions.Len()-l.replica.state.InDoubtCount() >= maxUnappliedCount
+	return l.site.isRecordingDeletions || l.site.GetMode().GetTimeline() != l.mode.Timeline
 }
 
 func newClaim(request *wire.Prepare) locks.Claim {
@@ -83,7 +78,11 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.voteNo(t, failure, nil)
 		return
 	}
-	if failure, key := l.validateReads(t); failure != wire.Failure_FAILURE_NONE {
+	if !l.acceptsToken(t.request.LeaderToken) {
+		l.voteNo(t, wire.Failure_FAILURE_CONFLICT, nil)
+		return
+	}
+	if failure, key := l.validator.validateReads(t); failure != wire.Failure_FAILURE_NONE {
 		l.voteNo(t, failure, key)
 		return
 	}
@@ -100,7 +99,7 @@ func (l *primaryLeader) tryVote(t *transaction, loaded *storage.Load) {
 		l.waitForEpoch(t)
 		return
 	}
-	switch result := l.evaluate(t, loaded); {
+	switch result := l.validator.evaluate(t, loaded); {
 	case len(result.missingKeys) > 0:
 		l.loadRows(t, result.missingKeys)
 	case result.blocker != nil:
@@ -125,7 +124,7 @@ func (l *primaryLeader) needsEpochToReport(t *transaction, failure wire.Failure)
 		return false
 	}
 	if t.epochSequence == 0 {
-		t.epochSequence = l.replica.worker.requestFreshEpoch()
+		t.epochSequence = l.epochs.requestFreshEpoch()
 	}
 	return l.epochSequence < t.epochSequence
 }
@@ -134,20 +133,20 @@ func (l *primaryLeader) checkAdmission(t *transaction) wire.Failure {
 	switch {
 	case !l.isInRole(wire.Role_ROLE_PRIMARY):
 		return wire.Failure_FAILURE_WRONG_MODE
-	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.replica.loads.isFull():
+	case l.entry.Len() >= maxUnproposedBytes || l.waiters.count+len(l.awaitingEpoch) >= maxWaiterCount || l.reads.loads.isFull():
 		return wire.Failure_FAILURE_OVERLOADED
 	}
-	return l.replica.worker.budgets.checkMutations(t.request.Mutations)
+	return l.budgets.checkMutations(t.request.Mutations)
 }
 
 func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 	t.phase, t.vote, t.failedKey, l.maxTimestamp = phaseVoting, vote, nil, vote
 	l.intents.remove(t)
 	t.grant = l.locks.Acquire(t)
-	t.stageStart, l.unproposed = l.env.Now(), append(l.unproposed, t)
+	t.stageStart, l.unproposed, l.hasUnproposedVotes = l.env.Now(), append(l.unproposed, t), true
 	l.closing.unusedCount = 0
 	l.expediteGrant(t)
-	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.replica.worker.site)
+	participants := encodeParticipants(make([]byte, 0, 16), t.request, l.site.SiteState)
 	commit := kv.Commit{Timestamp: vote, ID: t.id, Fingerprint: t.fingerprint, Participants: participants, Mutations: t.claim.Mutations}
 	if t.isCrossShard() {
 		l.appendRecords().AddPrepare(commit, &t.claim)
@@ -222,5 +221,5 @@ func (l *primaryLeader) loadRows(t *transaction, missingKeys [][]byte) {
 		missingKeys = listEvaluatedKeys(t)
 	}
 	t.hasLoaded = true
-	l.replica.loadUpTo(getMaxEvaluatedBytes(t), missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
+	l.reads.loads.loadUpTo(getMaxEvaluatedBytes(t), missingKeys, func(loaded *storage.Load) { l.tryVote(t, loaded) })
 }

@@ -5,6 +5,15 @@
 // holds what every member of a group has. A leader exists only while its replica
 // leads; dropping it cancels all waiting requests, which gateways repeat.
 //
+// References point only downwards:
+//
+//	Worker          receives messages, ticks and flushes
+//	replicaSet      opens, closes and retires replicas
+//	replica         applies entries, and passes each request to a part
+//	its parts       primaryLeader or standbyLeader, readServer, pinServer, checkpointer, importer, exporter
+//	localShard      one shard's log, rows and state, which those parts share
+//	resources       the site, the budgets and the queues, which all replicas share
+//
 // Invariants, with the rule names of docs/internals/architecture.md:
 //   - A leader votes above every timestamp that it has read at, voted or closed,
 //     and only after it has fetched a fresh epoch (T2, T3).
@@ -28,7 +37,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
-	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -59,57 +67,23 @@ type Config struct {
 
 // Worker implements actor.Actor.
 type Worker struct {
-	env    actor.Env
-	log    wal.Log
-	engine storage.Engine
-	config Config
-	host   *multiraft.Host
+	*resources
+	log      wal.Log
+	host     *multiraft.Host
+	replicas *replicaSet
 
-	replicas []*replica
-	byShard  map[kv.ShardID]*replica
-	// changing has the shards whose replica is being created, reopened or deleted.
-	// closing has those of their replicas that still wait for background jobs.
-	changing map[kv.ShardID]bool
-	closing  []*replica
-	// retired has the replicas that have moved away, and remain for their pinned snapshots.
-	retired []*replica
-	pins    pinTable
-	// obsoletePinKeys are the metadata keys of workers that this node no longer has.
-	obsoletePinKeys []string
-	// unusableLogs is empty once the site's state is known.
-	unusableLogs []unusableLog
-	// dirty lists the replicas that have work for Flush.
-	dirty   []*replica
-	scratch wire.Scratch
-
-	site        *wire.SiteState
-	remoteNodes []kv.NodeID
-	progress    *wire.SiteProgress
 	// isApplyDue makes the next Flush apply a slice of each standby replica's backlog.
 	isApplyDue bool
 	// isStateConfirmed is set by wire.StateConfirmed.
 	isStateConfirmed bool
-	// isRecordingDeletions is derived from site.
-	isRecordingDeletions bool
 
-	epochs      epochRequests
-	fetches     fetchLog
 	terms       termPublisher
-	reporting   reportingState
 	published   publishedStats
-	budgets     budgets
-	takeover    takeoverState
+	checkpoints checkpointScheduler
+	takeovers   takeoverPacer
 	fullness    fullnessTimer
 	loadHistory loadmeter.History
-	pacers      rowdiff.Pacers
-	digests     []pendingDigest
-	slowReads   slowReads
-	sizeHints   sizeHints
-
-	scanQueues scanQueues
-	// nextCheckpoint is the earliest start of any replica's next checkpoint.
-	nextCheckpoint time.Duration
-	maintenance    time.Duration // when it is next due
+	maintenance time.Duration // when it is next due
 }
 
 // Bootstrap returns the log batch that creates self's shard replicas in a new site.
@@ -131,44 +105,31 @@ func Bootstrap(self kv.NodeID, state *wire.SiteState) wal.Batch {
 
 // NewWorker opens the worker's replicas and replays their logs. It blocks.
 func NewWorker(env actor.Env, log wal.Log, engine storage.Engine, config Config) (*Worker, error) {
+	host := multiraft.NewHost(env, log, config.Node)
+	shared := newResources(env, log, config, host.IsDead)
 	w := &Worker{
-		env: env, log: log, engine: engine, config: config,
-		host:    multiraft.NewHost(env, log, config.Node),
-		byShard: map[kv.ShardID]*replica{}, changing: map[kv.ShardID]bool{},
-		site: &wire.SiteState{}, progress: &wire.SiteProgress{},
-		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
+		resources: shared, log: log, host: host, replicas: newReplicaSet(shared, engine, host),
+		checkpoints: checkpointScheduler{budgets: &shared.budgets}, takeovers: takeoverPacer{site: &shared.site},
 	}
-	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.isResponsibleFor(group.Group) })
-	w.budgets, w.scratch.Encoder = newBudgets(config), config.Encoder
+	groups := slices.DeleteFunc(log.GetGroups(), func(group wal.GroupState) bool { return !w.replicas.isResponsibleFor(group.Group) })
 	w.updateInitialHold()
 	w.host.SetCacheBytes(w.budgets.totalBytes / logCacheDivisor)
 	for _, group := range groups {
-		if err := w.restoreReplica(group.Group); err != nil {
+		if err := w.replicas.restoreReplica(group.Group); err != nil {
 			return nil, errors.Join(fmt.Errorf("open shard %d: %w", group.Group, err), w.Close())
 		}
 		w.host.Flush()
 		// The memory of the replay would otherwise count as the rest of the process.
 		w.measureUsage()
 	}
-	if err := w.restorePins(); err != nil {
+	if err := w.replicas.restorePins(); err != nil {
 		return nil, errors.Join(err, w.Close())
 	}
 	return w, nil
 }
 
-func (w *Worker) isResponsibleFor(shard kv.ShardID) bool {
-	return shard != kv.ControlGroup && w.config.GetWorker(shard) == w.config.Actor
-}
-
 // Close closes the stores. The loop and all jobs must have stopped.
-func (w *Worker) Close() error {
-	var errs []error
-	for _, r := range slices.Concat(w.replicas, w.closing, w.listStoppedRetired()) {
-		r.closeExports()
-		errs = append(errs, r.store.Close())
-	}
-	return errors.Join(errs...)
-}
+func (w *Worker) Close() error { return w.replicas.closeStores() }
 
 // Receive implements actor.Actor.
 func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
@@ -176,7 +137,7 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.SiteState:
 		w.setSiteState(message)
 	case *wire.SiteProgress:
-		w.progress, w.isApplyDue = message, true
+		w.site.progress, w.isApplyDue = message, true
 	case *wire.Liveness:
 		w.setLiveness(message)
 	case *wire.StateConfirmed:
@@ -191,77 +152,41 @@ func (w *Worker) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.FetchResult:
 		w.receiveFetchResult(message)
 	case *wire.Raft:
-		if r := w.byShard[kv.ShardID(message.Shard)]; r == nil || r.admitAppend(message) {
+		if r := w.replicas.byShard[kv.ShardID(message.Shard)]; r == nil || w.admitAppend(r, message) {
 			w.host.Receive(from, message)
 		}
-	default:
-		if w.host.Receive(from, message) {
-			return
-		}
-		if r := w.byShard[wire.GetShard(message)]; r == nil && !w.receiveWithoutReplica(from, message) || r != nil && !r.receive(from, message) {
-			w.reject(from, message, wire.Failure_FAILURE_NOT_LEADER)
-		}
-	}
-}
-
-// reject answers a request without acting on it. Other messages are dropped.
-func (w *Worker) reject(from kv.NodeID, message wire.Message, failure wire.Failure) {
-	shard := uint32(wire.GetShard(message))
-	switch request := message.(type) {
-	case *wire.Prepare:
-		w.env.Send(from, &wire.Vote{
-			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
-		})
-	case *wire.Query:
-		w.env.Send(from, &wire.Vote{
-			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
-		})
-	case *wire.Read:
-		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: w.pins.hasTimestamp(request.Timestamp)})
-	case *wire.Lock:
-		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
-	case *wire.Pin:
-		w.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: w.pins.hasTimestamp(request.Timestamp)})
-	case *wire.Digest:
-		w.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
 	case *wire.FetchChanges:
-		if w.changing[kv.ShardID(shard)] {
-			w.env.Send(from, request.NewReply(wire.Changes_UNAVAILABLE))
-		} else {
-			w.env.Send(from, request.NewReply(wire.Changes_NO_REPLICA))
-		}
-	case *wire.DiffRequest:
-		// A voter that has lost its replica must not be waited for as a source.
-		if !w.changing[kv.ShardID(shard)] {
-			w.env.Send(from, &wire.DiffResponse{Shard: shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
+		w.serveChanges(from, message)
+	default:
+		if !w.host.Receive(from, message) {
+			w.replicas.receive(from, message)
 		}
 	}
 }
 
 func (w *Worker) setSiteState(site *wire.SiteState) {
-	w.site, w.remoteNodes = site, site.ListRemoteNodes()
-	w.isRecordingDeletions = site.GetTombstoneState() == wire.Timeline_RECORDING
+	w.site.setState(site)
 	w.scratch.Version = wire.ToDeploymentVersion(site.DeploymentVersion)
 	w.host.SetSiteState(site)
 	w.updateInitialHold()
 	w.host.SetLeavingNodes(site.MembershipTarget.GetLeaving())
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		r.followSiteState()
 	}
-	w.dropUnusableLogs()
-	w.followPlacement()
+	w.replicas.dropUnusableLogs()
+	w.replicas.followPlacement()
 }
 
 func (w *Worker) setLiveness(liveness *wire.Liveness) {
 	// A node that has returned may have missed the announcements.
 	returned := slices.DeleteFunc(w.site.ListLocalNodes(), func(node kv.NodeID) bool {
-		return !w.host.IsDead(node) || slices.Contains(liveness.Dead, uint32(node))
+		return !w.site.isDead(node) || slices.Contains(liveness.Dead, uint32(node))
 	})
-	w.announceLeaders(returned)
+	w.reporter.announceLeaders(w.replicas.running, returned)
 	w.host.SetLiveness(liveness)
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		if r.primary != nil {
-			r.primary.reportOrphans()
+			r.primary.transactions.reportOrphans()
 		}
 	}
 }
@@ -269,14 +194,14 @@ func (w *Worker) setLiveness(liveness *wire.Liveness) {
 // Tick implements actor.Actor.
 func (w *Worker) Tick() {
 	w.host.Tick()
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		r.forwardStrayDecisions()
 		if r.leader != nil {
 			r.tickAsLeader()
 		}
 	}
-	w.maybeRequestEpoch()
-	w.reporting.isDue, w.isApplyDue = true, true
+	w.epochs.maybeRequestEpoch()
+	w.reporter.isDue, w.isApplyDue = true, true
 	if now := w.env.Now(); now >= w.maintenance {
 		w.maintenance = now.Truncate(timing.WorkerMaintenanceInterval) + timing.WorkerMaintenanceInterval
 		w.runMaintenance()
@@ -286,21 +211,21 @@ func (w *Worker) Tick() {
 func (w *Worker) runMaintenance() {
 	w.measureUsage()
 	w.updateAppender()
-	w.reportCapacity()
-	w.prepareSuccessors()
+	w.reporter.setCapacity(w.budgets.getCapacity())
+	w.takeovers.prepareSuccessors(w.replicas.running)
 	w.divideRowCache()
 	w.maintainPins()
-	w.paceTakeovers()
+	w.takeovers.paceTakeovers(w.replicas.running, w.env.Now())
 	w.slowReads.removeExpired(w.env.Now())
-	for _, r := range w.replicas {
-		r.tickCatchUp()
+	for _, r := range w.replicas.running {
+		w.replicas.tickCatchUp(r)
 		if r.leader != nil {
-			r.leader.maybeRaiseGCThreshold()
+			r.leader.maybeRaiseGCThreshold(&r.history)
 		}
 	}
-	w.scheduleCheckpoints()
-	w.deleteRemovedReplicas()
-	w.recoverLostQuorums()
+	w.checkpoints.startDueCheckpoints(w.replicas.running, w.env.Now())
+	w.replicas.deleteRemovedReplicas()
+	w.replicas.recoverLostQuorums()
 }
 
 // updateAppender makes all entries pass admitAppend while memory is short.
@@ -315,10 +240,10 @@ func (w *Worker) updateAppender() {
 // Flush implements actor.Actor.
 func (w *Worker) Flush() {
 	w.applyBacklogs()
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		r.deliverRelays()
 		if r.leader != nil && r.leader.isProposalDue() {
-			r.markDirty()
+			r.flushTask.schedule()
 		}
 	}
 	w.flushReplicas(w.host.FlushUrgent)
@@ -330,18 +255,20 @@ func (w *Worker) Flush() {
 
 func (w *Worker) flushReplicas(flushHost func()) {
 	// Applying entries produces more records, and proposing them more Raft work.
-	for flushHost(); len(w.dirty) > 0; flushHost() {
-		for i := 0; i < len(w.dirty); i++ {
-			w.dirty[i].isDirty = false
-			w.dirty[i].flush()
-		}
-		w.dirty = w.dirty[:0]
+	for flushHost(); !w.flushes.isEmpty(); flushHost() {
+		w.flushes.runTasks()
 	}
-	for _, r := range w.replicas {
+	for _, r := range w.replicas.running {
 		if r.primary != nil {
-			r.primary.sendConfirmedResults()
+			r.primary.confirmations.sendConfirmedResults()
 		}
 	}
-	w.sendReports()
-	w.terms.publish(w.config.Terms, w.replicas)
+	w.reporter.sendReports(w.replicas.running)
+	w.terms.publish(w.config.Terms, w.replicas.running)
+}
+
+// updateInitialHold keeps a shard from starting empty after `init` has run again on all
+// of its nodes. A standby's may: it is then below the cut, and is refilled.
+func (w *Worker) updateInitialHold() {
+	w.host.HoldInitialReplicas(!w.isStateConfirmed || w.site.HasStartedShards && w.site.Mode.Role.IsPrimary())
 }

@@ -152,7 +152,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H1 incarnations are not random", test: "TestLostHistory",
-		original:    `wire.Incarnation{Id: w.env.Random() | 1,`,
+		original:    `wire.Incarnation{Id: s.env.Random() | 1,`,
 		replacement: `wire.Incarnation{Id: 1,`,
 	},
 	{
@@ -162,17 +162,17 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 an unchecked site ships", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
-		original:    `return r.isSiteUnchecked() ||`,
-		replacement: `return r.getProgress() == nil ||`,
+		original:    `return s.isSiteUnchecked() ||`,
+		replacement: `return s.getProgress() == nil ||`,
 	},
 	{
 		name: "H3 a started node ships at once", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
-		original:    `|| r.getProgress().IsProcessUnchecked`,
+		original:    `|| s.getProgress().IsProcessUnchecked`,
 		replacement: ``,
 	},
 	{
 		name: "H3 a site ships after it has lost history", test: "TestPrimaryShipsNothingUntilAllShardsHaveCheckedTheStandby",
-		original:    `|| r.worker.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
+		original:    `|| s.site.Fence.GetCause() == wire.Fence_LOST_HISTORY`,
 		replacement: ``,
 	},
 	{
@@ -197,7 +197,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a leader uses a token without a commit", test: "TestLeaderOfALostHistoryNeitherAnswersAChallengeNorShips",
-		original:    `return r.raft.AppliedPosition().Index >= index`,
+		original:    `return l.raft.AppliedPosition().Index >= index`,
 		replacement: `return true`,
 	},
 	{
@@ -247,8 +247,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H6 a leader votes below its checkpoint", test: "TestLeaderVotesAboveItsUnloggedCheckpoint",
-		original:    `r.state.LastCommit(), r.state.GetUnloggedCheckpoint())`,
-		replacement: `r.state.LastCommit())`,
+		original:    `local.state.LastCommit(), local.state.GetUnloggedCheckpoint())`,
+		replacement: `local.state.LastCommit())`,
 	},
 	{
 		name: "P10 a majority discards its history", test: "TestShardThatMovedInALostHistoryKeepsBothMajorities",
@@ -338,7 +338,7 @@ var mutants = []mutant{
 	{
 		name: "C1 a no vote is not replicated", test: "TestSeeds",
 		original:    `l.appendRecords().AddDecision(t.id, 0)`,
-		replacement: `l.observe(t.id, l.replica.state.GetStatus(t.id)); vote := l.newVote(t.id, t.fingerprint, l.replica.state.GetStatus(t.id)); vote.State, vote.Failure, vote.Key = wire.TxnState_TXN_STATE_ABORTED, failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
+		replacement: `l.transactions.observe(t.id, l.state.GetStatus(t.id)); vote := l.transactions.newVote(t.id, t.fingerprint, l.state.GetStatus(t.id)); vote.State, vote.Failure, vote.Key = wire.TxnState_TXN_STATE_ABORTED, failure, key; l.env.Send(max(t.coordinator, 1), vote)`,
 	},
 	{
 		name: "C3 a refusal is not recorded", test: "TestSeeds",
@@ -348,7 +348,7 @@ var mutants = []mutant{
 	{
 		name: "C3 a vote is sent before it is applied", test: "TestSeeds",
 		original:    `l.appendRecords().AddPrepare(`,
-		replacement: `early := l.newVote(t.id, t.fingerprint, l.replica.state.GetStatus(t.id)); early.State, early.Timestamp = wire.TxnState_TXN_STATE_PREPARED, uint64(vote); l.env.Send(t.coordinator, early); l.appendRecords().AddPrepare(`,
+		replacement: `early := l.transactions.newVote(t.id, t.fingerprint, l.state.GetStatus(t.id)); early.State, early.Timestamp = wire.TxnState_TXN_STATE_PREPARED, uint64(vote); l.env.Send(t.coordinator, early); l.appendRecords().AddPrepare(`,
 	},
 	{
 		name: "C4 a forgotten ID counts as new", test: "TestSeeds",

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -10,12 +11,15 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
 
+// validator checks requests against a shard's rows and its leader's locks. It changes neither.
+type validator struct {
+	store *storage.Store
+	locks *locks.Table[*transaction]
+}
+
 // validateReads checks that nothing t read has a version above its start timestamp.
-func (l *primaryLeader) validateReads(t *transaction) (failure wire.Failure, key []byte) {
-	store, start := l.replica.store, kv.Timestamp(t.request.StartTimestamp)
-	if !l.acceptsToken(t.request.LeaderToken) {
-		return wire.Failure_FAILURE_CONFLICT, nil
-	}
+func (v *validator) validateReads(t *transaction) (failure wire.Failure, key []byte) {
+	store, start := v.store, kv.Timestamp(t.request.StartTimestamp)
 	if len(t.request.ReadKeys)+len(t.claim.ReadRanges) > 0 && start < store.CheckpointTimestamp() {
 		return wire.Failure_FAILURE_EXPIRED, nil
 	}
@@ -41,13 +45,13 @@ type evaluation struct {
 }
 
 // evaluate checks t against the latest committed rows. No other transaction may hold a conflicting lock on them.
-func (l *primaryLeader) evaluate(t *transaction, loaded *storage.Load) evaluation {
+func (v *validator) evaluate(t *transaction, loaded *storage.Load) evaluation {
 	var missingKeys [][]byte
 	for _, condition := range t.request.Conditions {
-		value, version, result := l.replica.store.Get(condition.Key, kv.MaxTimestamp, loaded)
+		value, version, result := v.store.Get(condition.Key, kv.MaxTimestamp, loaded)
 		holds := isSatisfied(condition, result == storage.Found, value, version)
 		if result == storage.NeedsLoad {
-			row, isSkipped := l.replica.store.FindSkippedRow(condition.Key, loaded)
+			row, isSkipped := v.store.FindSkippedRow(condition.Key, loaded)
 			if !isSkipped {
 				missingKeys = append(missingKeys, condition.Key)
 				continue
@@ -62,9 +66,9 @@ func (l *primaryLeader) evaluate(t *transaction, loaded *storage.Load) evaluatio
 		if mutation.Kind != kv.Add {
 			continue
 		}
-		value, result := l.replica.store.GetInteger(mutation.Key, loaded)
+		value, result := v.store.GetInteger(mutation.Key, loaded)
 		if result == storage.NeedsLoad {
-			if _, isSkipped := l.replica.store.FindSkippedRow(mutation.Key, loaded); !isSkipped {
+			if _, isSkipped := v.store.FindSkippedRow(mutation.Key, loaded); !isSkipped {
 				missingKeys = append(missingKeys, mutation.Key)
 				continue
 			}
@@ -75,7 +79,7 @@ func (l *primaryLeader) evaluate(t *transaction, loaded *storage.Load) evaluatio
 			return failed
 		}
 		var verdict locks.AddVerdict
-		switch verdict, failed.blocker = l.locks.CheckAdd(mutation.Key, value, mutation.Operand()); verdict {
+		switch verdict, failed.blocker = v.locks.CheckAdd(mutation.Key, value, mutation.Operand()); verdict {
 		case locks.AddSafe:
 			continue
 		case locks.AddOverflows:
@@ -125,4 +129,18 @@ func listEvaluatedKeys(t *transaction) [][]byte {
 		}
 	}
 	return keys
+}
+
+// isUnchanged reports whether request would return the latest values, and no write to them is under way.
+func (v *validator) isUnchanged(request *wire.Read) bool {
+	store, timestamp := v.store, kv.Timestamp(request.Timestamp)
+	return timestamp >= store.CheckpointTimestamp() && !slices.ContainsFunc(request.Keys, func(key []byte) bool {
+		writer, found := v.locks.FindWriter(key, kv.MaxTimestamp)
+		return found && (writer.commitTimestamp == 0 || writer.commitTimestamp > timestamp) || store.HasChangedSince(key, timestamp)
+	})
+}
+
+func (v *validator) hasUndecidedWriter(key []byte) bool {
+	writer, found := v.locks.FindWriter(key, kv.MaxTimestamp)
+	return found && writer.commitTimestamp == 0
 }

@@ -1,0 +1,79 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
+)
+
+// exporter serves a replica's base as row diffs, to its peers and to the standby.
+type exporter struct {
+	*localShard
+	source      *rowdiff.Source
+	checkpoints *checkpointer
+	// requestClose is called with the timestamp that a refill needs.
+	requestClose func(kv.Timestamp)
+	refillPin    refillPin
+}
+
+// serveDiff serves the base to another replica, and keeps the log that follows it.
+func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
+	if e.state.IsStale() {
+		e.env.Send(from, &wire.DiffResponse{Shard: request.Shard, TransferId: request.TransferId, Sequence: request.Sequence, Stale: true})
+		return
+	}
+	e.source.Serve(from, request, func() (rowdiff.Offer, bool) {
+		if request.Timeline != 0 {
+			return e.offerRefill(request)
+		}
+		// A log of another history can reach MinIndex without the record that has saved the target's lost commits.
+		if request.MinIndex > 0 && (!e.raft.MayAnswer() || e.raft.AppliedPosition().Term != e.raft.Term()) {
+			return rowdiff.Offer{}, false
+		}
+		if e.checkpoints.replayIndex < request.MinIndex {
+			e.checkpoints.isRequested = true
+			return rowdiff.Offer{}, false
+		}
+		initialPosition, err := e.raft.GetInitialPosition()
+		if err != nil {
+			e.jobs.fail(err)
+		}
+		replayIndex := e.checkpoints.replayIndex
+		return rowdiff.Offer{
+			Snapshot: e.store.Freeze(), InitialPosition: initialPosition,
+			OnProgress: func() { e.raft.HoldLog(from, replayIndex) },
+		}, true
+	})
+}
+
+// offerRefill serves the rows at the requested timestamp or, if those are gone,
+// at the checkpoint, where the retained commits start.
+func (e *exporter) offerRefill(request *wire.DiffRequest) (rowdiff.Offer, bool) {
+	requested := kv.Timestamp(request.Timestamp)
+	at, history := max(requested, e.store.CheckpointTimestamp()), e.state.GetHistory()
+	if first := history.Incarnations; len(first) > 0 && first[0].Start > 0 {
+		// The standby could not prove the history of earlier rows.
+		at = max(at, kv.Timestamp(first[0].Start+1))
+	}
+	e.requestClose(at)
+	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(request.Timeline) || e.state.Applied() < at ||
+		e.isShippingHeld() || request.History.GetEnd() > history.End || !e.site.isCommonHistory(request.History, history) {
+		return rowdiff.Offer{}, false
+	}
+	if e.refillPin.isAt(requested) {
+		return e.newRefillOffer(e.refillPin.snapshot.Share(), requested), true
+	}
+	return e.newRefillOffer(e.store.Pin(at, ""), at), true
+}
+
+func (e *exporter) newRefillOffer(snapshot *storage.PinnedSnapshot, at kv.Timestamp) rowdiff.Offer {
+	return rowdiff.Offer{Snapshot: snapshot, OutlastsOutage: true, OnProgress: func() {}, History: e.state.DescribeHistory(0, at), WallTimes: &wire.RefillWallTimes{
+		EarliestWallTime: e.state.GetEarliestWallTime(at), WallTime: e.state.GetWallTime(at), StartWallTime: e.env.WallTime().UnixNano(),
+	}}
+}
+
+func (e *exporter) close() {
+	e.refillPin.release()
+	e.source.Close()
+}

@@ -1,0 +1,42 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft"
+	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// localShard is the log, the rows and the replicated state of one shard on this node.
+// A replica and its parts share it. It refers to none of them.
+type localShard struct {
+	env     actor.Env
+	site    *siteView
+	scratch *wire.Scratch
+
+	shard kv.ShardID
+	raft  *multiraft.Replica
+	store *storage.Store
+	state *shardstate.State
+
+	jobs      jobTracker
+	flushTask flushTask
+	isClosed  bool
+}
+
+// isOnTimeline reports whether the replica's data belongs to timeline.
+func (s *localShard) isOnTimeline(timeline uint64) bool {
+	return s.state.Mode().Timeline == timeline && !s.state.IsStale()
+}
+
+// getProgress returns the site's watermarks. They are all zero unless they belong
+// to the timeline that this replica has applied: compared with the timestamps of
+// another timeline they would mean nothing.
+func (s *localShard) getProgress() *wire.SiteProgress {
+	if progress := s.site.progress; progress.Timeline == s.state.Mode().Timeline {
+		return progress
+	}
+	return nil
+}

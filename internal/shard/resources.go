@@ -1,0 +1,45 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage/rowdiff"
+	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
+)
+
+// resources is what the replicas of one worker share. Each part of a replica gets only the fields that it needs.
+type resources struct {
+	env     actor.Env
+	config  Config
+	site    siteView
+	scratch wire.Scratch
+	budgets budgets
+	flushes flushQueue
+
+	epochs    epochSource
+	reporter  reporter
+	responder responder
+	pins      pinStore
+	digests   digestQueue
+	pacers    rowdiff.Pacers
+
+	slowReads  slowReads
+	sizeHints  sizeHints
+	scanQueues scanQueues
+}
+
+func newResources(env actor.Env, log wal.Log, config Config, isDead func(kv.NodeID) bool) *resources {
+	shared := &resources{
+		env: env, config: config, budgets: newBudgets(config),
+		site:      siteView{SiteState: &wire.SiteState{}, self: config.Node, progress: &wire.SiteProgress{}, isDead: isDead},
+		slowReads: slowReads{}, sizeHints: sizeHints{}, scanQueues: newScanQueues(),
+	}
+	shared.scratch.Encoder = config.Encoder
+	shared.epochs = epochSource{env: env, site: &shared.site, worker: config.Actor}
+	shared.reporter = reporter{env: env, site: &shared.site}
+	shared.pins = pinStore{env: env, log: log, site: &shared.site, worker: config.Actor}
+	shared.responder = responder{env: env, self: config.Node, pins: &shared.pins.pinTable, deliverLocally: config.DeliverReadResult}
+	shared.digests = digestQueue{env: env, responder: &shared.responder}
+	return shared
+}

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// responder sends a worker's read results and rejections.
+type responder struct {
+	env  actor.Env
+	self kv.NodeID
+	pins *pinTable
+	// deliverLocally is Config.DeliverReadResult.
+	deliverLocally func(result *wire.ReadResult, now time.Duration) bool
+}
+
+func (r *responder) sendReadResult(to kv.NodeID, result *wire.ReadResult) {
+	if r.deliverLocally == nil || to != r.self || !r.deliverLocally(result, r.env.Now()) {
+		r.env.Send(to, result)
+	}
+}
+
+// reject answers a request without acting on it. Other messages are dropped.
+func (r *responder) reject(from kv.NodeID, message wire.Message, failure wire.Failure) {
+	shard := uint32(wire.GetShard(message))
+	switch request := message.(type) {
+	case *wire.Prepare:
+		r.env.Send(from, &wire.Vote{
+			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
+		})
+	case *wire.Query:
+		r.env.Send(from, &wire.Vote{
+			Shard: shard, IdHigh: request.IdHigh, IdLow: request.IdLow, Fingerprint: request.Fingerprint, Timeline: request.Timeline, Failure: failure,
+		})
+	case *wire.Read:
+		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: r.pins.hasTimestamp(request.Timestamp)})
+	case *wire.Lock:
+		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	case *wire.Pin:
+		r.env.Send(from, &wire.ReadResult{Shard: shard, RequestId: request.RequestId, Failure: failure, HasPin: r.pins.hasTimestamp(request.Timestamp)})
+	case *wire.Digest:
+		r.env.Send(from, &wire.DigestResult{Shard: shard, RequestId: request.RequestId, Failure: failure})
+	}
+}

@@ -1,0 +1,62 @@
+package shard
+
+import (
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/shard/changestream"
+)
+
+// shipper sends a primary leader's commits to a standby that has proven a common history.
+type shipper struct {
+	*localShard
+	sender         *changestream.Sender
+	historyChecker *changestream.HistoryChecker
+	fencingTokens  *changestream.TokenHolder
+}
+
+func newShipper(local *localShard, log changestream.BarrierLog) shipper {
+	return shipper{
+		localShard:     local,
+		sender:         changestream.NewSender(local.env, local.shard, local.state.Mode().Timeline, local.state, local.scratch),
+		historyChecker: changestream.NewHistoryChecker(local.raft, local.state.ResolvedTimestamp()),
+		fencingTokens:  changestream.NewTokenHolder(log, local.env.Random),
+	}
+}
+
+// tickStream answers the site's history challenge, and ships the newly resolved commits.
+func (s *shipper) tickStream() {
+	s.fencingTokens.SetChallenge(s.getProgress().GetHistoryChallenge())
+	tokens, areUsable := s.fencingTokens.GetTokens()
+	if !areUsable || s.state.IsStale() {
+		return
+	}
+	if s.sender.SetTokens(tokens); !s.isShippingHeld() {
+		s.sender.Tick()
+	}
+}
+
+func (s *shipper) getHistoryVerdict() wire.HistoryCheck {
+	if s.raft.IsSplit() {
+		return wire.HistoryCheck_HISTORY_SPLIT
+	}
+	return s.historyChecker.GetVerdict()
+}
+
+// receiveStreamAck passes ack to the sender if the stream continues the history of subscriber.
+func (s *shipper) receiveStreamAck(subscriber kv.NodeID, ack *wire.StreamAck) {
+	if !s.isOnTimeline(ack.Timeline) {
+		return
+	}
+	primary := changestream.Primary{
+		History: s.state.GetHistory(), ForkTimestamp: kv.Timestamp(s.state.Mode().ForkTimestamp),
+		RequiresProof: s.site.requiresHistoryProof(), IsShippingHeld: s.isSiteUnchecked(),
+	}
+	switch verdict := s.historyChecker.CheckAck(ack, primary); {
+	case verdict == wire.HistoryCheck_HISTORY_PROVEN, verdict == wire.HistoryCheck_HISTORY_ASSUMED:
+		s.fencingTokens.ReceiveToken(ack.FencingToken)
+		s.sender.ReceiveAck(subscriber, ack)
+	case verdict == wire.HistoryCheck_HISTORY_DIVERGED && s.site.Allows(version.V2):
+		s.env.Send(subscriber, &wire.HistoryMismatch{Shard: ack.Shard, Timeline: ack.Timeline, History: primary.History})
+	}
+}

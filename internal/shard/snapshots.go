@@ -1,0 +1,93 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/storage"
+)
+
+// snapshotSet holds a replica's snapshots for the pins of its worker.
+type snapshotSet struct {
+	*localShard
+	table *pinTable
+	held  []heldSnapshot
+	// isRetired keeps the snapshots readable although the replica is closed.
+	isRetired bool
+}
+
+// heldSnapshot is a replica's state for one of its worker's pins.
+type heldSnapshot struct {
+	pin      *pin
+	snapshot *storage.PinnedSnapshot
+}
+
+// syncPins makes the replica hold a snapshot for each pin that it can serve, and for no other.
+func (s *snapshotSet) syncPins() {
+	for _, p := range s.table.pins {
+		if slices.ContainsFunc(s.held, func(held heldSnapshot) bool { return held.pin == p }) {
+			continue
+		}
+		if snapshot := s.pinSnapshot(p); snapshot != nil {
+			s.held = append(s.held, heldSnapshot{p, snapshot})
+		}
+	}
+	s.held = slices.DeleteFunc(s.held, func(held heldSnapshot) bool {
+		if held.pin.isRemoved {
+			held.snapshot.Close()
+		}
+		return held.pin.isRemoved
+	})
+}
+
+// pinSnapshot returns nil if the replica has not reached the state of p, or no longer has it.
+func (s *snapshotSet) pinSnapshot(p *pin) *storage.PinnedSnapshot {
+	if snapshot := s.store.FindPin(p.name); snapshot != nil {
+		return snapshot
+	}
+	if snapshot := s.findHeldSnapshot(p.Timestamp, p.Timeline); snapshot != nil {
+		return snapshot.Share()
+	}
+	at := kv.Timestamp(p.Timestamp)
+	if s.isClosed || s.state.IsStale() || at > s.state.Applied() || !p.isValidOn(s.state.Mode().Timeline, s.site.Timelines) {
+		return nil
+	}
+	return s.store.Pin(at, p.name)
+}
+
+func (s *snapshotSet) findHeldSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {
+	for _, held := range s.held {
+		if held.pin.Timestamp == timestamp && held.pin.isValidOn(timeline, s.site.Timelines) {
+			return held.snapshot
+		}
+	}
+	return nil
+}
+
+// findSnapshot returns the state of timeline at timestamp, or nil unless that is pinned here.
+func (s *snapshotSet) findSnapshot(timestamp, timeline uint64) *storage.PinnedSnapshot {
+	s.syncPins()
+	return s.findHeldSnapshot(timestamp, timeline)
+}
+
+// startJob runs job on the pinned state of timeline at timestamp, and then done. It
+// returns why it cannot, or FAILURE_NONE.
+func (s *snapshotSet) startJob(timestamp, timeline uint64, job func(*storage.Snapshot) error, done func()) wire.Failure {
+	if s.isClosed && !s.isRetired {
+		return wire.Failure_FAILURE_NOT_LEADER
+	}
+	pinned := s.findSnapshot(timestamp, timeline)
+	switch {
+	case pinned == nil:
+		return wire.Failure_FAILURE_EXPIRED
+	case s.jobs.count >= maxJobCount:
+		return wire.Failure_FAILURE_OVERLOADED
+	}
+	snapshot := pinned.OpenSnapshot()
+	s.jobs.run(func() error {
+		defer snapshot.Close()
+		return job(snapshot)
+	}, done)
+	return wire.Failure_FAILURE_NONE
+}
