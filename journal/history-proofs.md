@@ -66,7 +66,7 @@ Of the next 1,200, one stalled. A replica asked a returning leader about its las
 had yielded. It now asks again. My first fix missed that a pending write hides the commit index.
 
 Of the next 1,400, two failed. One was the monitor, which had forgotten the epochs from which the paused node measured its lag. The other lost data: a checkpoint that went in steps for a pinned snapshot
-continued to its old goal after a rollback, so one standby replica skipped the commits that were shipped again. Only a fork had ended the steps. Seed 400101 at ee5591f is the only evidence for that fix.
+continued to its old goal after a rollback, so one standby replica skipped the commits that were shipped again. Only a fork had ended the steps.
 
 ## Slow applies
 

@@ -254,3 +254,30 @@ func TestStaleVoterGetsARowDiffFromALeaderThatNeedsItToCommit(t *testing.T) {
 	timestamp = c.commit(newPut("key", "2"))
 	c.waitUntil("the standby to commit", 20*time.Second, func() bool { return c.isShipped(timestamp) })
 }
+
+func TestCheckpointStepsEndAtARollback(t *testing.T) {
+	c := newClusterWithDurablePins(t)
+	standby := c.getNode(4)
+	c.pinValue("pinned", standby)
+	c.advance(time.Second)
+	common := standby.report.ResolvedTimestamp
+	c.commit(newPut("key", "diverged"))
+	standby.env.HoldsJobs = true
+	c.advance(2 * timing.IdleCheckpointInterval)
+
+	var history *wire.History
+	c.drops = func(_ *testNode, message wire.Message) bool {
+		if ack, isAck := message.(*wire.StreamAck); isAck {
+			history = ack.History.CloneVT()
+		}
+		_, isBatch := message.(*wire.ChangeBatch)
+		return isBatch
+	}
+	c.advance(time.Second)
+	history.Incarnations = append(history.Incarnations, &wire.Incarnation{Id: 1, Start: common})
+	c.send(standby, &wire.HistoryMismatch{Timeline: firstTimeline, History: history})
+	standby.env.HoldsJobs = false
+	if c.advance(time.Second); standby.report.ResolvedTimestamp != common || standby.report.FloorTimestamp > common {
+		t.Fatalf("the report is {%v}, expected a rollback to %d and no checkpoint above it", standby.report, common)
+	}
+}

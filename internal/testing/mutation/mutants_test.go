@@ -241,6 +241,11 @@ var mutants = []mutant{
 		replacement: `|| isInherited && false ||`,
 	},
 	{
+		name: "H4 a checkpoint passes a rollback", test: "TestCheckpointStepsEndAtARollback",
+		original:    `r.state.GetRollbackCount() == rollbackCount`,
+		replacement: `rollbackCount >= 0`,
+	},
+	{
 		name: "H6 replicas keep different unlogged commits", test: "TestFollowerDropsTheUnloggedCommitsThatItsLeaderLacks",
 		original:    `if s.differsFromLeader(next) {`,
 		replacement: `if false {`,

@@ -29,9 +29,11 @@ type Env struct {
 	FlushIntervals flush.Intervals
 	// Sent holds the messages that the test has not taken yet, in send order.
 	Sent []Envelope[wire.Message]
+	// HoldsJobs keeps new jobs from running until it is reset.
+	HoldsJobs bool
 
-	random *rand.Rand
-	events []func()
+	random           *rand.Rand
+	events, heldJobs []func()
 }
 
 // NewEnv returns an Env whose random values are determined by seed.
@@ -62,7 +64,13 @@ func (env *Env) PostMessages(envelopes []actor.Envelope) {
 }
 
 // Go implements actor.Env. Both functions run in Flush.
-func (env *Env) Go(job, done func()) { env.events = append(env.events, job, done) }
+func (env *Env) Go(job, done func()) {
+	if env.HoldsJobs {
+		env.heldJobs = append(env.heldJobs, job, done)
+	} else {
+		env.events = append(env.events, job, done)
+	}
+}
 
 // Post implements actor.Env. The event runs in Flush.
 func (env *Env) Post(event func()) { env.events = append(env.events, event) }
@@ -84,6 +92,9 @@ func (*Env) Logger() *slog.Logger { return slog.New(slog.DiscardHandler) }
 
 // Flush calls target.Flush and runs queued jobs and events until none remain.
 func (env *Env) Flush(target actor.Actor) {
+	if !env.HoldsJobs {
+		env.events, env.heldJobs = append(env.events, env.heldJobs...), nil
+	}
 	for target.Flush(); len(env.events) > 0; target.Flush() {
 		events := env.events
 		env.events = nil
