@@ -26,14 +26,15 @@ type benchFlags struct {
 	stage       bench.Stage
 	clientCount int
 
-	killNodeAt       time.Duration
-	killedNode       uint32
-	crashAll         bool
-	checkHistory     bool
-	feedSite         string
-	profileDirectory string
-	measureFloor     bool
-	floorPort        uint16
+	killNodeAt        time.Duration
+	killedNode        uint32
+	crashAll          bool
+	checkHistory      bool
+	feedSite          string
+	feedConsumerCount int
+	profileDirectory  string
+	measureFloor      bool
+	floorPort         uint16
 
 	// shape holds the flags that apply only to a cluster that bench starts.
 	shape      *pflag.FlagSet
@@ -85,6 +86,7 @@ func (f *benchFlags) register(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.crashAll, "crash-all", false, "after the window, SIGKILL all nodes under load and restart them before verifying (local clusters)")
 	flags.BoolVar(&f.checkHistory, "check-history", false, "also record a small workload and check its history, through any faults and failovers that you cause")
 	flags.StringVar(&f.feedSite, "feed", "", "also consume, time and verify the change feed of this `site`: primary or standby")
+	flags.IntVar(&f.feedConsumerCount, "feed-consumers", 1, "number of consumers that share the feed")
 	flags.BoolVar(&f.measureFloor, "floor", false, "also report the latency without the database; needs \"plimsoll floor serve\" on the primary's machines")
 	flags.Uint16Var(&f.floorPort, "floor-port", floor.DefaultPort, "`port` for --floor")
 	flags.StringVar(&f.profileDirectory, "profile-dir", "", "`directory` for CPU and allocation profiles of the window")
@@ -115,6 +117,8 @@ func (f *benchFlags) validate(hasTarget bool) error {
 		return fmt.Errorf("--kill-node-at must be above 0 and below --duration (%v), got %v", f.stage.Duration, f.killNodeAt)
 	case f.feedSite != "" && f.feedSite != "primary" && f.feedSite != "standby":
 		return fmt.Errorf("--feed must be primary or standby, got %q", f.feedSite)
+	case f.feedConsumerCount < 1:
+		return fmt.Errorf("--feed-consumers must be positive, got %d", f.feedConsumerCount)
 	case f.killNodeAt > 0 && f.stage.Rate == 0:
 		return errors.New("--kill-node-at needs a --rate above 0")
 	}
@@ -146,7 +150,7 @@ func (a *app) runBench(ctx context.Context, flags *benchFlags) (err error) {
 		return err
 	}
 	if flags.feedSite != "" {
-		benchmark.Feed = &bench.Feed{Config: target.clientConfig, Standby: flags.feedSite == "standby"}
+		benchmark.Feed = &bench.Feed{Config: target.clientConfig, Standby: flags.feedSite == "standby", ConsumerCount: flags.feedConsumerCount}
 	}
 	floors, err := a.planFloor(ctx, flags, target.primary.Site, &benchmark)
 	if err != nil {

@@ -63,7 +63,7 @@ func (s *Session) RunBenchmark(ctx context.Context, benchmark Benchmark) (Report
 		defer observer.Close()
 	}
 	if benchmark.Feed != nil {
-		if s.feed, err = startFeedConsumer(ctx, benchmark.Feed, s.workload.NewFeedLog()); err != nil {
+		if s.feed, err = startFeedConsumers(ctx, benchmark.Feed, s.workload); err != nil {
 			return Report{}, fmt.Errorf("start the change feed: %w", err)
 		}
 		defer s.feed.close()

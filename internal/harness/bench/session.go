@@ -58,7 +58,7 @@ type Session struct {
 	workload *workload.Workload
 	history  *workload.History
 	// feed is nil unless this generator consumes the change feed.
-	feed *feedConsumer
+	feed *feedConsumers
 	// nextPhase gives each stage new hot sets.
 	nextPhase workload.Phase
 	// commandCount is the number of commands exchanged with the other generators.
@@ -131,7 +131,7 @@ func (s *Session) Verify(ctx context.Context, options workload.VerifyOptions) (w
 		histories = append(histories, follower.History)
 	}
 	if s.feed != nil {
-		options.Feed = s.feed.log
+		options.Feeds = s.feed.listLogs()
 	}
 	options.RowCount = new(atomic.Uint64)
 	options.SkipStandby = options.SkipStandby || s.options.NoStandby

@@ -83,11 +83,16 @@ func (l *FeedLog) getRecord(id OperationID) feedRecord {
 
 // checkFeed requires the feed to have delivered operation id, whose plan is c.plan, exactly if it has committed.
 func (c *operationChecker) checkFeed(id OperationID, r *record, isCommitted bool) {
-	if c.options.Feed == nil {
+	if len(c.options.Feeds) == 0 {
 		return
 	}
-	var expected feedRecord
-	delivered := c.options.Feed.getRecord(id)
+	var expected, delivered feedRecord
+	for _, log := range c.options.Feeds {
+		if part := log.getRecord(id); part != (feedRecord{}) && delivered != (feedRecord{}) {
+			c.violations.add(wrongFeed, "operation %d was delivered to two consumers", id)
+		}
+		delivered = cmp.Or(delivered, log.getRecord(id))
+	}
 	if isCommitted {
 		expected = feedRecord{cmp.Or(r.commit.Timestamp, delivered.timestamp), c.computeFeedDigest(id)}
 	}

@@ -24,7 +24,7 @@ func (f *fixture) verifyFeed(edit func([]client.Transaction) []client.Transactio
 	for _, transaction := range edit(transactions) {
 		log.Add(transaction)
 	}
-	return f.verifyState(workload.VerifyOptions{Feed: log})
+	return f.verifyState(workload.VerifyOptions{Feeds: []*workload.FeedLog{log}})
 }
 
 func TestVerifyChecksFeed(t *testing.T) {

@@ -21,8 +21,8 @@ type VerifyOptions struct {
 	SkipStandby bool
 	// IsRestored means that the rows were restored from a backup, which gives them new versions.
 	IsRestored bool
-	// Feed, unless nil, must have exactly the committed operations.
-	Feed *FeedLog
+	// Feeds, unless it is empty, must together have exactly the committed operations.
+	Feeds []*FeedLog
 	// RowCount, unless nil, counts the rows that were checked so far.
 	RowCount *atomic.Uint64
 }
