@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
@@ -49,7 +50,10 @@ func (s *watchStream) receive() (response *pb.WatchResponse, err error) {
 		response, err = s.responses.Recv()
 		return err
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return grpccodec.DecompressWatchResponse(response)
 }
 
 // waitUnlessSilent runs wait, and ends the stream if no byte arrives during one watchSilenceTimeout of it.

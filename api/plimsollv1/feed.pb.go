@@ -43,9 +43,11 @@ type WatchRequest struct {
 	// Include the internal keys, which start with "\xff\xff".
 	IncludeSystemKeys bool `protobuf:"varint,10,opt,name=include_system_keys,json=includeSystemKeys,proto3" json:"include_system_keys,omitempty"`
 	// On the primary, do not wait for the standby's confirmation. A forced promotion can lose what was delivered.
-	Unconfirmed   bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unconfirmed bool `protobuf:"varint,11,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	// Permits WatchResponse.compressed.
+	AcceptsCompression bool `protobuf:"varint,12,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -155,6 +157,13 @@ func (x *WatchRequest) GetUnconfirmed() bool {
 	return false
 }
 
+func (x *WatchRequest) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
+}
+
 // Transaction is a committed transaction. The commit order is (timestamp, id).
 type Transaction struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -242,7 +251,9 @@ type WatchResponse struct {
 	// replace the last 24 bytes by that transaction's big-endian timestamp and its id.
 	ResumeToken []byte `protobuf:"bytes,5,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// This node has had nothing that it may deliver for 2 s. Another node or the other site may be ahead.
-	Stalled       bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	Stalled bool `protobuf:"varint,6,opt,name=stalled,proto3" json:"stalled,omitempty"`
+	// In place of all other fields: an encoded WatchResponse in Snappy's block format.
+	Compressed    []byte `protobuf:"bytes,7,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -319,11 +330,18 @@ func (x *WatchResponse) GetStalled() bool {
 	return false
 }
 
+func (x *WatchResponse) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
+	}
+	return nil
+}
+
 var File_api_plimsollv1_feed_proto protoreflect.FileDescriptor
 
 const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\x98\x03\n" +
+	"\x19api/plimsollv1/feed.proto\x12\vplimsoll.v1\x1a\x17api/plimsollv1/kv.proto\"\xc9\x03\n" +
 	"\fWatchRequest\x12!\n" +
 	"\fresume_token\x18\x01 \x01(\fR\vresumeToken\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12'\n" +
@@ -336,19 +354,23 @@ const file_api_plimsollv1_feed_proto_rawDesc = "" +
 	"\x0fpartition_count\x18\t \x01(\rR\x0epartitionCount\x12.\n" +
 	"\x13include_system_keys\x18\n" +
 	" \x01(\bR\x11includeSystemKeys\x12 \n" +
-	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\"\x8d\x01\n" +
+	"\vunconfirmed\x18\v \x01(\bR\vunconfirmed\x12/\n" +
+	"\x13accepts_compression\x18\f \x01(\bR\x12acceptsCompression\"\x8d\x01\n" +
 	"\vTransaction\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\fR\x02id\x12\x1b\n" +
 	"\twall_time\x18\x03 \x01(\x03R\bwallTime\x123\n" +
-	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\"\x83\x02\n" +
+	"\tmutations\x18\x04 \x03(\v2\x15.plimsoll.v1.MutationR\tmutations\"\xa3\x02\n" +
 	"\rWatchResponse\x12<\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x18.plimsoll.v1.TransactionR\ftransactions\x12-\n" +
 	"\x12resolved_timestamp\x18\x02 \x01(\x04R\x11resolvedTimestamp\x12,\n" +
 	"\x12resolved_wall_time\x18\x03 \x01(\x03R\x10resolvedWallTime\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12!\n" +
 	"\fresume_token\x18\x05 \x01(\fR\vresumeToken\x12\x18\n" +
-	"\astalled\x18\x06 \x01(\bR\astalled2H\n" +
+	"\astalled\x18\x06 \x01(\bR\astalled\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\a \x01(\fR\n" +
+	"compressed2H\n" +
 	"\x04Feed\x12@\n" +
 	"\x05Watch\x12\x19.plimsoll.v1.WatchRequest\x1a\x1a.plimsoll.v1.WatchResponse0\x01B3Z1github.com/jinhai-freight/plimsoll/api/plimsollv1b\x06proto3"
 

@@ -38,6 +38,7 @@ func (s feedService) Watch(request *pb.WatchRequest, stream pb.Feed_WatchServer)
 		ctx: ctx, frontend: s.frontend, request: request,
 		sender: feedSender{stream: stream.(*grpc.GenericServerStream[pb.WatchRequest, pb.WatchResponse]).ServerStream.(*limitedStream).ServerStream},
 	}
+	call.sender.encoder.Compresses = request.AcceptsCompression
 	defer s.frontend.loop.Post(call.closeFeed)
 	if _, err := callLoop(ctx, s.frontend.runtime, actor.Gateway, func(reply func(struct{}, error)) { reply(struct{}{}, call.openFeed(s.hub)) }); err != nil {
 		return err
@@ -116,7 +117,8 @@ func (c *watchCall) run() error {
 // feedSender encodes one response while gRPC writes the previous one. Unlike
 // limitedStream, it lets the client take any time, because the number of feeds is bounded.
 type feedSender struct {
-	stream grpc.ServerStream
+	stream  grpc.ServerStream
+	encoder grpccodec.WatchEncoder
 	// queued belongs to gRPC until freed is closed. freed is nil if nothing is queued.
 	queued, spare []byte
 	freed         freeNotifier
@@ -125,9 +127,8 @@ type feedSender struct {
 func (s *feedSender) send(ctx context.Context, response *pb.WatchResponse) error {
 	// gRPC reports when it has freed a buffer only if that is large enough to pool.
 	const minBufferBytes = 4 << 10
-	size := response.SizeVT()
-	encoded := slices.Grow(wire.ReuseBuffer(s.spare), max(size, minBufferBytes))[:size]
-	if _, err := response.MarshalToSizedBufferVT(encoded); err != nil {
+	encoded, err := s.encoder.Encode(slices.Grow(wire.ReuseBuffer(s.spare), minBufferBytes), response)
+	if err != nil {
 		return err
 	}
 	if s.waitUntilSent(ctx); ctx.Err() != nil {
