@@ -36,21 +36,21 @@ type bindingCheck struct {
 
 // startBindingCheck runs beside the reads of call, whose response then needs no
 // binding. That of a snapshot with pending writes stays until a commit has checked it.
-func (g *Gateway) startBindingCheck(call *Call) {
+func (t *requestTable) startBindingCheck(call *Call) {
 	if binding := getBinding(call.readPoint); binding != nil && !binding.HasPendingWrites {
-		g.queryBoundLeader(call)
+		t.queryBoundLeader(call)
 	}
 }
 
 // queryBoundLeader sends call's bindingCheck. With a pending fetch, that asks for the final timestamp instead.
-func (g *Gateway) queryBoundLeader(call *Call) {
+func (t *requestTable) queryBoundLeader(call *Call) {
 	binding := call.readPoint.Binding
 	call.bindingCheck = &bindingCheck{}
 	request := &call.bindingCheck.request
 	request.shard, request.call = kv.ShardID(binding.Shard), call
-	g.router.startExchange(&request.exchange, &wire.Read{
-		Shard: binding.Shard, RequestId: g.requests.assignRequestID(request), LeaderToken: binding.LeaderToken,
-		Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(), PendingFetch: binding.PendingFetch,
+	t.router.startExchange(&request.exchange, &wire.Read{
+		Shard: binding.Shard, RequestId: t.assignRequestID(request), LeaderToken: binding.LeaderToken,
+		Timestamp: uint64(call.timestamp), Timeline: t.view.getTimeline(), PendingFetch: binding.PendingFetch,
 	})
 }
 
@@ -58,13 +58,13 @@ func (g *Gateway) finishBindingCheck(check *bindingCheck, result *wire.ReadResul
 	g.requests.stopRequest(&check.request)
 	switch call, failure := check.request.call, result.Failure; {
 	case failure == wire.Failure_FAILURE_CONFLICT:
-		g.finishCall(call, newError(pb.Error_CONFLICT, "the leader of shard %d has changed since the first read", check.request.shard))
+		g.calls.finishCall(call, newError(pb.Error_CONFLICT, "the leader of shard %d has changed since the first read", check.request.shard))
 	case failure != wire.Failure_FAILURE_NONE:
-		g.finishCall(call, convertFailure(failure, nil))
+		g.calls.finishCall(call, convertFailure(failure, nil))
 	case call.readPoint.Binding.PendingFetch != 0:
-		g.completeReadPoint(call, kv.Timestamp(result.Timestamp))
+		g.timestamps.completeReadPoint(call, kv.Timestamp(result.Timestamp))
 	case check.hasResponse:
-		g.finishRead(call, false)
+		g.calls.finishRead(call, false)
 	}
 }
 

@@ -102,7 +102,7 @@ func TestBypassLeavesOtherRequestsToTheGateway(t *testing.T) {
 			}
 		},
 		"overload": func(h *harness, _ *pb.Request) {
-			h.gateway.overload.callLimit = 2
+			h.gateway.calls.overload.callLimit = 2
 			h.submitWithoutEpoch(newBypassRequest())
 		},
 		"full bypass": func(h *harness, _ *pb.Request) {

@@ -7,7 +7,6 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 )
 
 // Sink receives the responses of calls.
@@ -38,9 +37,9 @@ type CallOptions struct {
 // operation is the part of a call that depends on the kind of request.
 type operation interface {
 	// start runs once, after the call has passed the checks of Submit.
-	start(g *Gateway, call *Call)
+	start(s *services, call *Call)
 	// resume runs when what the call waited for may be available. Call.timestamp is set by then.
-	resume(g *Gateway, call *Call)
+	resume(s *services, call *Call)
 }
 
 // Call is a request that has been validated and split by shard.
@@ -155,88 +154,30 @@ func (g *Gateway) Submit(call *Call) {
 	if call.rejection == nil && call.operation != nil {
 		call.arrivalTime = cmp.Or(call.arrivalTime, g.env.Now())
 		if call.rejection = g.checkSite(call); call.rejection == nil {
-			if call.rejection = g.overload.checkCall(call, g.env.Now()); call.rejection != nil {
+			if call.rejection = g.calls.overload.checkCall(call, g.env.Now()); call.rejection != nil {
 				g.stats.OverloadRefusalCount.Add(1)
 			}
 		}
 	}
 	if call.rejection != nil || call.operation == nil {
-		g.sendResponse(call, call.rejection)
+		g.calls.sendResponse(call, call.rejection)
 		return
 	}
-	g.overload.addCall(call)
-	g.calls.schedule(&call.timeoutLink, call, g.env.Now())
+	g.calls.overload.addCall(call)
+	g.calls.ordinary.schedule(&call.timeoutLink, call, g.env.Now())
 	if call.isLargeWrite() {
-		g.largeWrites.waiters.schedule(&call.waitLink, call, g.env.Now())
+		g.calls.largeWrites.waiters.schedule(&call.waitLink, call, g.env.Now())
 		return
 	}
-	call.operation.start(g, call)
-}
-
-// finishCall releases what call holds and replies with err or, if err is nil, with call.response.
-func (g *Gateway) finishCall(call *Call, err *pb.Error) {
-	if call.isFinished {
-		return
-	}
-	call.isFinished = true
-	call.timeoutLink.unlink()
-	call.waitLink.unlink()
-	for index := range call.requests {
-		g.requests.cancelRequest(&call.requests[index])
-	}
-	if call.bindingCheck != nil {
-		g.requests.stopRequest(&call.bindingCheck.request)
-	}
-	if get, isGet := call.operation.(*getOperation); isGet && get.lock.phase != lockPhaseDone {
-		get.lock.setPhase(g, call, lockPhaseDone)
-	}
-	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
-		pin.releaseAfterFailure(g, call)
-	}
-	g.overload.removeCall(call, err)
-	g.reads.release(&call.reservation)
-	if call.largeWrite != nil {
-		g.largeWrites.release(*call.largeWrite, err == nil, g.env.Now())
-	}
-	g.sendResponse(call, err)
-}
-
-func (g *Gateway) sendResponse(call *Call, err *pb.Error) {
-	if call.isAnswered {
-		return
-	}
-	if call.isAnswered = true; err != nil {
-		// A read may have its result already, while its binding check has failed.
-		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
-		g.stats.ErrorCounts[err.Code].Add(1)
-	}
-	call.sink.Reply(&call.response)
-}
-
-// abandonCall fails call with err, or with OUTCOME_UNKNOWN if it is a commit that may have taken effect.
-func (g *Gateway) abandonCall(call *Call, err *pb.Error) {
-	if call.mayHaveCommitted {
-		err = &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: err.Message}
-	}
-	g.finishCall(call, err)
-}
-
-// recordLatency adds a successful call to histogram and, unless its latency
-// includes a wait for something other than capacity, to overload control.
-func (g *Gateway) recordLatency(call *Call, histogram *stagetime.Histogram, indicatesLoad bool) {
-	latency := max(0, g.env.Now()-call.arrivalTime)
-	histogram.Record(latency, 1)
-	if indicatesLoad && call.largeWrite == nil {
-		g.overload.recordLatency(latency)
-	}
+	call.operation.start(g.services, call)
 }
 
 // describeWait names what call is waiting for, for its timeout error.
 func (g *Gateway) describeWait(call *Call) string {
 	switch call.waitLink.getList() {
-	case &g.epochWaiters:
+	case &g.timestamps.epochWaiters:
 		return "the sequencer"
-	case &g.cutWaiters:
+	case &g.timestamps.cutWaiters:
 		return "the primary that raises the standby's cut to the read point"
 	case &g.lagWaiters:
 		return "the standby, whose lag exceeds the limit,"

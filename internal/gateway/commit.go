@@ -10,13 +10,13 @@ import (
 
 // outcomeHandler is an operation that waits for a transaction.
 type outcomeHandler interface {
-	handleOutcome(g *Gateway, call *Call, result outcome)
+	handleOutcome(s *services, call *Call, result outcome)
 }
 
 // deliverOutcomes resumes the calls whose transactions the coordinator has finished.
 func (g *Gateway) deliverOutcomes() {
 	g.coordinator.finished.drain(func(t *transaction) {
-		t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g, call, t.outcome) })
+		t.waiters.drain(func(call *Call) { call.operation.(outcomeHandler).handleOutcome(g.services, call, t.outcome) })
 	})
 }
 
@@ -35,64 +35,58 @@ type commitOperation struct {
 	result pb.CommitResponse
 }
 
-func (commit *commitOperation) start(g *Gateway, call *Call) {
-	if commit.isEarly = commit.canPrepareEarly(g, call); !commit.isEarly {
-		g.acquireTimestamp(call)
+func (commit *commitOperation) start(s *services, call *Call) {
+	if commit.isEarly = commit.canPrepareEarly(s, call); !commit.isEarly {
+		s.timestamps.acquireTimestamp(call)
 		return
 	}
-	call.timestamp = g.epochs.newest.Timestamp()
-	commit.resume(g, call)
+	call.timestamp = s.epochs.newest.Timestamp()
+	commit.resume(s, call)
 }
 
-func (commit *commitOperation) resume(g *Gateway, call *Call) {
+func (commit *commitOperation) resume(s *services, call *Call) {
 	if commit.result.CommitTimestamp != 0 {
-		commit.acknowledge(g, call)
+		commit.acknowledge(s, call)
 		return
 	}
 	t := &commit.transaction
 	if !commit.hasID {
-		t.id = g.newTxnID(call.timestamp.Epoch())
+		t.id = s.newTxnID(call.timestamp.Epoch())
 	}
-	switch running := g.coordinator.findTransaction(t.transactionKey); {
+	switch running := s.coordinator.findTransaction(t.transactionKey); {
 	case t.id.Epoch() > call.timestamp.Epoch():
-		g.finishCall(call, newError(pb.Error_SNAPSHOT_EXPIRED, "this timeline has not issued the epoch %d of transaction_id", t.id.Epoch()))
+		s.calls.finishCall(call, newError(pb.Error_SNAPSHOT_EXPIRED, "this timeline has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case len(t.participants) == 0:
 		commit.result.CommitTimestamp = uint64(call.timestamp)
 		call.response.Commit = &commit.result
-		g.finishCall(call, nil)
+		s.calls.finishCall(call, nil)
 	case running != nil:
 		running.addWaiter(call)
-	case commit.hasID && g.isIDExpired(t.id):
+	case commit.hasID && s.epochs.isIDExpired(t.id):
 		// The request may repeat one that committed, so only the participants can refuse it.
 		t.defaultFailure = wire.Failure_FAILURE_EXPIRED
 		t.addWaiter(call)
-		g.coordinator.startResolution(t, g.getTimeline())
+		s.coordinator.startResolution(t, s.getTimeline())
 	default:
-		commit.prepare(g, call)
+		commit.prepare(s, call)
 	}
-}
-
-// isIDExpired reports whether id is too old for a first prepare. An ID expires with its
-// timeline, whichever one the request names: later ones lack its abort records and its lost commit.
-func (g *Gateway) isIDExpired(id kv.TxnID) bool {
-	return id.Epoch() < g.epochs.expired || uint64(id.Epoch()) <= g.site.EpochFloor
 }
 
 // prepare sends the prepares if the commit is admitted. It first waits for every
 // participant to have a leader and room in its window: a prepare that cannot be decided
 // holds locks and the watermark, and a call that has sent none can fail with a definite error.
-func (commit *commitOperation) prepare(g *Gateway, call *Call) {
+func (commit *commitOperation) prepare(s *services, call *Call) {
 	t := &commit.transaction
-	if g.waitForRoutes(call, t) {
+	if s.waitForRoutes(call, t) {
 		return
 	}
-	if g.admission.isAwaitingFirstMeasurement() {
-		g.lagWaiters.pushBack(&call.waitLink, call)
+	if s.admission.isAwaitingFirstMeasurement() {
+		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
 	if !call.ignoresLag {
-		if err := g.admission.admitCommit(commit.prepares, g.router.routes); err != nil {
-			g.finishCall(call, err)
+		if err := s.admission.admitCommit(commit.prepares, s.router.routes); err != nil {
+			s.calls.finishCall(call, err)
 			return
 		}
 	}
@@ -107,39 +101,39 @@ func (commit *commitOperation) prepare(g *Gateway, call *Call) {
 	}
 	var lateFetch fetchNumber
 	if commit.isEarly {
-		lateFetch = g.epochs.requestFetch()
+		lateFetch = s.epochs.requestFetch()
 	}
 	if t.addWaiter(call); len(commit.voteShards) > 0 {
 		t.voteCall = call
 	}
-	g.coordinator.startCommit(t, commit.prepares, lateFetch)
+	s.coordinator.startCommit(t, commit.prepares, lateFetch)
 }
 
-func (commit *commitOperation) handleOutcome(g *Gateway, call *Call, result outcome) {
+func (commit *commitOperation) handleOutcome(s *services, call *Call, result outcome) {
 	if result.commitTimestamp == 0 {
-		g.finishCall(call, result.err)
+		s.calls.finishCall(call, result.err)
 		return
 	}
 	commit.result.CommitTimestamp = uint64(result.commitTimestamp)
-	commit.acknowledge(g, call)
+	commit.acknowledge(s, call)
 }
 
-func (commit *commitOperation) acknowledge(g *Gateway, call *Call) {
-	if !call.ignoresLag && !g.admission.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
-		g.lagWaiters.pushBack(&call.waitLink, call)
+func (commit *commitOperation) acknowledge(s *services, call *Call) {
+	if !call.ignoresLag && !s.admission.mayAcknowledge(kv.Timestamp(commit.result.CommitTimestamp)) {
+		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
 	if len(commit.prepares) == 1 {
-		g.stats.OneShardCommitCount.Add(1)
+		s.stats.OneShardCommitCount.Add(1)
 	} else if commit.isCounted() {
-		g.stats.CrossShardCommitCount.Add(1)
+		s.stats.CrossShardCommitCount.Add(1)
 	}
-	g.recordLatency(call, &g.stats.CommitLatency, true)
+	s.calls.recordLatency(call, &s.stats.CommitLatency, true)
 	// A response with votes belongs to the sink, which may be encoding it.
 	if !call.isAnswered {
 		call.response.Commit = &commit.result
 	}
-	g.finishCall(call, nil)
+	s.calls.finishCall(call, nil)
 }
 
 // resolveOperation serves Resolve. It queries the current timeline, which has
@@ -149,57 +143,57 @@ type resolveOperation struct {
 	commitTimestamp kv.Timestamp
 }
 
-func (resolve *resolveOperation) start(g *Gateway, call *Call) {
-	if resolve.transaction.id.Epoch() > g.epochs.newest {
+func (resolve *resolveOperation) start(s *services, call *Call) {
+	if resolve.transaction.id.Epoch() > s.epochs.newest {
 		// An abort record is kept until the GC threshold passes the ID's epoch, so the epoch is checked first (T4).
-		g.awaitFreshEpoch(call)
+		s.timestamps.awaitFreshEpoch(call)
 		return
 	}
-	resolve.resume(g, call)
+	resolve.resume(s, call)
 }
 
-func (resolve *resolveOperation) resume(g *Gateway, call *Call) {
+func (resolve *resolveOperation) resume(s *services, call *Call) {
 	t := &resolve.transaction
-	switch running := g.coordinator.findTransaction(t.transactionKey); {
+	switch running := s.coordinator.findTransaction(t.transactionKey); {
 	case resolve.commitTimestamp != 0:
-		resolve.acknowledge(g, call)
-	case t.id.Epoch() > g.epochs.newest && g.mayHaveLostCommits(call.readPoint.Timeline):
-		g.finishCall(call, newLostInFailoverError(call))
-	case t.id.Epoch() > g.epochs.newest:
-		g.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
+		resolve.acknowledge(s, call)
+	case t.id.Epoch() > s.epochs.newest && s.mayHaveLostCommits(call.readPoint.Timeline):
+		s.calls.finishCall(call, newLostInFailoverError(call))
+	case t.id.Epoch() > s.epochs.newest:
+		s.calls.finishCall(call, newError(pb.Error_INVALID_ARGUMENT, "the sequencer has not issued the epoch %d of transaction_id", t.id.Epoch()))
 	case running == nil:
 		t.addWaiter(call)
-		g.coordinator.startResolution(t, g.getTimeline())
+		s.coordinator.startResolution(t, s.getTimeline())
 	default:
 		running.addWaiter(call)
 	}
 }
 
-func (resolve *resolveOperation) handleOutcome(g *Gateway, call *Call, result outcome) {
+func (resolve *resolveOperation) handleOutcome(s *services, call *Call, result outcome) {
 	switch {
 	case result.commitTimestamp != 0:
 		resolve.commitTimestamp = result.commitTimestamp
-		resolve.acknowledge(g, call)
+		resolve.acknowledge(s, call)
 	case result.err.Code == pb.Error_OUTCOME_UNKNOWN:
-		g.finishCall(call, result.err)
-	case g.mayHaveLostCommits(call.readPoint.Timeline):
-		g.finishCall(call, newLostInFailoverError(call))
+		s.calls.finishCall(call, result.err)
+	case s.mayHaveLostCommits(call.readPoint.Timeline):
+		s.calls.finishCall(call, newLostInFailoverError(call))
 	case result.isIDInUse:
 		// "Not committed" would mislead a caller that has altered the request that it sent.
-		g.finishCall(call, result.err)
+		s.calls.finishCall(call, result.err)
 	default:
 		call.response.Resolve = &pb.ResolveResponse{}
-		g.finishCall(call, nil)
+		s.calls.finishCall(call, nil)
 	}
 }
 
-func (resolve *resolveOperation) acknowledge(g *Gateway, call *Call) {
-	if !g.admission.mayAcknowledge(resolve.commitTimestamp) {
-		g.lagWaiters.pushBack(&call.waitLink, call)
+func (resolve *resolveOperation) acknowledge(s *services, call *Call) {
+	if !s.admission.mayAcknowledge(resolve.commitTimestamp) {
+		s.lagWaiters.pushBack(&call.waitLink, call)
 		return
 	}
 	call.response.Resolve = &pb.ResolveResponse{Committed: true, CommitTimestamp: uint64(resolve.commitTimestamp)}
-	g.finishCall(call, nil)
+	s.calls.finishCall(call, nil)
 }
 
 func newLostInFailoverError(call *Call) *pb.Error {

@@ -59,44 +59,44 @@ func (g *Gateway) CollectDigests(ctx context.Context, timestamp kv.Timestamp, do
 		done(digest.digests)
 	})
 	call.allocateRequests(shards)
-	g.overload.addCall(call)
-	digest.start(g, call)
+	g.calls.overload.addCall(call)
+	digest.start(g.services, call)
 }
 
-func (digest *digestOperation) start(g *Gateway, call *Call) {
-	g.digestCalls.schedule(&call.timeoutLink, call, g.env.Now())
+func (digest *digestOperation) start(s *services, call *Call) {
+	s.calls.digests.schedule(&call.timeoutLink, call, s.env.Now())
 	for index := range call.requests {
 		call.requests[index].replica = digest.digests[index].Node
-		digest.pin.send(g, &call.requests[index])
+		digest.pin.send(s, &call.requests[index])
 	}
-	digest.resume(g, call)
+	digest.resume(s, call)
 }
 
 // resume stops waiting for the replicas of dead nodes, and replies if no other is pending.
-func (digest *digestOperation) resume(g *Gateway, call *Call) {
+func (digest *digestOperation) resume(s *services, call *Call) {
 	for index := range call.requests {
-		if request := &call.requests[index]; request.isPending() && g.isDead(request.replica) {
-			g.requests.cancelRequest(request)
+		if request := &call.requests[index]; request.isPending() && s.isDead(request.replica) {
+			s.requests.cancelRequest(request)
 			digest.digests[index].Failure = "the node is down"
 		}
 	}
 	if call.pendingCount == 0 {
-		g.finishCall(call, nil)
+		s.calls.finishCall(call, nil)
 	}
 }
 
-func (digest *digestOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+func (digest *digestOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
 	if result.Failure != wire.Failure_FAILURE_NONE {
-		digest.recordResult(g, request, &wire.DigestResult{Failure: result.Failure})
+		digest.recordResult(s, request, &wire.DigestResult{Failure: result.Failure})
 		return
 	}
-	g.router.startExchange(&request.exchange, &wire.Digest{
-		Shard: uint32(request.shard), RequestId: g.requests.registerRequest(request), Timestamp: uint64(request.call.timestamp),
+	s.router.startExchange(&request.exchange, &wire.Digest{
+		Shard: uint32(request.shard), RequestId: s.requests.registerRequest(request), Timestamp: uint64(request.call.timestamp),
 		StartKey: digest.nextKeys[request.index], PreviousDigest: digest.digests[request.index].Digest,
 	})
 }
 
-func (digest *digestOperation) recordResult(g *Gateway, request *shardRequest, result *wire.DigestResult) {
+func (digest *digestOperation) recordResult(s *services, request *shardRequest, result *wire.DigestResult) {
 	call, replica := request.call, &digest.digests[request.index]
 	replica.Digest, digest.nextKeys[request.index] = bytes.Clone(result.Digest), bytes.Clone(result.NextKey)
 	replica.RowCount += result.RowCount
@@ -107,11 +107,11 @@ func (digest *digestOperation) recordResult(g *Gateway, request *shardRequest, r
 	case digest.ctx.Err() != nil:
 		replica.Failure = digest.ctx.Err().Error()
 	default:
-		g.digestCalls.schedule(&call.timeoutLink, call, g.env.Now())
-		digest.pin.send(g, request)
+		s.calls.digests.schedule(&call.timeoutLink, call, s.env.Now())
+		digest.pin.send(s, request)
 	}
 	if call.pendingCount == 0 {
-		g.finishCall(call, nil)
+		s.calls.finishCall(call, nil)
 	}
 }
 
@@ -122,6 +122,6 @@ func (g *Gateway) handleDigestResult(result *wire.DigestResult) {
 	}
 	if digest, isDigest := request.call.operation.(*digestOperation); isDigest {
 		g.requests.cancelRequest(request)
-		digest.recordResult(g, request, result)
+		digest.recordResult(g.services, request, result)
 	}
 }

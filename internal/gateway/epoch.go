@@ -9,6 +9,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -316,4 +317,15 @@ func (f *epochFetcher) answerWorkers(fetch *epochFetch, leader *wire.EpochRespon
 		})
 	}
 	fetch.workers = fetch.workers[:0]
+}
+
+// allowsDirectReads is false while a fetch would keep the writers of the keys waiting.
+func (f *epochFetcher) allowsDirectReads() bool {
+	return f.newest != 0 && f.isHealthy() && f.site.Allows(version.V2)
+}
+
+// isIDExpired reports whether id is too old for a first prepare. An ID expires with its
+// timeline, whichever one the request names: later ones lack its abort records and its lost commit.
+func (f *epochFetcher) isIDExpired(id kv.TxnID) bool {
+	return id.Epoch() < f.expired || uint64(id.Epoch()) <= f.site.EpochFloor
 }

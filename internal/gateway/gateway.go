@@ -10,7 +10,7 @@
 //   - A read or commit at a bound read point succeeds only if the leader that it is
 //     bound to still led after the timestamp was issued (T5).
 //   - A transaction's outcome is derived from replicated votes alone. A timeout
-//     makes the gateway ask for a refusal, or report an unknown outcome (C1).
+//     makes the gateway ask for an abort record, or report an unknown outcome (C1).
 //   - A commit is acknowledged only while the standby's lag is within the limit,
 //     or if the standby has confirmed it.
 //   - Every submitted call gets exactly one response.
@@ -18,8 +18,8 @@
 // Routing and admission affect only progress: any message may be lost, repeated
 // or sent to a former leader, and any request may reach several gateways.
 //
-// Gateway owns the calls. Its parts know nothing of it: epochFetcher, router,
-// coordinator, admissionControl, overloadLimiter and ReadBypass.
+// Gateway passes each event to the call that waits for it. The call's operation
+// then uses the parts in services, which know nothing of the Gateway.
 package gateway
 
 import (
@@ -29,7 +29,6 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -57,35 +56,11 @@ type Gateway struct {
 	Bypass ReadBypass
 	publishedTopology
 
-	env    actor.Env
+	*services
+
 	config Config
-	stats  Stats
-
-	siteView
-
-	epochs      *epochFetcher
-	router      *router
-	coordinator *coordinator
-	admission   *admissionControl
-	overload    overloadLimiter
-	reads       readBudget
-	largeWrites largeWriteWindow
-
-	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
-	upgradeFetch fetchNumber
-	// boundReadShards has the shards of the bound reads that wait for the next fetch.
-	boundReadShards shardSet
-
-	// Every unfinished call is in one of these queues.
-	calls, pinCalls, digestCalls timeoutQueue[Call]
-	// Calls that wait for a fetch or for the standby's cut to rise, and commits that wait for the lag to fall.
-	epochWaiters, cutWaiters, lagWaiters list[Call]
 	// followUps has the resolutions of repeatable commits, until the next Flush.
 	followUps list[Call]
-
-	requests requestTable
-	// woundableCalls has the Gets that are requesting several locks, by lock owner.
-	woundableCalls map[uint64]*Call
 }
 
 // New returns a gateway that serves requests once it has received a wire.SiteState.
@@ -93,26 +68,10 @@ func New(env actor.Env, config Config) *Gateway {
 	config.LagLimit = cmp.Or(config.LagLimit, defaultLagLimit)
 	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, defaultMaxInFlightCalls)
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
-	g := &Gateway{
-		env:            env,
-		config:         config,
-		siteView:       siteView{node: config.NodeID},
-		epochs:         newEpochFetcher(env, config.NodeID),
-		router:         &router{env: env, routes: make([]route, config.ShardCount)},
-		overload:       newOverloadLimiter(config),
-		reads:          newReadBudget(config),
-		largeWrites:    newLargeWriteWindow(),
-		calls:          timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
-		pinCalls:       timeoutQueue[Call]{timeout: timing.PinTimeout},
-		digestCalls:    timeoutQueue[Call]{timeout: timing.DigestTimeout},
-		woundableCalls: make(map[uint64]*Call),
-		// A random starting value keeps answers to an earlier process from matching.
-		requests: requestTable{byID: make(map[uint64]*shardRequest), lastID: env.Random()},
-	}
-	g.Bypass = ReadBypass{env: env, node: config.NodeID, epochs: g.epochs, stats: &g.stats, getUnsentPercent: g.reads.getUnsentPercent}
+	g := &Gateway{config: config}
+	g.services = newServices(env, config, &g.Bypass)
+	g.Bypass = ReadBypass{env: env, node: config.NodeID, epochs: g.epochs, stats: &g.stats, getUnsentPercent: g.calls.reads.getUnsentPercent}
 	g.Bypass.lastID.Store(g.requests.lastID + 1<<63)
-	g.coordinator = newCoordinator(env, g.router, &g.stats)
-	g.admission = newAdmissionControl(env, config, &g.stats)
 	g.topologyVersion.Store(env.Random() >> 32)
 	g.publishTopology()
 	return g
@@ -162,39 +121,37 @@ func (g *Gateway) Tick() {
 	g.detectCutOff()
 	g.coordinator.expireTransactions()
 	g.deliverOutcomes()
-	for _, queue := range g.listCallQueues() {
+	for _, queue := range g.calls.listCallQueues() {
 		for call := queue.popExpired(now); call != nil; call = queue.popExpired(now) {
-			g.abandonCall(call, newError(pb.Error_UNAVAILABLE,
+			g.calls.abandonCall(call, newError(pb.Error_UNAVAILABLE,
 				"node %d got no answer from %s within %v", g.config.NodeID, g.describeWait(call), queue.timeout))
 		}
 	}
-	g.tickWindows()
+	if g.router.tickWindows(g.site) {
+		g.resumeAllRouteWaiters()
+	}
 	g.router.retransmitExpired()
 	g.admission.tick()
 	if !g.admission.lag.isMeasured && !g.admission.isAwaitingFirstMeasurement() {
 		g.resumeLagWaiters()
 	}
 	g.expireBypassedReads()
-	g.overload.completedCount += int(g.Bypass.completedCount.Swap(0))
-	g.overload.adjustLimit(now)
+	g.calls.overload.completedCount += int(g.Bypass.completedCount.Swap(0))
+	g.calls.overload.adjustLimit(now)
 }
 
 // Flush implements actor.Actor.
 func (g *Gateway) Flush() {
 	g.followUps.drain(g.Submit)
 	g.startLargeWrites()
-	g.reads.serveWaiters(g.env.Now())
-	if g.epochs.maybeStartFetch(g.overload.callCount) {
+	g.calls.reads.serveWaiters(g.env.Now())
+	if g.epochs.maybeStartFetch(g.calls.overload.callCount) {
 		g.announceBoundReads()
 	}
 	if g.router.hasChanged {
 		g.publishTopology()
 	}
 	g.publishBypassView()
-	g.stats.InFlightCount.Store(int64(g.overload.callCount))
-	g.stats.InFlightBytes.Store(int64(g.overload.byteCount))
-}
-
-func (g *Gateway) listCallQueues() [3]*timeoutQueue[Call] {
-	return [...]*timeoutQueue[Call]{&g.calls, &g.pinCalls, &g.digestCalls}
+	g.stats.InFlightCount.Store(int64(g.calls.overload.callCount))
+	g.stats.InFlightBytes.Store(int64(g.calls.overload.byteCount))
 }

@@ -114,37 +114,37 @@ func (p planner) planGet(call *Call, request *pb.GetRequest) *pb.Error {
 	return nil
 }
 
-func (get *getOperation) start(g *Gateway, call *Call) {
+func (get *getOperation) start(s *services, call *Call) {
 	switch {
 	case get.isUnlock:
-		get.releaseLocks(g, call)
+		get.releaseLocks(s, call)
 		call.response.Get = &pb.GetResponse{}
-		g.finishCall(call, nil)
-	case get.isDirect && g.allowsDirectReads() && g.isLeader(call.requests[0].shard):
-		get.startDirectRead(g, call)
+		s.calls.finishCall(call, nil)
+	case get.isDirect && s.epochs.allowsDirectReads() && s.router.isLeader(call.requests[0].shard):
+		get.startDirectRead(s, call)
 	case get.isBound:
-		get.isDirect, g.boundReadShards = false, g.boundReadShards.addShard(call.requests[0].shard)
-		g.awaitFreshEpoch(call)
+		get.isDirect, s.boundReadShards = false, s.boundReadShards.addShard(call.requests[0].shard)
+		s.timestamps.awaitFreshEpoch(call)
 	case get.lock.keyCount > 0:
-		call.fetch = g.epochs.requestFetch()
-		get.requestLocks(g, call, lockPhaseRequesting)
+		call.fetch = s.epochs.requestFetch()
+		get.requestLocks(s, call, lockPhaseRequesting)
 	default:
-		g.acquireTimestamp(call)
+		s.timestamps.acquireTimestamp(call)
 	}
 }
 
 // startBoundRead follows the fetch that announced the read.
-func (get *getOperation) startBoundRead(g *Gateway, call *Call) {
-	if get.fetchSequence = g.epochs.getSequence(call.fetch); get.lock.keyCount > 0 {
-		get.requestLocks(g, call, lockPhaseRequesting)
+func (get *getOperation) startBoundRead(s *services, call *Call) {
+	if get.fetchSequence = s.epochs.getSequence(call.fetch); get.lock.keyCount > 0 {
+		get.requestLocks(s, call, lockPhaseRequesting)
 	} else {
-		g.startRead(&call.requests[0], get.newBoundRead(g, call))
+		s.requests.startRead(&call.requests[0], get.newBoundRead(s, call))
 	}
 }
 
-func (get *getOperation) newBoundRead(g *Gateway, call *Call) *wire.Read {
+func (get *getOperation) newBoundRead(s *services, call *Call) *wire.Read {
 	read := &wire.Read{
-		Keys: get.parts[0].keys, ByteLimit: get.reserveFirstRound(g, call), FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites,
+		Keys: get.parts[0].keys, ByteLimit: get.reserveFirstRound(s, call), FetchSequence: get.fetchSequence, ReadPendingWrites: get.readsPendingWrites,
 	}
 	if get.isDirect {
 		read.PendingFetch = uint64(call.fetch)
@@ -153,49 +153,49 @@ func (get *getOperation) newBoundRead(g *Gateway, call *Call) *wire.Read {
 }
 
 // reserveFirstRound returns the byte limit of each part. A bound read that requests its locks again repeats it.
-func (get *getOperation) reserveFirstRound(g *Gateway, call *Call) uint32 {
-	g.reads.release(&call.reservation)
-	return uint32(g.reads.reserveFirstRound(&call.reservation, len(get.parts), len(get.partOfKey)/len(get.parts)+1, maxPageBytes/len(get.parts)))
+func (get *getOperation) reserveFirstRound(s *services, call *Call) uint32 {
+	s.calls.reads.release(&call.reservation)
+	return uint32(s.calls.reads.reserveFirstRound(&call.reservation, len(get.parts), len(get.partOfKey)/len(get.parts)+1, maxPageBytes/len(get.parts)))
 }
 
-func (get *getOperation) resume(g *Gateway, call *Call) {
+func (get *getOperation) resume(s *services, call *Call) {
 	if get.isBound {
-		get.startBoundRead(g, call)
+		get.startBoundRead(s, call)
 		return
 	}
 	call.timestamp = max(call.timestamp, get.lock.grantTimestamp)
-	g.startBindingCheck(call)
+	s.requests.startBindingCheck(call)
 	if len(get.partOfKey) == 0 {
-		get.collectValues(g, call)
+		get.collectValues(s, call)
 		return
 	}
-	byteLimit := get.reserveFirstRound(g, call)
+	byteLimit := get.reserveFirstRound(s, call)
 	for index, part := range get.parts {
 		if len(part.keys) > 0 {
-			g.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: byteLimit})
+			s.requests.startRead(&call.requests[index], &wire.Read{Keys: part.keys, ByteLimit: byteLimit})
 		}
 	}
 }
 
-func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+func (get *getOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
 	call, part := request.call, &get.parts[request.index]
 	switch {
 	case result.Failure != wire.Failure_FAILURE_NONE:
-		get.handleDirectFailure(g, call, result.Failure)
+		get.handleDirectFailure(s, call, result.Failure)
 		return
 	case result.LeaderToken == 0 && get.lock.phase != lockPhaseDone:
-		get.handleGrant(g, request, result)
+		get.handleGrant(s, request, result)
 		return
 	case result.LeaderToken != 0:
-		get.lock.setPhase(g, call, lockPhaseDone)
+		get.lock.setPhase(s.calls, call, lockPhaseDone)
 		// A shard's log has only issued epochs, so the commit needs no fetch for T4.
 		call.timestamp = kv.Timestamp(result.Timestamp)
-		g.epochs.newest = max(g.epochs.newest, call.timestamp.Epoch())
+		s.epochs.newest = max(s.epochs.newest, call.timestamp.Epoch())
 		get.binding = &pb.LeaderBinding{}
 		copyBinding(result, get.binding, &get.response)
 	}
 	if len(result.Values) == 0 && result.NextBytes == 0 || len(result.Values) > len(part.keys) {
-		g.finishCall(call, newError(pb.Error_UNAVAILABLE,
+		s.calls.finishCall(call, newError(pb.Error_UNAVAILABLE,
 			"shard %d returned %d values for %d keys", request.shard, len(result.Values), len(part.keys)))
 		return
 	}
@@ -204,43 +204,43 @@ func (get *getOperation) handleResult(g *Gateway, request *shardRequest, result 
 		get.receivedBytes += len(value.GetValue())
 	}
 	if call.pendingCount == 0 {
-		get.collectValues(g, call)
+		get.collectValues(s, call)
 	}
 }
 
 // collectValues extends the answered prefix. It replies, or reads on.
-func (get *getOperation) collectValues(g *Gateway, call *Call) {
+func (get *getOperation) collectValues(s *services, call *Call) {
 	if get.values == nil {
 		get.values = allocateSlice(get.inline.values[:], len(get.partOfKey))[:0]
 	}
 	for len(get.values) < len(get.partOfKey) && get.byteCount <= maxGetResponseBytes {
 		part := &get.parts[get.partOfKey[len(get.values)]]
 		if len(part.values) == 0 {
-			get.readRemainingKeys(g, call)
+			get.readRemainingKeys(s, call)
 			return
 		}
 		get.byteCount += len(part.values[0].GetValue())
 		get.values, part.values = append(get.values, part.values[0]), part.values[1:]
 	}
-	point := g.newReadPoint(call)
+	point := s.newReadPoint(call)
 	if get.binding != nil {
 		point.Binding = get.binding
 	}
 	get.response.Values, get.response.ReadPoint, get.response.LockPriority = get.values, point, get.lock.priority
 	call.response.Get = &get.response
-	g.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)
+	s.calls.finishRead(call, get.lock.owner == 0 && call.readPoint.GetMinTimestamp() == 0)
 }
 
 // readRemainingKeys reads on from all shards whose values may belong to the response.
-func (get *getOperation) readRemainingKeys(g *Gateway, call *Call) {
+func (get *getOperation) readRemainingKeys(s *services, call *Call) {
 	byteLimits, totalBytes := get.estimateRemainingBytes(), get.receivedBytes
 	for _, byteLimit := range byteLimits {
 		totalBytes += byteLimit
 	}
-	g.continueRead(call, totalBytes, func() {
+	s.calls.continueRead(call, totalBytes, func() {
 		for index, byteLimit := range byteLimits {
 			if byteLimit > 0 {
-				g.startRead(&call.requests[index], &wire.Read{Keys: get.parts[index].keys, ByteLimit: uint32(byteLimit), LeaderToken: get.binding.GetLeaderToken()})
+				s.requests.startRead(&call.requests[index], &wire.Read{Keys: get.parts[index].keys, ByteLimit: uint32(byteLimit), LeaderToken: get.binding.GetLeaderToken()})
 			}
 		}
 	})

@@ -76,7 +76,7 @@ func (call *Call) isLargeWrite() bool {
 
 // startLargeWrites starts the waiting commits that fit the window, in arrival order, and refuses those that have waited too long.
 func (g *Gateway) startLargeWrites() {
-	w, now := &g.largeWrites, g.env.Now()
+	w, now := &g.calls.largeWrites, g.env.Now()
 	for w.waiters.Len() > 0 {
 		share, ok := w.tryAcquire(w.waiters.peekFront().byteCount, now)
 		if !ok {
@@ -84,11 +84,11 @@ func (g *Gateway) startLargeWrites() {
 		}
 		call := w.waiters.popFront()
 		call.largeWrite = &share
-		g.calls.schedule(&call.timeoutLink, call, now)
-		call.operation.start(g, call)
+		g.calls.ordinary.schedule(&call.timeoutLink, call, now)
+		call.operation.start(g.services, call)
 	}
 	for call := w.waiters.popExpired(now); call != nil; call = w.waiters.popExpired(now) {
 		g.stats.OverloadRefusalCount.Add(1)
-		g.finishCall(call, errTooManyLargeWrites)
+		g.calls.finishCall(call, errTooManyLargeWrites)
 	}
 }

@@ -82,49 +82,49 @@ func (get *getOperation) addRangeLocks(ranges []shardRange, shards shardSet) {
 	}
 }
 
-func (lock *lockState) setPhase(g *Gateway, call *Call, phase lockPhase) {
-	lock.phase, lock.phaseStart = phase, g.env.Now()
+func (lock *lockState) setPhase(calls *callTable, call *Call, phase lockPhase) {
+	lock.phase, lock.phaseStart = phase, calls.env.Now()
 	if lock.keyCount > 1 && (phase == lockPhaseRequesting || phase == lockPhaseRenewing) {
-		g.woundableCalls[lock.owner] = call
-	} else if g.woundableCalls[lock.owner] == call {
-		delete(g.woundableCalls, lock.owner)
+		calls.woundable[lock.owner] = call
+	} else if calls.woundable[lock.owner] == call {
+		delete(calls.woundable, lock.owner)
 	}
 }
 
 // requestLocks requests the locks of all parts. A bound read locks and reads in one exchange.
-func (get *getOperation) requestLocks(g *Gateway, call *Call, phase lockPhase) {
+func (get *getOperation) requestLocks(s *services, call *Call, phase lockPhase) {
 	lock := &get.lock
-	readsAtPreviousPoint := get.mayKeepPreviousPoint(g, call)
+	readsAtPreviousPoint := get.mayKeepPreviousPoint(s, call)
 	get.discardGrantedValues()
-	lock.setPhase(g, call, phase)
-	lock.priority = cmp.Or(lock.priority, uint64(g.epochs.newest.Timestamp()))
+	lock.setPhase(s.calls, call, phase)
+	lock.priority = cmp.Or(lock.priority, uint64(s.epochs.newest.Timestamp()))
 	for index := range get.parts {
 		request, keys := &call.requests[index], get.parts[index].listLockedKeys()
 		var read *wire.Read
 		switch {
 		case get.isBound:
-			read = get.newBoundRead(g, call)
-			g.registerRead(request, read)
+			read = get.newBoundRead(s, call)
+			s.requests.registerRead(request, read)
 		case readsAtPreviousPoint:
-			call.timestamp, read = kv.Timestamp(lock.previousPoint.Timestamp), &wire.Read{Keys: keys, ByteLimit: get.reserveFirstRound(g, call)}
-			g.registerRead(request, read)
+			call.timestamp, read = kv.Timestamp(lock.previousPoint.Timestamp), &wire.Read{Keys: keys, ByteLimit: get.reserveFirstRound(s, call)}
+			s.requests.registerRead(request, read)
 		case len(keys) > 0:
-			g.requests.registerRequest(request)
+			s.requests.registerRequest(request)
 		default:
 			continue
 		}
-		message := lock.newMessage(g, request, keys)
+		message := lock.newMessage(s, request, keys)
 		message.Read, message.HoldsLocks, message.Relay = read, lock.keyCount > 1, lock.relay
-		g.router.startExchange(&request.exchange, message)
+		s.router.startExchange(&request.exchange, message)
 	}
 }
 
 // mayKeepPreviousPoint reports whether the first lock requests may also read at the transaction's previous timestamp (T4).
-func (get *getOperation) mayKeepPreviousPoint(g *Gateway, call *Call) bool {
+func (get *getOperation) mayKeepPreviousPoint(s *services, call *Call) bool {
 	point := get.lock.previousPoint
-	isValid := point.GetTimestamp() != 0 && point.Timeline == g.getTimeline() && kv.Timestamp(point.Timestamp).Epoch() <= g.epochs.newest
+	isValid := point.GetTimestamp() != 0 && point.Timeline == s.getTimeline() && kv.Timestamp(point.Timestamp).Epoch() <= s.epochs.newest
 	isFirstRequest := get.lock.phase == lockPhaseDone && call.readPoint.GetTimestamp() == 0
-	return isValid && isFirstRequest && !get.isBound && g.site.Allows(version.V2) &&
+	return isValid && isFirstRequest && !get.isBound && s.site.Allows(version.V2) &&
 		!slices.ContainsFunc(get.parts, func(part getPart) bool { return part.unlockedKeyCount+len(part.rangeLocks) > 0 })
 }
 
@@ -136,75 +136,75 @@ func (get *getOperation) discardGrantedValues() {
 }
 
 // newMessage returns the message for request, which has its ID.
-func (lock *lockState) newMessage(g *Gateway, request *shardRequest, keys [][]byte) *wire.Lock {
-	remaining := request.call.arrivalTime + lock.timeout - g.env.Now()
+func (lock *lockState) newMessage(s *services, request *shardRequest, keys [][]byte) *wire.Lock {
+	remaining := request.call.arrivalTime + lock.timeout - s.env.Now()
 	return &wire.Lock{
 		Shard: uint32(request.shard), RequestId: request.id, Owner: lock.owner, Priority: lock.priority,
-		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs, Timeline: g.getTimeline(),
+		Keys: keys, TimeoutMs: uint32(max(remaining.Milliseconds(), 0)), HoldMs: lock.holdMs, Timeline: s.getTimeline(),
 	}
 }
 
 // handleGrant continues after a Lock without a bound read has succeeded.
-func (get *getOperation) handleGrant(g *Gateway, request *shardRequest, grant *wire.ReadResult) {
+func (get *getOperation) handleGrant(s *services, request *shardRequest, grant *wire.ReadResult) {
 	lock, call := &get.lock, request.call
 	get.parts[request.index].values, lock.readKeyCount = grant.Values, lock.readKeyCount+len(grant.Values)
 	if grant.HasPendingWrites && !get.isBound {
 		// An epoch from after that vote is almost certainly above the other shards' votes too.
-		call.fetch = g.epochs.requestFetch()
+		call.fetch = s.epochs.requestFetch()
 	}
 	// A leader of the first release reports none.
 	lock.grantTimestamp = max(lock.grantTimestamp, cmp.Or(kv.Timestamp(grant.Timestamp), kv.MaxTimestamp))
 	switch {
 	case call.pendingCount > 0:
 	case lock.phase == lockPhaseQueued:
-		get.requestLocks(g, call, lockPhaseRequesting)
-	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && g.env.Now()-lock.phaseStart > timing.LockRenewalAge:
-		get.requestLocks(g, call, lockPhaseRenewing)
+		get.requestLocks(s, call, lockPhaseRequesting)
+	case lock.phase == lockPhaseRequesting && lock.keyCount > 1 && s.env.Now()-lock.phaseStart > timing.LockRenewalAge:
+		get.requestLocks(s, call, lockPhaseRenewing)
 	default:
-		lock.setPhase(g, call, lockPhaseDone)
-		get.readAfterGrants(g, call)
+		lock.setPhase(s.calls, call, lockPhaseDone)
+		get.readAfterGrants(s, call)
 	}
 }
 
-func (get *getOperation) readAfterGrants(g *Gateway, call *Call) {
+func (get *getOperation) readAfterGrants(s *services, call *Call) {
 	lock := &get.lock
 	if lock.readKeyCount == lock.keyCount {
-		get.collectValues(g, call)
+		get.collectValues(s, call)
 		return
 	}
 	get.discardGrantedValues()
 	if call.readPoint.GetTimestamp() != 0 || lock.grantTimestamp == kv.MaxTimestamp {
 		lock.grantTimestamp = 0
-		g.acquireTimestamp(call)
+		s.timestamps.acquireTimestamp(call)
 		return
 	}
 	// The fetch that began during the wait satisfies T1, and a leader's timestamp has an issued epoch (T4).
-	if g.epochs.newest = max(g.epochs.newest, lock.grantTimestamp.Epoch()); g.epochs.isServed(call.fetch) {
-		g.useFreshEpoch(call, g.epochs.newest)
+	if s.epochs.newest = max(s.epochs.newest, lock.grantTimestamp.Epoch()); s.epochs.isServed(call.fetch) {
+		s.timestamps.useFreshEpoch(call, s.epochs.newest)
 	} else {
-		g.epochWaiters.pushBack(&call.waitLink, call)
+		s.timestamps.epochWaiters.pushBack(&call.waitLink, call)
 	}
 }
 
 // handleWound makes a Get that still lacks a lock yield, so that the older owner waits for no further lock grant.
 func (g *Gateway) handleWound(wound *wire.Wound) {
-	call := g.woundableCalls[wound.Owner]
+	call := g.calls.woundable[wound.Owner]
 	if call == nil {
 		return
 	}
 	if index := slices.IndexFunc(call.requests, func(request shardRequest) bool { return request.shard == kv.ShardID(wound.Shard) }); index >= 0 {
-		call.operation.(*getOperation).handleLockRefusal(g, &call.requests[index], wire.Failure_FAILURE_CONFLICT, wound.Key)
+		call.operation.(*getOperation).handleLockRefusal(g.services, &call.requests[index], wire.Failure_FAILURE_CONFLICT, wound.Key)
 	}
 }
 
 // handleLockRefusal yields all locks. It then queues for the refused key, unless that queue is full.
-func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, failure wire.Failure, key []byte) {
+func (get *getOperation) handleLockRefusal(s *services, request *shardRequest, failure wire.Failure, key []byte) {
 	call := request.call
 	for index := range call.requests {
-		g.requests.cancelRequest(&call.requests[index])
+		s.requests.cancelRequest(&call.requests[index])
 	}
 	if get.lock.phase != lockPhaseQueued && get.lock.keyCount > 1 {
-		get.releaseLocks(g, call)
+		get.releaseLocks(s, call)
 	}
 	if failure != wire.Failure_FAILURE_CONFLICT {
 		err := convertFailure(failure, key)
@@ -212,19 +212,19 @@ func (get *getOperation) handleLockRefusal(g *Gateway, request *shardRequest, fa
 			err.Key = kv.GetSuccessor(keys.Start)[:max(len(keys.Start), 1)]
 		}
 		err.LockPriority = get.lock.priority
-		g.finishCall(call, err)
+		s.calls.finishCall(call, err)
 		return
 	}
-	get.lock.setPhase(g, call, lockPhaseQueued)
-	g.requests.registerRequest(request)
-	g.router.startExchange(&request.exchange, get.lock.newMessage(g, request, [][]byte{key}))
+	get.lock.setPhase(s.calls, call, lockPhaseQueued)
+	s.requests.registerRequest(request)
+	s.router.startExchange(&request.exchange, get.lock.newMessage(s, request, [][]byte{key}))
 }
 
 // releaseLocks sends each message once, because a lost one costs only the lock's expiry time.
-func (get *getOperation) releaseLocks(g *Gateway, call *Call) {
+func (get *getOperation) releaseLocks(s *services, call *Call) {
 	for index := range get.parts {
 		if shard := call.requests[index].shard; len(get.parts[index].listLockedKeys()) > 0 {
-			g.router.sendToLeader(shard, &wire.Lock{Shard: uint32(shard), Owner: get.lock.owner, Unlock: true})
+			s.router.sendToLeader(shard, &wire.Lock{Shard: uint32(shard), Owner: get.lock.owner, Unlock: true})
 		}
 	}
 }

@@ -144,6 +144,6 @@ func TestCanceledLockWaitEndsGet(t *testing.T) {
 	lock := h.requireLocks("request 1, request 3")[0]
 	h.deliver(2, &wire.ReadResult{Shard: lock.Shard, RequestId: lock.RequestId, Failure: wire.Failure_FAILURE_CONFLICT})
 	h.requireError(result, pb.Error_CONFLICT, "")
-	requireEqual(t, "count of woundableCalls", len(h.gateway.woundableCalls), 0)
+	requireEqual(t, "count of woundableCalls", len(h.gateway.calls.woundable), 0)
 	h.requireLocks("")
 }

@@ -19,10 +19,10 @@ func (g *Gateway) redirectToPinHolder(request *shardRequest, from kv.NodeID, res
 	cannotServe := result.Failure == wire.Failure_FAILURE_NOT_LEADER || result.Failure == wire.Failure_FAILURE_WRONG_MODE
 	if result.Failure == wire.Failure_FAILURE_EXPIRED || isRedirected && cannotServe {
 		if !isRedirected {
-			request.pinHolders, request.isPinAlive = g.listPinHolders(request.shard, from), false
+			request.pinHolders, request.isPinAlive = g.requests.listPinHolders(request.shard, from), false
 		}
 		if request.isPinAlive = request.isPinAlive || result.HasPin; len(request.pinHolders) == 0 {
-			g.finishCall(request.call, g.describeMissingSnapshot(request))
+			g.calls.finishCall(request.call, g.describeMissingSnapshot(request))
 			return true
 		}
 		request.replica, request.pinHolders, request.includesFollowers = request.pinHolders[0], request.pinHolders[1:], false
@@ -34,12 +34,12 @@ func (g *Gateway) redirectToPinHolder(request *shardRequest, from kv.NodeID, res
 }
 
 // listPinHolders returns the live nodes of the site except excluded, those with a replica of shard first.
-func (g *Gateway) listPinHolders(shard kv.ShardID, excluded kv.NodeID) []kv.NodeID {
+func (t *requestTable) listPinHolders(shard kv.ShardID, excluded kv.NodeID) []kv.NodeID {
 	var replicas, others []kv.NodeID
-	for _, node := range g.site.ListLocalNodes() {
+	for _, node := range t.view.site.ListLocalNodes() {
 		switch {
-		case node == excluded || g.isDead(node):
-		case slices.Contains(g.router.listReplicas(shard), uint32(node)):
+		case node == excluded || t.view.isDead(node):
+		case slices.Contains(t.router.listReplicas(shard), uint32(node)):
 			replicas = append(replicas, node)
 		default:
 			others = append(others, node)
@@ -49,8 +49,8 @@ func (g *Gateway) listPinHolders(shard kv.ShardID, excluded kv.NodeID) []kv.Node
 }
 
 // describeMissingSnapshot returns the error for a request that no live node could serve.
-func (g *Gateway) describeMissingSnapshot(request *shardRequest) *pb.Error {
-	if request.isPinAlive && slices.ContainsFunc(g.site.ListLocalNodes(), g.isDead) {
+func (v *siteView) describeMissingSnapshot(request *shardRequest) *pb.Error {
+	if request.isPinAlive && slices.ContainsFunc(v.site.ListLocalNodes(), v.isDead) {
 		return newError(pb.Error_UNAVAILABLE, "no live node has the snapshot of shard %d, but a node that is down may", request.shard)
 	}
 	return newError(pb.Error_SNAPSHOT_EXPIRED, "the pinned snapshot has expired or was released, or no node has its rows of shard %d any more", request.shard)

@@ -23,7 +23,7 @@ func TestLivePinIsUnavailableWhileItsHolderMayBeDown(t *testing.T) {
 		h := newHarness(t)
 		result := submitPinnedRead(h)
 		read, liveness := takeMessages[*wire.Read](h, 1)[0], &wire.Liveness{}
-		for _, node := range h.gateway.listPinHolders(0, read.To) {
+		for _, node := range h.gateway.requests.listPinHolders(0, read.To) {
 			liveness.Dead = append(liveness.Dead, uint32(node))
 		}
 		h.deliver(1, liveness)

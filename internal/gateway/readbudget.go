@@ -122,15 +122,3 @@ func (b *readBudget) serveWaiters(now time.Duration) {
 		r.waiter.proceed(false)
 	}
 }
-
-// continueRead runs sendReads once call may hold totalBytes of results, or refuses call.
-func (g *Gateway) continueRead(call *Call, totalBytes int, sendReads func()) {
-	g.reads.reserve(&call.reservation, totalBytes, g.env.Now(), func(isGranted bool) {
-		if isGranted {
-			sendReads()
-		} else {
-			g.stats.OverloadRefusalCount.Add(1)
-			g.finishCall(call, errTooManyReadBytes)
-		}
-	})
-}

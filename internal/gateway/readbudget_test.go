@@ -94,7 +94,7 @@ func TestReadsOfMixedSizesReturnAFullPrefix(t *testing.T) {
 			valueBytes += sizes[index]
 		}
 		requireEqual(t, "the page fits in a default gRPC message", len(scan.Scan.Rows) == 1 || scan.SizeVT() <= 4<<20, true)
-		requireEqual(t, "reserved bytes", h.gateway.reads.largeBytes+h.gateway.reads.speculativeBytes, 0)
+		requireEqual(t, "reserved bytes", h.gateway.calls.reads.largeBytes+h.gateway.calls.reads.speculativeBytes, 0)
 	})
 }
 

@@ -21,7 +21,7 @@ type shardRequest struct {
 
 // resultHandler is an operation that sends shardRequests.
 type resultHandler interface {
-	handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult)
+	handleResult(s *services, request *shardRequest, result *wire.ReadResult)
 }
 
 // allocateSlice returns length zero elements: those of unused if it has enough, and otherwise new ones.
@@ -41,8 +41,10 @@ func (call *Call) allocateRequests(shards []kv.ShardID) {
 	}
 }
 
-// requestTable holds the shardRequests that await an answer.
+// requestTable sends shardRequests, and holds those that await an answer.
 type requestTable struct {
+	router *router
+	view   *siteView
 	byID   map[uint64]*shardRequest
 	lastID uint64
 }
@@ -73,16 +75,16 @@ func (t *requestTable) stopRequest(request *shardRequest) {
 }
 
 // startRead completes read with its call's read point and sends it.
-func (g *Gateway) startRead(request *shardRequest, read *wire.Read) {
-	g.registerRead(request, read)
-	g.router.startExchange(&request.exchange, read)
+func (t *requestTable) startRead(request *shardRequest, read *wire.Read) {
+	t.registerRead(request, read)
+	t.router.startExchange(&request.exchange, read)
 }
 
 // registerRead completes read with its call's read point and a request ID.
-func (g *Gateway) registerRead(request *shardRequest, read *wire.Read) {
+func (t *requestTable) registerRead(request *shardRequest, read *wire.Read) {
 	call := request.call
-	read.Shard, read.RequestId = uint32(request.shard), g.requests.registerRequest(request)
-	read.Timestamp, read.Timeline = uint64(call.timestamp), g.getTimeline()
+	read.Shard, read.RequestId = uint32(request.shard), t.registerRequest(request)
+	read.Timestamp, read.Timeline = uint64(call.timestamp), t.view.getTimeline()
 	read.StrictByteLimit, request.isLarge = true, call.reservation.isLarge()
 	read.Standby, read.Pinned = call.readPoint.GetStandby(), call.readPoint.GetPinned()
 }
@@ -112,23 +114,12 @@ func (g *Gateway) handleReadResult(from kv.NodeID, result *wire.ReadResult) {
 	}
 	g.requests.cancelRequest(request)
 	if isGet && len(result.FailedKey) > 0 {
-		get.handleLockRefusal(g, request, result.Failure, result.FailedKey)
+		get.handleLockRefusal(g.services, request, result.Failure, result.FailedKey)
 		return
 	}
 	if _, isPin := request.call.operation.(*pinOperation); result.Failure != wire.Failure_FAILURE_NONE && request.replica == 0 && !isPin {
-		g.finishCall(request.call, convertFailure(result.Failure, nil))
+		g.calls.finishCall(request.call, convertFailure(result.Failure, nil))
 		return
 	}
-	request.call.operation.(resultHandler).handleResult(g, request, result)
-}
-
-// finishRead replies to a successful Get or Scan.
-func (g *Gateway) finishRead(call *Call, indicatesLoad bool) {
-	if check := call.bindingCheck; check != nil && check.request.isPending() {
-		check.hasResponse = true
-		return
-	}
-	g.stats.ReadCount.Add(1)
-	g.recordLatency(call, &g.stats.ReadLatency, indicatesLoad && !call.reservation.isLarge())
-	g.finishCall(call, nil)
+	request.call.operation.(resultHandler).handleResult(g.services, request, result)
 }

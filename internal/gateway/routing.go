@@ -62,6 +62,7 @@ func (r *route) acceptsPrepares() bool { return r.isActive && !r.window.isFull()
 // router delivers exchanges to shard leaders.
 type router struct {
 	env        actor.Env
+	self       kv.NodeID
 	routes     []route
 	placements []*wire.Placement
 	schedule   windowSchedule
@@ -165,4 +166,9 @@ func (r *router) invalidateRoute(shard kv.ShardID, node kv.NodeID) {
 	if route := &r.routes[shard]; route.leader == node && route.isActive {
 		route.isActive, r.hasChanged = false, true
 	}
+}
+
+func (r *router) isLeader(shard kv.ShardID) bool {
+	route := &r.routes[shard]
+	return route.isActive && route.leader == r.self
 }

@@ -150,23 +150,23 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 	return nil
 }
 
-func (*scanOperation) start(g *Gateway, call *Call) { g.acquireTimestamp(call) }
+func (*scanOperation) start(s *services, call *Call) { s.timestamps.acquireTimestamp(call) }
 
-func (scan *scanOperation) resume(g *Gateway, call *Call) {
-	g.startBindingCheck(call)
+func (scan *scanOperation) resume(s *services, call *Call) {
+	s.requests.startBindingCheck(call)
 	// With hashed keys, a shard's rows in the page follow a Poisson distribution.
 	mean := float64(scan.rowLimit) / float64(len(scan.cursors))
 	rowShare := min(int(math.Ceil(mean+surplusDeviations*math.Sqrt(mean))), scan.rowLimit)
-	byteShare := g.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxPageBytes))
+	byteShare := s.calls.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxPageBytes))
 	for index := range scan.cursors {
 		scan.cursors[index].request = &call.requests[index]
-		g.startRead(&call.requests[index], &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)})
+		s.requests.startRead(&call.requests[index], &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)})
 	}
 }
 
-func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+func (scan *scanOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
 	if len(result.Rows) == 0 && len(result.NextKey) > 0 && result.NextBytes == 0 {
-		g.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d returned an empty page that is not the last", request.shard))
+		s.calls.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d returned an empty page that is not the last", request.shard))
 		return
 	}
 	cursor := &scan.cursors[request.index]
@@ -176,7 +176,7 @@ func (scan *scanOperation) handleResult(g *Gateway, request *shardRequest, resul
 		cursor.receivedBytes, scan.receivedBytes = cursor.receivedBytes+measureRow(row), scan.receivedBytes+measureRow(row)
 	}
 	if request.call.pendingCount == 0 {
-		scan.continuePage(g, request.call)
+		scan.continuePage(s, request.call)
 	}
 }
 
@@ -187,21 +187,21 @@ func (scan *scanOperation) hasCapacity(rowCount, byteCount int, next *scanCursor
 }
 
 // continuePage follows a round of reads. It replies, or starts the next round.
-func (scan *scanOperation) continuePage(g *Gateway, call *Call) {
+func (scan *scanOperation) continuePage(s *services, call *Call) {
 	var next scanRound
 	merge := func() { next = scan.mergeRows() }
 	finish := func() {
 		switch {
 		case call.isFinished:
 		case next.reads != nil:
-			scan.startRound(g, call, next)
+			scan.startRound(s, call, next)
 		default:
-			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: g.newReadPoint(call)}
-			g.finishRead(call, false)
+			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: s.newReadPoint(call)}
+			s.calls.finishRead(call, false)
 		}
 	}
 	if min(scan.receivedCount, scan.rowLimit)-len(scan.rows) > maxInlineRowCount {
-		g.env.Go(merge, finish)
+		s.env.Go(merge, finish)
 		return
 	}
 	merge()
@@ -214,11 +214,11 @@ type scanRound struct {
 	byteCount int
 }
 
-func (scan *scanOperation) startRound(g *Gateway, call *Call, round scanRound) {
-	g.continueRead(call, scan.receivedBytes+round.byteCount, func() {
+func (scan *scanOperation) startRound(s *services, call *Call, round scanRound) {
+	s.calls.continueRead(call, scan.receivedBytes+round.byteCount, func() {
 		for index, read := range round.reads {
 			if read != nil {
-				g.startRead(&call.requests[index], read)
+				s.requests.startRead(&call.requests[index], read)
 			}
 		}
 	})

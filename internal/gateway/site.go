@@ -28,7 +28,7 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 		g.leaveTimeline()
 	}
 	if g.isMember = site.FindMember(uint32(g.config.NodeID)) != nil; !g.isMember {
-		g.abandonCalls(g.newNonMemberError())
+		g.calls.abandonCalls(g.newNonMemberError())
 	}
 	// A client that gets an epoch must also get its timeline.
 	g.publishTopology()
@@ -38,19 +38,13 @@ func (g *Gateway) handleSiteState(site *wire.SiteState) {
 // leaveTimeline drops everything that was derived from the previous timeline or role.
 func (g *Gateway) leaveTimeline() {
 	err := newError(pb.Error_WRONG_SITE, "site %q changed its role or timeline", g.site.Site)
-	g.abandonCalls(err)
+	g.calls.abandonCalls(err)
 	g.coordinator.abandonTransactions(err.Message)
 	g.epochs.reset()
 	g.Bypass.view.Store(nil)
 	g.publishedEpoch.Store(0)
 	g.admission.reset()
 	g.isCutOff = false
-}
-
-func (g *Gateway) abandonCalls(err *pb.Error) {
-	for _, queue := range g.listCallQueues() {
-		queue.drain(func(call *Call) { g.abandonCall(call, err) })
-	}
 }
 
 // applyProgress acts on latestProgress, which may arrive before or after the SiteState of its timeline.
@@ -65,7 +59,7 @@ func (g *Gateway) applyProgress() {
 		return
 	}
 	g.publishedEpoch.Store(uint64(kv.Timestamp(g.progress.GetVisibleCut()).Epoch()))
-	g.cutWaiters.drain(g.acquireStandbyTimestamp)
+	g.timestamps.cutWaiters.drain(g.timestamps.acquireStandbyTimestamp)
 }
 
 func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
@@ -74,7 +68,7 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 	g.hasUncheckedRestore = liveness.HasUncheckedRestore
 	if g.isWithdrawn = liveness.Withdrawn; g.isWithdrawn {
 		err := g.newWithdrawnError()
-		g.calls.drain(func(call *Call) { g.abandonCall(call, err) })
+		g.calls.ordinary.drain(func(call *Call) { g.calls.abandonCall(call, err) })
 	}
 	for shard := range g.router.routes {
 		leader := g.router.routes[shard].leader
@@ -86,9 +80,9 @@ func (g *Gateway) handleLiveness(liveness *wire.Liveness) {
 		}
 	}
 	g.resumeAllRouteWaiters()
-	for node := range g.digestCalls.All {
+	for node := range g.calls.digests.All {
 		call := node.Value.owner
-		call.operation.resume(g, call)
+		g.resumeCall(call)
 	}
 }
 
@@ -101,10 +95,23 @@ func (g *Gateway) detectCutOff() {
 	if g.isCutOff && !wasCutOff {
 		g.env.Logger().Warn("refusing requests until a majority of the control group answers")
 		err := g.newCutOffError()
-		g.calls.drain(func(call *Call) { g.abandonCall(call, err) })
+		g.calls.ordinary.drain(func(call *Call) { g.calls.abandonCall(call, err) })
 	}
 }
 
 func (g *Gateway) resumeLagWaiters() {
-	g.lagWaiters.drain(func(call *Call) { call.operation.resume(g, call) })
+	g.lagWaiters.drain(g.resumeCall)
+}
+
+func (g *Gateway) handleEpochResponse(response *wire.EpochResponse) {
+	sample, isServed := g.epochs.receiveResponse(response)
+	if !isServed {
+		return
+	}
+	g.isCutOff = false
+	g.publishedEpoch.Store(uint64(g.epochs.newest))
+	g.admission.lag.addSample(sample)
+	g.epochs.announceResult(sample.epoch)
+	g.coordinator.sendLatePrepares(g.epochs.served, sample.epoch)
+	g.timestamps.resumeEpochWaiters(sample.epoch)
 }

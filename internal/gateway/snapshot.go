@@ -41,73 +41,73 @@ func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
 	return nil
 }
 
-func (pin *pinOperation) start(g *Gateway, call *Call) {
+func (pin *pinOperation) start(s *services, call *Call) {
 	if !call.readPoint.GetPinned() && pin.pinID == 0 {
-		pin.pinID = g.env.Random()
+		pin.pinID = s.env.Random()
 	}
 	if call.readPoint.GetStandby() && call.readPoint.Timestamp != 0 {
 		// The pin must arrive before a checkpoint passes it, so it does not wait for the cut.
 		call.timestamp = kv.Timestamp(call.readPoint.Timestamp)
-		pin.resume(g, call)
+		pin.resume(s, call)
 		return
 	}
-	g.acquireTimestamp(call)
+	s.timestamps.acquireTimestamp(call)
 }
 
-func (pin *pinOperation) resume(g *Gateway, call *Call) {
-	g.pinCalls.schedule(&call.timeoutLink, call, g.env.Now())
+func (pin *pinOperation) resume(s *services, call *Call) {
+	s.calls.pins.schedule(&call.timeoutLink, call, s.env.Now())
 	for index := range call.requests {
 		request := &call.requests[index]
 		request.includesFollowers = true
-		pin.send(g, request)
+		pin.send(s, request)
 	}
-	if call.readPoint.GetPinned() && g.site.Allows(version.V2) {
-		for _, node := range g.site.ListLocalNodes() {
-			g.env.Send(node, &wire.PinRenewal{PinId: pin.pinID, Timestamp: uint64(call.timestamp), TtlMs: pin.ttlMilliseconds})
+	if call.readPoint.GetPinned() && s.site.Allows(version.V2) {
+		for _, node := range s.site.ListLocalNodes() {
+			s.env.Send(node, &wire.PinRenewal{PinId: pin.pinID, Timestamp: uint64(call.timestamp), TtlMs: pin.ttlMilliseconds})
 		}
 	}
 	if pin.ttlMilliseconds == 0 {
 		// A lost release costs only the remaining TTL, so it is not awaited.
-		pin.finish(g, call)
+		pin.finish(s, call)
 	}
 }
 
-func (pin *pinOperation) send(g *Gateway, request *shardRequest) {
-	g.router.startExchange(&request.exchange, &wire.Pin{
-		Shard: uint32(request.shard), RequestId: g.requests.registerRequest(request),
-		Timestamp: uint64(request.call.timestamp), Timeline: g.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
+func (pin *pinOperation) send(s *services, request *shardRequest) {
+	s.router.startExchange(&request.exchange, &wire.Pin{
+		Shard: uint32(request.shard), RequestId: s.requests.registerRequest(request),
+		Timestamp: uint64(request.call.timestamp), Timeline: s.getTimeline(), TtlMs: pin.ttlMilliseconds, PinId: pin.pinID,
 		IsRenewal: request.call.readPoint.GetPinned(), Holder: pin.holder,
 	})
 }
 
-func (pin *pinOperation) handleResult(g *Gateway, request *shardRequest, result *wire.ReadResult) {
+func (pin *pinOperation) handleResult(s *services, request *shardRequest, result *wire.ReadResult) {
 	switch {
 	case result.Failure == wire.Failure_FAILURE_OVERLOADED:
 		failure := convertFailure(result.Failure, nil)
 		failure.Message = "the site is overloaded with pinned snapshots; close one, or see `plimsoll snapshot list`"
-		g.finishCall(request.call, failure)
+		s.calls.finishCall(request.call, failure)
 	case result.Failure != wire.Failure_FAILURE_NONE:
-		g.finishCall(request.call, convertFailure(result.Failure, nil))
+		s.calls.finishCall(request.call, convertFailure(result.Failure, nil))
 	case request.call.pendingCount == 0:
-		pin.finish(g, request.call)
+		pin.finish(s, request.call)
 	}
 }
 
 // releaseAfterFailure drops a new snapshot that only some replicas have pinned. Its caller cannot
 // name it, and retries would keep every replica at its limit of pins until they expire.
-func (pin *pinOperation) releaseAfterFailure(g *Gateway, call *Call) {
+func (pin *pinOperation) releaseAfterFailure(requests *requestTable, call *Call) {
 	if call.timestamp == 0 || call.readPoint.GetPinned() {
 		return
 	}
 	for index := range call.requests {
 		shard := call.requests[index].shard
-		g.router.sendToReplicas(shard, &wire.Pin{Shard: uint32(shard), Timestamp: uint64(call.timestamp), Timeline: g.getTimeline(), PinId: pin.pinID})
+		requests.router.sendToReplicas(shard, &wire.Pin{Shard: uint32(shard), Timestamp: uint64(call.timestamp), Timeline: requests.view.getTimeline(), PinId: pin.pinID})
 	}
 }
 
-func (pin *pinOperation) finish(g *Gateway, call *Call) {
-	point := g.newReadPoint(call)
+func (pin *pinOperation) finish(s *services, call *Call) {
+	point := s.newReadPoint(call)
 	point.Pinned, point.PinId = true, pin.pinID
 	call.response.PinSnapshot = &pb.PinSnapshotResponse{ReadPoint: point}
-	g.finishCall(call, nil)
+	s.calls.finishCall(call, nil)
 }

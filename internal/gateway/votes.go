@@ -44,7 +44,7 @@ func (g *Gateway) maybeReportVotes(t *transaction) {
 	// These votes may be the last that the client needs, and the commit timestamp is not known (P7).
 	if g.admission.mayAcknowledge(kv.MaxTimestamp) {
 		t.voteCall, call.response.Commit = nil, &pb.CommitResponse{HighestVote: uint64(highestVote)}
-		g.sendResponse(call, nil)
+		g.calls.sendResponse(call, nil)
 	}
 }
 

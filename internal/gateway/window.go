@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // A prepare that is queued at a saturated shard holds locks and the watermark on
@@ -104,39 +105,40 @@ func (s *windowSchedule) recordLatency(latency time.Duration) {
 }
 
 // tickWindows resizes the windows at the end of an interval.
-func (g *Gateway) tickWindows() {
-	r, now := g.router, g.env.Now()
+// tickWindows reports whether an interval has ended, which may have enlarged windows.
+func (r *router) tickWindows(site *wire.SiteState) bool {
+	now := r.env.Now()
 	elapsed := now - r.schedule.intervalStart
 	if elapsed < max(minWindowInterval, medianLatencyFactor*r.schedule.medianLatency) {
-		return
+		return false
 	}
 	r.schedule.intervalStart = now
-	share := maxSitePendingCount / max(len(g.site.ListLocalNodes()), 1)
+	share := maxSitePendingCount / max(len(site.ListLocalNodes()), 1)
 	for shard := range r.routes {
 		route := &r.routes[shard]
 		// Clients send all one-shard commits to the leader's own node.
-		if route.window.maxSize = share; route.leader == g.config.NodeID {
+		if route.window.maxSize = share; route.leader == r.self {
 			route.window.maxSize = maxSitePendingCount
 		}
 		route.window.finishInterval(elapsed, route.waiters.Len() > 0)
 	}
-	g.resumeAllRouteWaiters()
+	return true
 }
 
 // waitForRoutes returns true if a participant of t has no leader or a full window, so that call waits or is refused.
-func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
+func (s *services) waitForRoutes(call *Call, t *transaction) bool {
 	for index := range t.participants {
-		switch route := &g.router.routes[t.participants[index].shard]; {
+		switch route := &s.router.routes[t.participants[index].shard]; {
 		case route.acceptsPrepares():
 			continue
 		case !route.isActive:
 			route.waiters.pushBack(&call.waitLink, call)
 		case route.waiters.Len() < maxWaitingWindowCount*route.window.getLimit():
-			g.stats.WindowWaitCount.Add(1)
+			s.stats.WindowWaitCount.Add(1)
 			route.waiters.pushBack(&call.waitLink, call)
 		default:
-			g.stats.ShardRefusalCount.Add(1)
-			g.finishCall(call, errShardBacklogged)
+			s.stats.ShardRefusalCount.Add(1)
+			s.calls.finishCall(call, errShardBacklogged)
 		}
 		return true
 	}
@@ -147,7 +149,7 @@ func (g *Gateway) waitForRoutes(call *Call, t *transaction) bool {
 func (g *Gateway) resumeRouteWaiters(route *route) {
 	for route.waiters.Len() > 0 && route.acceptsPrepares() {
 		call := route.waiters.popFront()
-		call.operation.resume(g, call)
+		g.resumeCall(call)
 	}
 }
 

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+)
+
+// callTable holds the calls between Submit and their reply, and the capacity that they occupy.
+type callTable struct {
+	env         actor.Env
+	stats       *Stats
+	requests    *requestTable
+	overload    overloadLimiter
+	reads       readBudget
+	largeWrites largeWriteWindow
+
+	// Every unfinished call is in one of these queues.
+	ordinary, pins, digests timeoutQueue[Call]
+	// woundable has the Gets that are requesting several locks, by lock owner.
+	woundable map[uint64]*Call
+}
+
+func newCallTable(env actor.Env, config Config, stats *Stats, requests *requestTable) *callTable {
+	return &callTable{
+		env: env, stats: stats, requests: requests,
+		overload:    newOverloadLimiter(config),
+		reads:       newReadBudget(config),
+		largeWrites: newLargeWriteWindow(),
+		ordinary:    timeoutQueue[Call]{timeout: timing.GatewayCallTimeout},
+		pins:        timeoutQueue[Call]{timeout: timing.PinTimeout},
+		digests:     timeoutQueue[Call]{timeout: timing.DigestTimeout},
+		woundable:   make(map[uint64]*Call),
+	}
+}
+
+// finishCall releases what call holds and replies with err or, if err is nil, with call.response.
+func (t *callTable) finishCall(call *Call, err *pb.Error) {
+	if call.isFinished {
+		return
+	}
+	call.isFinished = true
+	call.timeoutLink.unlink()
+	call.waitLink.unlink()
+	for index := range call.requests {
+		t.requests.cancelRequest(&call.requests[index])
+	}
+	if call.bindingCheck != nil {
+		t.requests.stopRequest(&call.bindingCheck.request)
+	}
+	if get, isGet := call.operation.(*getOperation); isGet && get.lock.phase != lockPhaseDone {
+		get.lock.setPhase(t, call, lockPhaseDone)
+	}
+	if pin, isPin := call.operation.(*pinOperation); isPin && err != nil {
+		pin.releaseAfterFailure(t.requests, call)
+	}
+	t.overload.removeCall(call, err)
+	t.reads.release(&call.reservation)
+	if call.largeWrite != nil {
+		t.largeWrites.release(*call.largeWrite, err == nil, t.env.Now())
+	}
+	t.sendResponse(call, err)
+}
+
+// finishRead replies to a successful Get or Scan.
+func (t *callTable) finishRead(call *Call, indicatesLoad bool) {
+	if check := call.bindingCheck; check != nil && check.request.isPending() {
+		check.hasResponse = true
+		return
+	}
+	t.stats.ReadCount.Add(1)
+	t.recordLatency(call, &t.stats.ReadLatency, indicatesLoad && !call.reservation.isLarge())
+	t.finishCall(call, nil)
+}
+
+func (t *callTable) sendResponse(call *Call, err *pb.Error) {
+	if call.isAnswered {
+		return
+	}
+	if call.isAnswered = true; err != nil {
+		// A read may have its result already, while its binding check has failed.
+		call.response.Error, call.response.Get, call.response.Scan = err, nil, nil
+		t.stats.ErrorCounts[err.Code].Add(1)
+	}
+	call.sink.Reply(&call.response)
+}
+
+// abandonCall fails call with err, or with OUTCOME_UNKNOWN if it is a commit that may have taken effect.
+func (t *callTable) abandonCall(call *Call, err *pb.Error) {
+	if call.mayHaveCommitted {
+		err = &pb.Error{Code: pb.Error_OUTCOME_UNKNOWN, Message: err.Message}
+	}
+	t.finishCall(call, err)
+}
+
+func (t *callTable) abandonCalls(err *pb.Error) {
+	for _, queue := range t.listCallQueues() {
+		queue.drain(func(call *Call) { t.abandonCall(call, err) })
+	}
+}
+
+func (t *callTable) listCallQueues() [3]*timeoutQueue[Call] {
+	return [...]*timeoutQueue[Call]{&t.ordinary, &t.pins, &t.digests}
+}
+
+// recordLatency adds a successful call to histogram and, unless its latency
+// includes a wait for something other than capacity, to overload control.
+func (t *callTable) recordLatency(call *Call, histogram *stagetime.Histogram, indicatesLoad bool) {
+	latency := max(0, t.env.Now()-call.arrivalTime)
+	histogram.Record(latency, 1)
+	if indicatesLoad && call.largeWrite == nil {
+		t.overload.recordLatency(latency)
+	}
+}
+
+// continueRead runs sendReads once call may hold totalBytes of results, or refuses call.
+func (t *callTable) continueRead(call *Call, totalBytes int, sendReads func()) {
+	t.reads.reserve(&call.reservation, totalBytes, t.env.Now(), func(isGranted bool) {
+		if isGranted {
+			sendReads()
+		} else {
+			t.stats.OverloadRefusalCount.Add(1)
+			t.finishCall(call, errTooManyReadBytes)
+		}
+	})
+}

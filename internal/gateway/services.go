@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+)
+
+// services has the parts of a gateway that operations use. None of them refers to the Gateway.
+type services struct {
+	env   actor.Env
+	stats Stats
+	siteView
+
+	epochs      *epochFetcher
+	router      *router
+	coordinator *coordinator
+	admission   *admissionControl
+	requests    requestTable
+	calls       *callTable
+	timestamps  timestampSource
+
+	// upgradeFetch, unless it is zero, began after the last gateway of version.V1 had stopped.
+	upgradeFetch fetchNumber
+	// boundReadShards has the shards of the bound reads that wait for the next fetch.
+	boundReadShards shardSet
+	// lagWaiters has the commits that wait for the lag to fall.
+	lagWaiters list[Call]
+}
+
+func newServices(env actor.Env, config Config, bypass *ReadBypass) *services {
+	s := &services{
+		env:      env,
+		siteView: siteView{node: config.NodeID},
+		epochs:   newEpochFetcher(env, config.NodeID),
+		router:   &router{env: env, self: config.NodeID, routes: make([]route, config.ShardCount)},
+	}
+	s.coordinator, s.admission = newCoordinator(env, s.router, &s.stats), newAdmissionControl(env, config, &s.stats)
+	// A random starting value keeps answers to an earlier process from matching.
+	s.requests = requestTable{router: s.router, view: &s.siteView, byID: make(map[uint64]*shardRequest), lastID: env.Random()}
+	s.calls = newCallTable(env, config, &s.stats, &s.requests)
+	s.timestamps = timestampSource{view: &s.siteView, epochs: s.epochs, bypass: bypass, calls: s.calls, resume: s.resumeCall}
+	return s
+}
+
+func (s *services) resumeCall(call *Call) { call.operation.resume(s, call) }
+
+// newReadPoint returns the read point for call's response.
+func (s *services) newReadPoint(call *Call) *pb.ReadPoint {
+	point := &pb.ReadPoint{
+		Timestamp: uint64(call.timestamp),
+		Timeline:  s.getTimeline(),
+		Standby:   call.readPoint.GetStandby(),
+		Pinned:    call.readPoint.GetPinned(),
+		PinId:     call.readPoint.GetPinId(),
+	}
+	if call.bindingCheck == nil {
+		point.Binding = getBinding(call.readPoint)
+	}
+	if wallTime := s.progress.GetVisibleWallTime(); point.Standby && wallTime != 0 {
+		age := max(0, s.env.WallTime().Sub(time.Unix(0, wallTime)))
+		point.AgeMs = max(uint64(age.Milliseconds()), call.readPoint.AgeMs)
+	}
+	return point
+}
+
+func (s *services) newTxnID(epoch kv.Epoch) kv.TxnID {
+	return kv.NewTxnID(epoch, uint16(s.node), s.env.Random())
+}
