@@ -28,7 +28,7 @@ type Members struct {
 }
 
 // ListMembers returns the newest membership under which the followers of a leading replica would hold an election.
-func (r *Replica) ListMembers() Members { return r.members.listAnnounced() }
+func (s *replicaState) ListMembers() Members { return s.members.listAnnounced() }
 
 func (m *memberSet) listAnnounced() (members Members) {
 	membership := m.getAnnouncedMembership()

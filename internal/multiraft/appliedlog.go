@@ -16,8 +16,8 @@ type AppliedLog struct {
 }
 
 // GetAppliedLog returns the entries that the replica has applied so far.
-func (r *Replica) GetAppliedLog() AppliedLog {
-	return AppliedLog{r.host.log, r.group, min(r.applied.Index, r.log.last)}
+func (s *replicaState) GetAppliedLog() AppliedLog {
+	return AppliedLog{s.disk, s.group, min(s.applied.Index, s.log.last)}
 }
 
 // GetFirstIndex returns the index of the oldest entry that is still retained. It does not block.

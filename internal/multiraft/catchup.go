@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
@@ -16,69 +17,74 @@ const (
 // loadQueue paces the disk reads for lagging followers. A returning node lags in
 // every group, and serving all of them at once would stall the commits of this node.
 type loadQueue struct {
+	env actor.Env
+	log wal.Log
 	// waiting is served round-robin, so that every group keeps its hold on the log.
-	waiting   []*Replica
+	waiting   []loadRequest
 	isRunning bool
 	// usedBytes is what has been read in advance of that rate.
 	usedBytes int
 }
 
-// maybeLoadEntries queues a read of the entries that a lagging follower needs next.
-func (r *Replica) maybeLoadEntries() {
-	if r.log.missedIndex != 0 && !r.log.isLoading {
-		r.log.isLoading, r.host.loads.waiting = true, append(r.host.loads.waiting, r)
-		r.host.maybeStartLoad()
-	}
+// loadRequest asks for the entries that a replica's logCache has missed.
+type loadRequest struct {
+	*replicaState
+	// onLoaded is called with the index of the first entry, once they are in the cache.
+	onLoaded func(index uint64)
+}
+
+func (q *loadQueue) addRequest(request loadRequest) {
+	request.log.isLoading, q.waiting = true, append(q.waiting, request)
+	q.maybeStartLoad()
 }
 
 func (q *loadQueue) addAllowance(byteCount int) { q.usedBytes = max(q.usedBytes-byteCount, 0) }
 
-func (h *Host) tickLoads() {
-	h.loads.addAllowance(loadBytesPerTick)
-	h.maybeStartLoad()
+func (q *loadQueue) tick() {
+	q.addAllowance(loadBytesPerTick)
+	q.maybeStartLoad()
 }
 
-func (h *Host) maybeStartLoad() {
-	q := &h.loads
+func (q *loadQueue) maybeStartLoad() {
 	for !q.isRunning && q.usedBytes < maxMessageBytes && len(q.waiting) > 0 {
 		r := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
+		q.waiting[0], q.waiting = loadRequest{}, q.waiting[1:]
 		if !r.isClosed {
-			r.startLoad()
+			q.startLoad(r)
 		}
 	}
 }
 
-func (r *Replica) startLoad() {
-	h, first, last := r.host, r.log.missedIndex, r.log.getRecentStart()-1
+func (q *loadQueue) startLoad(r loadRequest) {
+	first, last := r.log.missedIndex, r.log.getRecentStart()-1
 	var entries []wal.Entry
 	var err error
-	h.loads.isRunning = true
-	h.env.Go(func() { entries, err = h.log.ReadEntries(r.group, first, last, maxMessageBytes) }, func() {
-		h.loads.isRunning = false
+	q.isRunning = true
+	q.env.Go(func() { entries, err = q.log.ReadEntries(r.group, first, last, maxMessageBytes) }, func() {
+		q.isRunning = false
 		for _, entry := range entries {
-			h.loads.usedBytes += len(entry.Data)
+			q.usedBytes += len(entry.Data)
 		}
 		if !r.isClosed {
 			r.finishLoad(first, entries, err)
 		}
-		h.maybeStartLoad()
+		q.maybeStartLoad()
 	})
 }
 
-func (r *Replica) finishLoad(first uint64, entries []wal.Entry, err error) {
+func (r loadRequest) finishLoad(first uint64, entries []wal.Entry, err error) {
 	cache := r.log
 	cache.isLoading, cache.missedIndex = false, 0
 	switch {
 	case errors.Is(err, wal.ErrCompacted):
-		state, _ := r.host.log.GetGroup(r.group)
+		state, _ := r.disk.GetGroup(r.group)
 		cache.first = max(cache.first, min(state.FirstIndex, cache.getRecentStart()))
 	case err != nil:
 		// These entries are applied. The follower gets a snapshot instead.
-		r.host.env.Logger().Error("cannot read applied log entries", "group", r.group, "first_index", first, "error", err)
+		r.env.Logger().Error("cannot read applied log entries", "group", r.group, "first_index", first, "error", err)
 		cache.first = cache.getRecentStart()
 	default:
 		cache.loaded = newRaftEntries(entries)
-		r.resumeFollowersAt(first)
+		r.onLoaded(first)
 	}
 }

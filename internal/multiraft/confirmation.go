@@ -64,36 +64,40 @@ func (c *confirmationRounds) recordAnswer(replicaID, round uint64, voters []uint
 // leader had been elected at the time of this call.
 func (r *Replica) ConfirmLeadership() uint64 {
 	r.markDirty()
-	return r.confirmation.requestRound()
+	return r.confirmation.rounds.requestRound()
 }
 
 // ConfirmedRound returns the newest round that a majority has confirmed.
-func (r *Replica) ConfirmedRound() uint64 { return r.confirmation.confirmed }
+func (r *Replica) ConfirmedRound() uint64 { return r.confirmation.rounds.confirmed }
 
-func (r *Replica) maybeStartConfirmation() {
-	if r.IsLeading() && r.confirmation.maybeStartRound(r.id, r.applied.Voters) {
-		r.retryConfirmation()
+// confirmer exchanges the messages of confirmationRounds, as a leader and as a voter.
+type confirmer struct {
+	*replicaState
+	rounds confirmationRounds
+}
+
+func (c *confirmer) maybeStartConfirmation() {
+	if c.IsLeading() && c.rounds.maybeStartRound(c.id, c.applied.Voters) {
+		c.retryConfirmation()
 	}
 }
 
 // retryConfirmation sends the newest round in flight to the voters that have not answered it.
-func (r *Replica) retryConfirmation() {
-	c := &r.confirmation
-	for _, voter := range r.applied.Voters {
-		if c.isAwaiting(voter) {
-			r.host.env.Send(kv.NodeOfReplica(voter), &wire.TermQuery{Shard: uint32(r.group), From: r.id, To: voter, Term: r.leadingTerm, Round: c.started})
+func (c *confirmer) retryConfirmation() {
+	for _, voter := range c.applied.Voters {
+		if c.rounds.isAwaiting(voter) {
+			c.env.Send(kv.NodeOfReplica(voter), &wire.TermQuery{Shard: uint32(c.group), From: c.id, To: voter, Term: c.leadingTerm, Round: c.rounds.started})
 		}
 	}
 }
 
-func (r *Replica) answerTermQuery(query *wire.TermQuery) {
-	if r.MayAnswer() && r.Term() <= query.Term {
-		r.host.env.Send(kv.NodeOfReplica(query.From), &wire.TermConfirmation{Shard: query.Shard, From: r.id, Term: query.Term, Round: query.Round})
+func (c *confirmer) answerTermQuery(query *wire.TermQuery) {
+	if c.MayAnswer() && c.Term() <= query.Term {
+		c.env.Send(kv.NodeOfReplica(query.From), &wire.TermConfirmation{Shard: query.Shard, From: c.id, Term: query.Term, Round: query.Round})
 	}
 }
 
-func (r *Replica) receiveTermConfirmation(confirmation *wire.TermConfirmation) {
-	if confirmation.Term == r.leadingTerm && r.IsLeading() && r.confirmation.recordAnswer(confirmation.From, confirmation.Round, r.applied.Voters) {
-		r.markDirty()
-	}
+// receiveTermConfirmation reports whether confirmation answers a round in flight.
+func (c *confirmer) receiveTermConfirmation(confirmation *wire.TermConfirmation) bool {
+	return confirmation.Term == c.leadingTerm && c.IsLeading() && c.rounds.recordAnswer(confirmation.From, confirmation.Round, c.applied.Voters)
 }

@@ -24,18 +24,18 @@ func (h *Host) SetAppender(appender *Appender) {
 	h.appender = appender
 }
 
-func (r *Replica) mayDelegate() bool {
+func (s *replicaState) mayDelegate() bool {
 	// Applying a membership change writes to the log.
-	isMembershipApplied := r.applied.Index >= max(r.initialLastIndex, r.loggedMembershipIndex)
-	return r.status.RaftState == raft.StateFollower && !r.isClosed && r.hasLiveLeader() && r.last.Term == r.Term() &&
-		isMembershipApplied && r.MayAnswer() && !r.recovery.IsSuspect()
+	isMembershipApplied := s.applied.Index >= max(s.initialLastIndex, s.loggedMembershipIndex)
+	return s.status.RaftState == raft.StateFollower && !s.isClosed && s.hasLiveLeader() && s.last.Term == s.Term() &&
+		isMembershipApplied && s.MayAnswer() && !s.recovery.IsSuspect()
 }
 
 // maybeDelegate requires that the library has no pending work, and that the log has queued all of the replica's writes.
 func (r *Replica) maybeDelegate() {
-	if r.tail == nil && r.host.appender != nil && r.mayDelegate() {
+	if r.tail == nil && r.shared.appender != nil && r.mayDelegate() {
 		r.tail = &logTail{replicaID: r.id, leaderID: r.status.Lead, state: r.loggedState, lastIndex: r.last.Index}
-		r.host.appender.addTail(r.group, r.tail)
+		r.shared.appender.addTail(r.group, r.tail)
 	}
 }
 
@@ -44,7 +44,7 @@ func (r *Replica) endDelegation() {
 	if r.tail == nil {
 		return
 	}
-	r.host.appender.removeTail(r.group)
+	r.shared.appender.removeTail(r.group)
 	r.absorbDurableEntries()
 	if message := r.tail.takeEntries(r.tail.lastIndex); message != nil {
 		r.absorbEntries(message, r.startWrite)
@@ -68,15 +68,15 @@ func (r *Replica) absorbDurableEntries() {
 	if r.tail == nil {
 		return
 	}
-	if message := r.host.appender.takeDurableEntries(r.tail); message != nil {
+	if message := r.shared.appender.takeDurableEntries(r.tail); message != nil {
 		r.absorbEntries(message, r.skipWrite)
-		r.lastLeaderContact = r.host.env.Now()
+		r.lastLeaderContact = r.env.Now()
 	}
 }
 
 // watchTail absorbs the durable entries, and makes the Appender wake the loop after its next write.
 func (r *Replica) watchTail() {
-	if env := r.host.env; r.tail != nil {
+	if env := r.env; r.tail != nil {
 		r.tail.afterWrite.Store(new(func() { env.Post(r.absorbDurableEntries) }))
 		r.absorbDurableEntries()
 	}

@@ -14,7 +14,7 @@ func TestPreVoteThatMeetsHigherTermIsRepeatedWithoutBackoff(t *testing.T) {
 	g.nodes[3].replica.applyEffects(recovery.Effects{Term: 1000})
 	g.heal()
 	g.isolate(1)
-	g.nodes[2].replica.election.termChangeCount = maxCampaignDoublings + 1
+	g.nodes[2].replica.election.timer.termChangeCount = maxCampaignDoublings + 1
 	g.advance(4 * timing.CampaignTimeout)
 	if !g.nodes[2].replica.IsLeading() {
 		t.Fatal("node 2, which has the longest log, does not lead")

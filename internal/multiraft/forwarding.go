@@ -14,12 +14,12 @@ import (
 // them too, so forwarding may fail at any step. See journal/forwarded-votes.md.
 
 // ForwardVote has a follower send vote to coordinator once the entry that has just been proposed is committed.
-func (r *Replica) ForwardVote(coordinator kv.NodeID, vote *wire.Vote) {
-	if r.applied.Index < r.leader.membershipIndex {
+func (s *Supervisor) ForwardVote(coordinator kv.NodeID, vote *wire.Vote) {
+	if s.applied.Index < s.leader.membershipIndex {
 		return
 	}
-	if forwarder := r.members.selectForwarder(coordinator); forwarder != 0 {
-		r.forwarding.addVote(r.id, forwarder, r.last, coordinator, vote)
+	if forwarder := s.members.selectForwarder(coordinator); forwarder != 0 {
+		s.forwarding.addVote(s.id, forwarder, s.last, coordinator, vote)
 	}
 }
 

@@ -16,7 +16,7 @@ func (g *testGroup) proposeVote() (entry *wire.Raft, request *wire.ForwardVotes)
 	leader := g.nodes[1]
 	actortest.Take[wire.Message](leader.env)
 	leader.replica.Propose([]byte("prepare"))
-	leader.replica.ForwardVote(coordinatorNode, &wire.Vote{IdLow: 7})
+	leader.replica.Supervisor.ForwardVote(coordinatorNode, &wire.Vote{IdLow: 7})
 	leader.env.Flush(leader)
 	if early := actortest.Take[*wire.ForwardVotes](leader.env); len(early) > 0 {
 		g.Fatalf("the leader sent %v before its sync", early)

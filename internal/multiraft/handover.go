@@ -14,12 +14,12 @@ import (
 type offerState struct{ isOffered, isDeclined bool }
 
 // IsOfferedLeadership reports whether the leader intends to hand over to this replica.
-func (r *Replica) IsOfferedLeadership() bool {
-	return r.offer.isOffered && !r.isRaftLeader() && r.hasLiveLeader()
+func (s *replicaState) IsOfferedLeadership() bool {
+	return s.offer.isOffered && !s.isRaftLeader() && s.hasLiveLeader()
 }
 
 // SetDeclinesLeadership sets the answer to the leader's offers. It does not affect elections.
-func (r *Replica) SetDeclinesLeadership(isDeclined bool) { r.offer.isDeclined = isDeclined }
+func (s *replicaState) SetDeclinesLeadership(isDeclined bool) { s.offer.isDeclined = isDeclined }
 
 // SetLoad sets the node's load, which heartbeat responses carry to the leaders.
 func (h *Host) SetLoad(load NodeLoad) { h.site.load = load }
@@ -29,22 +29,29 @@ func (h *Host) ShedCount() uint64 { return h.shedCount }
 
 // ShedLeadership offers the leadership to a follower, for as long as that one's load is well
 // below this node's. It returns false if there is no such follower, or already an offer.
-func (r *Replica) ShedLeadership(reason ShedReason) bool {
-	return r.IsLeading() && r.members.startShedding(reason)
+func (s *Supervisor) ShedLeadership(reason ShedReason) bool {
+	return s.IsLeading() && s.members.startShedding(reason)
 }
 
 func (r *Replica) maybeTransferLeadership() {
-	now := r.host.env.Now()
-	if r.status.LeadTransferee != raft.None || !r.members.mustHandOver() && now-r.host.lastRebalance < timing.RebalanceInterval {
-		return
+	if r.Supervisor.maybeStartTransfer() {
+		r.refreshStatus()
 	}
-	successor := r.members.selectSuccessor(now)
+}
+
+// maybeStartTransfer reports whether it has begun to hand the leadership over.
+func (s *Supervisor) maybeStartTransfer() bool {
+	now := s.env.Now()
+	if s.status.LeadTransferee != raft.None || !s.members.mustHandOver() && now-*s.lastRebalance < timing.RebalanceInterval {
+		return false
+	}
+	successor := s.members.selectSuccessor(now)
 	if successor == raft.None {
-		return
+		return false
 	}
-	r.host.lastRebalance, r.leader.isShedding = now, successor == r.members.sheddingTarget
+	*s.lastRebalance, s.leader.isShedding = now, successor == s.members.sheddingTarget
 	// If the transfer fails, the successor has to qualify again.
-	r.members.followers.resetFollower(successor)
-	r.raft.TransferLeader(successor)
-	r.refreshStatus()
+	s.members.followers.resetFollower(successor)
+	s.raft.TransferLeader(successor)
+	return true
 }

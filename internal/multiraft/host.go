@@ -28,35 +28,37 @@ import (
 
 // Host owns the replicas of one actor. It batches their log writes.
 type Host struct {
+	resources
 	env  actor.Env
 	log  wal.Log
 	site siteView
-	// appender may be nil.
-	appender *Appender
 
-	replicas []*Replica // in the order in which they were opened
-	byGroup  map[kv.ShardID]*Replica
-	dirty    []*Replica // replicas that may have work for Flush
+	replicas  []*Replica // in the order in which they were opened
+	byGroup   map[kv.ShardID]*Replica
+	tickCount int
+}
 
-	// batch is the log write that Flush is building.
+// resources has the queues, limits and counters that the replicas of a host share.
+type resources struct {
+	// dirty lists the replicas that may have work for Flush, and batch is the log write that it is building.
+	dirty []*Replica
 	batch logBatch
 	// due lists the followers whose postponed entries can wait no longer.
-	due       []*Replica
-	tickCount int
+	due []*Replica
+	// appender may be nil.
+	appender *Appender
+	loads    loadQueue
 
-	cacheBytes    int
-	loads         loadQueue
-	lastRebalance time.Duration
-	electionCount uint64
-
-	holdsInitialReplicas bool
-	shedCount            uint64
+	cacheBytes, replicaCount int
+	lastRebalance            time.Duration
+	electionCount, shedCount uint64
 }
 
 // NewHost returns a host without replicas.
 func NewHost(env actor.Env, log wal.Log, self kv.NodeID) *Host {
 	site := siteView{Site: recovery.Site{Self: self, StartedAt: env.Now(), Liveness: &wire.Liveness{}}}
-	return &Host{env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}, cacheBytes: maxCachedBytes}
+	shared := resources{loads: loadQueue{env: env, log: log}, cacheBytes: maxCachedBytes}
+	return &Host{resources: shared, env: env, log: log, site: site, byGroup: map[kv.ShardID]*Replica{}}
 }
 
 // Receive handles message and returns true if it belongs to the Raft layer.
@@ -68,11 +70,11 @@ func (h *Host) Receive(from kv.NodeID, message wire.Message) bool {
 		}
 	case *wire.TermQuery:
 		if r := h.findAddressee(message.Shard, message.To); r != nil {
-			r.answerTermQuery(message)
+			r.confirmation.answerTermQuery(message)
 		}
 	case *wire.TermConfirmation:
-		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
-			r.receiveTermConfirmation(message)
+		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil && r.confirmation.receiveTermConfirmation(message) {
+			r.markDirty()
 		}
 	case *wire.LogQuery:
 		if r := h.byGroup[kv.ShardID(message.Shard)]; r != nil {
@@ -127,14 +129,14 @@ func (h *Host) findAddressee(group uint32, replicaID uint64) *Replica {
 // Tick drives heartbeats, elections and leader rebalancing.
 func (h *Host) Tick() {
 	h.tickPostponed()
-	h.tickLoads()
+	h.loads.tick()
 	for _, r := range h.replicas {
 		r.applyEffects(r.recovery.Tick(new(r.getView())))
 		if r.isRaftLeader() {
 			r.tickLeader()
 		} else {
 			r.maybeCampaign()
-			r.maybeRequestJoin()
+			r.joining.maybeRequestJoin()
 		}
 	}
 }
@@ -144,7 +146,7 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 	h.site.Liveness = liveness
 	for _, r := range h.replicas {
 		if r.isRaftLeader() {
-			r.pauseDeadFollowers()
+			r.Supervisor.pauseDeadFollowers()
 			r.maybeTransferLeadership()
 		} else {
 			r.maybeCampaign()
@@ -154,7 +156,7 @@ func (h *Host) SetLiveness(liveness *wire.Liveness) {
 }
 
 // HoldInitialReplicas keeps the replicas that have had no entry since Bootstrap from campaigning, or ends that.
-func (h *Host) HoldInitialReplicas(isHeld bool) { h.holdsInitialReplicas = isHeld }
+func (h *Host) HoldInitialReplicas(isHeld bool) { h.site.holdsInitialReplicas = isHeld }
 
 // SetSiteState tells the host the nodes of both sites. Any local one may lead a group that a replica has to find.
 func (h *Host) SetSiteState(state *wire.SiteState) {
@@ -226,4 +228,5 @@ func (h *Host) CloseReplica(replica *Replica) {
 	replica.isClosed = true
 	delete(h.byGroup, replica.group)
 	h.replicas = slices.DeleteFunc(slices.Clone(h.replicas), func(r *Replica) bool { return r == replica })
+	h.replicaCount = len(h.replicas)
 }

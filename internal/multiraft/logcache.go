@@ -22,8 +22,8 @@ const (
 // SetCacheBytes sets the memory for the applied entries of all replicas. Each keeps a minimum.
 func (h *Host) SetCacheBytes(byteCount int) { h.cacheBytes = byteCount }
 
-func (h *Host) getReplicaCacheBytes() int {
-	return min(max(h.cacheBytes/max(len(h.replicas), 1), minCachedBytes), maxCachedBytes)
+func (s *resources) getReplicaCacheBytes() int {
+	return min(max(s.cacheBytes/max(s.replicaCount, 1), minCachedBytes), maxCachedBytes)
 }
 
 // logCache is a replica's raft.Storage. It never reads the disk: for entries

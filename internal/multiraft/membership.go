@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -13,8 +11,9 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
-// joiningState is a replica's side of its membership.
-type joiningState struct {
+// joiner is a replica's side of its membership.
+type joiner struct {
+	*replicaState
 	nextRequest time.Duration
 	// removedAt is a log position at which this replica was no member, or zero.
 	removedAt recovery.EntryID
@@ -61,17 +60,17 @@ func (r *Replica) IsRemoved() bool {
 }
 
 // maybeRequestJoin looks for the leader of a group that does not contact this replica.
-func (r *Replica) maybeRequestJoin() {
-	now := r.host.env.Now()
-	if now < r.joining.nextRequest || r.hasLiveLeader() {
+func (j *joiner) maybeRequestJoin() {
+	now := j.env.Now()
+	if now < j.nextRequest || j.hasLiveLeader() {
 		return
 	}
-	r.joining.nextRequest = now + timing.JoinRequestInterval
-	request := &wire.JoinRequest{Shard: uint32(r.group), From: r.id, AppliedIndex: r.applied.Index, AppliedTerm: r.applied.Term}
-	mayHaveMoved := !r.applied.HasMember(r.id) || now-r.lastLeaderContact >= timing.LeaderSearchTimeout
-	view := r.getView()
-	for _, node := range view.ListPeerNodes(r.applied.Voters, mayHaveMoved) {
-		r.host.env.Send(node, request)
+	j.nextRequest = now + timing.JoinRequestInterval
+	request := &wire.JoinRequest{Shard: uint32(j.group), From: j.id, AppliedIndex: j.applied.Index, AppliedTerm: j.applied.Term}
+	mayHaveMoved := !j.applied.HasMember(j.id) || now-j.lastLeaderContact >= timing.LeaderSearchTimeout
+	view := j.getView()
+	for _, node := range view.ListPeerNodes(j.applied.Voters, mayHaveMoved) {
+		j.env.Send(node, request)
 	}
 }
 
@@ -86,7 +85,7 @@ func (r *Replica) receiveJoinRequest(request *wire.JoinRequest) {
 	case r.members.isPlaced(request.From):
 		r.members.applicant = request.From
 	case !slices.ContainsFunc(r.writes, func(write pendingWrite) bool { return write.commitsMembership }):
-		r.host.env.Send(kv.NodeOfReplica(request.From), &wire.Removal{
+		r.env.Send(kv.NodeOfReplica(request.From), &wire.Removal{
 			Shard: request.Shard, To: request.From, Term: r.Term(), LastIndex: r.last.Index, Applied: r.AppliedPosition(),
 		})
 	}
@@ -96,26 +95,11 @@ func (r *Replica) receiveRemoval(from kv.NodeID, removal *wire.Removal) {
 	if removal.Diverged {
 		isObeyed, effects := r.recovery.ReceiveRebuildOrder(new(r.getView()), from, removal)
 		if r.applyEffects(effects); isObeyed {
-			r.host.env.Logger().Warn("the replica has diverged from its group and is rebuilt", "group", r.group, "order", removal)
+			r.env.Logger().Warn("the replica has diverged from its group and is rebuilt", "group", r.group, "order", removal)
 		}
 		return
 	}
 	if removal.Term >= r.Term() && !r.hasLiveLeader() && len(r.members.placement) > 0 && !r.members.isPlaced(r.id) && r.mayDiscard(from, removal.Applied) {
 		r.joining.removedAt = recovery.EntryID{Term: removal.Term, Index: removal.LastIndex}
 	}
-}
-
-// maybeChangeMembership proposes the next single step toward the placement.
-func (r *Replica) maybeChangeMembership() {
-	if !r.CanPropose() || len(r.members.placement) == 0 || r.applied.Index < r.leader.membershipIndex {
-		return
-	}
-	kind, replicaID := r.members.planChange(r.host.env.Now())
-	if replicaID == 0 || r.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &replicaID}) != nil {
-		return
-	}
-	r.last.Index++
-	r.leader.membershipIndex = r.last.Index
-	r.host.env.Logger().Info("changing membership", "group", r.group, "change", kind, "node", kv.NodeOfReplica(replicaID))
-	r.markDirty()
 }

@@ -30,7 +30,7 @@ func (r *Replica) applyOrPostpone(request *raftpb.Message) {
 	}
 	// Elections depend on the applied membership.
 	if changesMembership || r.postponed.byteCount >= maxPostponedBytes {
-		r.host.due = append(r.host.due, r)
+		r.shared.due = append(r.shared.due, r)
 	}
 }
 

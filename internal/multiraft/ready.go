@@ -11,7 +11,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
-	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
 
 // processReady performs all work that the library has pending.
@@ -20,10 +19,12 @@ func (r *Replica) processReady() {
 		return
 	}
 	r.handleReady(r.startWrite)
-	r.mustSendProbes = false
-	r.maybeLoadEntries()
+	r.outbox.mustSendProbes = false
+	if r.log.missedIndex != 0 && !r.log.isLoading {
+		r.shared.loads.addRequest(loadRequest{&r.replicaState, r.resumeFollowersAt})
+	}
 	r.updateLeading()
-	r.maybeStartConfirmation()
+	r.confirmation.maybeStartConfirmation()
 }
 
 func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
@@ -35,21 +36,8 @@ func (r *Replica) handleReady(handleWrite func(request *raftpb.Message)) {
 			case raftpb.MsgStorageApply:
 				r.applyOrPostpone(message)
 			default:
-				r.sendRaft(message)
+				r.outbox.sendRaft(message)
 			}
-		}
-	}
-}
-
-// recordWrite takes the state and the last entry from a MsgStorageAppend.
-func (r *Replica) recordWrite(request *raftpb.Message) {
-	if request.Term != nil {
-		r.loggedState = wal.HardState{Term: request.GetTerm(), Vote: request.GetVote(), Commit: request.GetCommit()}
-	}
-	for _, entry := range request.Entries {
-		r.last = recovery.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
-		if entry.GetType() == raftpb.EntryConfChange {
-			r.loggedMembershipIndex = entry.GetIndex()
 		}
 	}
 }
@@ -72,16 +60,16 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 		r.completeAfterPendingWrites(nil, request.Responses)
 		return
 	}
-	r.host.batch.afterSync = r.forwarding.moveRequests(r.host.batch.afterSync, r.last)
+	r.shared.batch.afterSync = r.Supervisor.forwarding.moveRequests(r.shared.batch.afterSync, r.last)
 	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
 	if changesVote {
-		write.startedAt = r.host.env.Now()
-		r.election.pendingVoteCount++
+		write.startedAt = r.env.Now()
+		r.election.timer.pendingVoteCount++
 	}
-	if r.election.pendingVoteCount == 0 {
+	if r.election.timer.pendingVoteCount == 0 {
 		write.responses = slices.DeleteFunc(write.responses, r.maybeAcknowledgeFromLog)
 	}
-	r.host.batch.addWrite(r, write)
+	r.shared.batch.addWrite(r, write)
 }
 
 // maybeAcknowledgeFromLog returns true if the log's writer will send response, which saves it a pass through
@@ -92,7 +80,7 @@ func (r *Replica) maybeAcknowledgeFromLog(response *raftpb.Message) bool {
 	if !isAcknowledgment || acknowledged != r.last || acknowledged.Term != r.Term() {
 		return false
 	}
-	r.host.batch.afterSync = append(r.host.batch.afterSync, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
+	r.shared.batch.afterSync = append(r.shared.batch.afterSync, actor.Envelope{To: kv.NodeOfReplica(response.GetTo()), Message: encodeRaftMessage(r.group, response)})
 	return true
 }
 
@@ -103,8 +91,8 @@ func (r *Replica) completeWrite() {
 	}
 	write := r.writes.takeOldest()
 	if write.changesVote {
-		now := r.host.env.Now()
-		r.election.finishVoteWrite(now, r.members.getCampaignDelay(), now-write.startedAt, r.host.env.Random)
+		now := r.env.Now()
+		r.election.timer.finishVoteWrite(now, r.members.getCampaignDelay(), now-write.startedAt, r.env.Random)
 	}
 	r.log.appendDurable(write.entries)
 	r.deliverResponses(write.responses)
@@ -113,7 +101,7 @@ func (r *Replica) completeWrite() {
 func (r *Replica) deliverResponses(responses []*raftpb.Message) {
 	for _, response := range responses {
 		if response.GetTo() != r.id {
-			r.sendRaft(response)
+			r.outbox.sendRaft(response)
 			continue
 		}
 		// The only error is for a replica that has been removed from its group.
@@ -135,13 +123,13 @@ func (r *Replica) applyEntries(entries []*raftpb.Entry) {
 			r.machine.Apply(entry.GetIndex(), entry.Data)
 		}
 	}
-	r.log.evictApplied(r.applied.Index, r.host.getReplicaCacheBytes())
+	r.log.evictApplied(r.applied.Index, r.shared.getReplicaCacheBytes())
 }
 
 func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	change := &raftpb.ConfChange{}
 	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		r.host.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
+		r.env.Fail(fmt.Errorf("decode the membership change at index %d of group %d: %w", entry.GetIndex(), r.group, err))
 	}
 	if r.isRaftLeader() {
 		r.members.startAnnouncement()
@@ -150,7 +138,7 @@ func (r *Replica) applyMembershipChange(entry *raftpb.Entry) {
 	r.applied.Voters, r.applied.Learners = membership.Voters, membership.Learners
 	r.refreshStatus()
 	// A restart must not bring back a voter that has deleted its replica since.
-	r.host.batch.addWrite(r, pendingWrite{commitsMembership: true})
+	r.shared.batch.addWrite(r, pendingWrite{commitsMembership: true})
 }
 
 // receiveRaft passes a peer's message to the library.
@@ -166,22 +154,22 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		r.step(message)
 		if r.status.Lead == message.From {
-			r.lastLeaderContact = r.host.env.Now()
-			r.election.recordLeader(!r.host.IsDead(r.Leader()))
+			r.lastLeaderContact = r.env.Now()
+			r.election.timer.recordLeader(!r.site.IsDead(r.Leader()))
 		}
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeat {
 			r.offer.isOffered = message.OffersLeadership
 		}
 	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
 		if raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp {
-			r.recordHeartbeatResponse(message)
+			r.Supervisor.recordHeartbeatResponse(message)
 		}
-		r.mustSendProbes = r.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
+		r.outbox.mustSendProbes = r.outbox.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
 		r.step(message)
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 		r.step(message)
 	default:
-		r.host.env.Logger().Warn("dropped a Raft message of an unexpected type", "group", r.group, "type", message.Type)
+		r.env.Logger().Warn("dropped a Raft message of an unexpected type", "group", r.group, "type", message.Type)
 	}
 }
 
@@ -196,30 +184,4 @@ func (r *Replica) step(message *wire.Raft) {
 	} else {
 		r.refreshStatus()
 	}
-}
-
-func (r *Replica) sendRaft(message *raftpb.Message) {
-	// A shard's followers learn the commit index from the next entry or
-	// heartbeat. Announcing it separately would double the number of messages.
-	isCommitNotice := message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 && !r.mustSendProbes
-	if isCommitNotice && r.group != kv.ControlGroup {
-		return
-	}
-	if r.wouldDisruptElection(message) {
-		return
-	}
-	encoded := encodeRaftMessage(r.group, message)
-	if !recovery.FilterOutgoing(new(r.getView()), encoded) {
-		return
-	}
-	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		encoded.OffersLeadership = r.members.offersLeadershipTo(encoded.To)
-	case raftpb.MsgHeartbeatResp:
-		// The library uses neither Reject nor Index of this message.
-		encoded.Reject, encoded.Index = r.members.lacksState || r.recovery.IsSuspect(), r.applied.Index
-		encoded.DeclinesLeadership, encoded.LoadPercent, encoded.QueueDelayUs = r.offer.isDeclined, r.host.site.load.PeakPercent, r.host.site.load.QueueDelayUs
-	default:
-	}
-	r.host.env.Send(kv.NodeOfReplica(encoded.To), encoded)
 }

@@ -32,20 +32,20 @@ func MarkRestored(log wal.Log) wal.Batch {
 	return batch
 }
 
-func (r *Replica) getView() recovery.View {
+func (s *replicaState) getView() recovery.View {
 	return recovery.View{
-		Site: &r.host.site.Site, Now: r.host.env.Now(), Group: r.group, ID: r.id, Term: r.Term(),
-		Last: r.last, Log: r.log, LastDurableIndex: r.log.last, HasPendingWrites: len(r.writes) > 0,
-		CommitIndex: r.loggedState.Commit, Applied: r.applied, HasAdvanced: r.applied.Index > r.initialLastIndex,
-		Placement: r.members.placement, IsRaftLeader: r.isRaftLeader(), IsLeading: r.IsLeading(),
+		Site: &s.site.Site, Now: s.env.Now(), Group: s.group, ID: s.id, Term: s.Term(),
+		Last: s.last, Log: s.log, LastDurableIndex: s.log.last, HasPendingWrites: len(s.writes) > 0,
+		CommitIndex: s.loggedState.Commit, Applied: s.applied, HasAdvanced: s.applied.Index > s.initialLastIndex,
+		Placement: s.members.placement, IsRaftLeader: s.isRaftLeader(), IsLeading: s.IsLeading(),
 	}
 }
 
 func (r *Replica) applyEffects(effects recovery.Effects) {
 	if effects.ForgottenIndex != 0 {
-		r.host.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
+		r.env.Logger().Warn("the log is older than what this replica acknowledged; it does not vote until it has caught up",
 			"group", r.group, "last_index", r.last.Index, "acknowledged_index", effects.ForgottenIndex)
-		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{MarkSuspect(r.group)}}, nil)
+		r.disk.Append(wal.Batch{Metadata: []wal.Metadata{MarkSuspect(r.group)}}, nil)
 	}
 	if effects.Term != 0 {
 		r.endDelegation()
@@ -54,25 +54,25 @@ func (r *Replica) applyEffects(effects recovery.Effects) {
 		r.refreshStatus()
 	}
 	if effects.ClearsSuspicion {
-		r.host.log.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
+		r.disk.Append(wal.Batch{Metadata: []wal.Metadata{{Key: formatSuspectKey(r.group)}}}, nil)
 	}
 	if effects.YieldsToMajority {
-		r.host.env.Logger().Warn("most voters have committed entries that this replica lacks, so it is rebuilt", "group", r.group)
+		r.env.Logger().Warn("most voters have committed entries that this replica lacks, so it is rebuilt", "group", r.group)
 	}
 	if effects.KeepsHistory {
-		r.host.env.Logger().Error("most voters of this replica have committed entries that a leader may lack, so it keeps its data; "+
+		r.env.Logger().Error("most voters of this replica have committed entries that a leader may lack, so it keeps its data; "+
 			"empty the disks of the history that is to be given up", "group", r.group, "voters", r.ListMembers().Voters)
 	}
 	for _, envelope := range effects.Messages {
-		r.host.env.Send(envelope.To, envelope.Message)
+		r.env.Send(envelope.To, envelope.Message)
 	}
 }
 
 // MayAnswer reports whether the replica may vouch for its term.
-func (r *Replica) MayAnswer() bool { return r.recovery.MayAnswer() }
+func (s *replicaState) MayAnswer() bool { return s.recovery.MayAnswer() }
 
 // IsSplit reports whether the group has a second majority, which has committed other entries.
-func (r *Replica) IsSplit() bool { return r.recovery.IsSplit(r.host.env.Now()) }
+func (s *replicaState) IsSplit() bool { return s.recovery.IsSplit(s.env.Now()) }
 
 func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool {
 	isAllowed, effects := r.recovery.MayDiscard(new(r.getView()), leader, position)
@@ -80,16 +80,16 @@ func (r *Replica) mayDiscard(leader kv.NodeID, position *wire.LogPosition) bool 
 	return isAllowed
 }
 
-func (r *Replica) answerLogQuery(query *wire.LogQuery) {
-	report := r.recovery.BuildLogReport(new(r.getView()), query)
+func (s *replicaState) answerLogQuery(query *wire.LogQuery) {
+	report := s.recovery.BuildLogReport(new(s.getView()), query)
 	if report.Nonce = query.Nonce; report.IsLeader {
-		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if id == query.From {
 				report.AcknowledgedIndex = progress.Match
 			}
 		})
 	}
-	r.host.env.Send(kv.NodeOfReplica(query.From), report)
+	s.env.Send(kv.NodeOfReplica(query.From), report)
 }
 
 // ShouldRecoverQuorum polls whether this replica should recover its group's quorum. See recovery.Machine.PollQuorum.
@@ -105,8 +105,8 @@ func (r *Replica) ShouldRecoverQuorum(hasRemoteCopy bool) bool {
 }
 
 // GetQuorumRecoveryTerm returns the term in which RecoverQuorum restarts the group.
-func (r *Replica) GetQuorumRecoveryTerm() uint64 {
-	term, _ := r.recovery.PlanQuorumRecovery(new(r.getView()))
+func (s *replicaState) GetQuorumRecoveryTerm() uint64 {
+	term, _ := s.recovery.PlanQuorumRecovery(new(s.getView()))
 	return term
 }
 

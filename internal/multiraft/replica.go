@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -41,60 +40,34 @@ type StateMachine interface {
 	SetLeading(leading bool)
 }
 
-// Replica is this node's member of one Raft group. It drives the Raft library and does
-// the I/O. Its parts make the decisions, and have no reference to it.
+// Replica is this node's member of one Raft group. It advances the Raft library, writes
+// the log and applies it. Its parts make the decisions, and have no reference to it.
 type Replica struct {
-	host    *Host
-	group   kv.ShardID
-	id      uint64
-	machine StateMachine
-	raft    *raft.RawNode
-	log     *logCache
+	replicaState
+	Supervisor Supervisor
+	Snapshot   SnapshotNeed
 
-	// status is the library's state as of the last call to refreshStatus.
-	status raft.BasicStatus
-	// applied is the position of the last applied entry. Its slices are immutable.
-	applied *wire.LogPosition
-	// last is the last entry, which may not be durable yet.
-	last recovery.EntryID
-	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
-	recheckIndex uint64
-	// initialLastIndex is the end of the log when the replica was opened.
-	initialLastIndex uint64
-	// loggedState is the last HardState handed to the log.
-	loggedState wal.HardState
-	writes      writeQueue
-	postponed   postponedApplies
+	shared    *resources
+	machine   StateMachine
+	postponed postponedApplies
 	// tail is nil unless the replica has delegated the end of its log. It continues last.
-	tail *logTail
-	// loggedMembershipIndex is the last membership change that was logged since the replica was opened.
-	loggedMembershipIndex uint64
+	tail    *logTail
+	isDirty bool
 
-	// leadingIndex is the entry that must be applied before the state machine
-	// may lead in leadingTerm. leadingTerm is zero if it may not lead.
-	leadingIndex, leadingTerm uint64
-	isLeading                 bool
+	outbox       outbox
+	election     elector
+	joining      joiner
+	confirmation confirmer
+}
 
-	// lastLeaderContact is the time of the latest append or heartbeat.
-	lastLeaderContact time.Duration
-
-	recovery        *recovery.Machine
-	members         memberSet
-	election        electionTimer
-	deferredPreVote deferredPreVote
-	leader          leaderState
-	offer           offerState
-	joining         joiningState
-	confirmation    confirmationRounds
-	holds           logHolds
-	truncation      truncationNotice
-	forwarding      forwardingQueue
-
-	// mustSendProbes is set when the library may have produced an empty append
-	// for a reason other than announcing the commit index.
-	mustSendProbes bool
-	isDirty        bool
-	isClosed       bool
+func newReplica(shared *resources, machine StateMachine, initial replicaState) *Replica {
+	r := &Replica{replicaState: initial, shared: shared, machine: machine}
+	state := &r.replicaState
+	r.Supervisor = Supervisor{replicaState: state, lastRebalance: &shared.lastRebalance, recheckIndex: r.applied.Index}
+	r.Snapshot = SnapshotNeed{env: r.env, applied: r.applied}
+	r.outbox, r.election = outbox{replicaState: state}, elector{replicaState: state}
+	r.joining, r.confirmation = joiner{replicaState: state}, confirmer{replicaState: state}
+	return r
 }
 
 // OpenReplica starts the replica that the log holds for group. applied is the
@@ -125,12 +98,12 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 		}
 		return nil, err
 	}
-	r := &Replica{
-		host: h, group: group, id: state.ReplicaID, machine: machine, log: cache,
+	r := newReplica(&h.resources, machine, replicaState{
+		env: h.env, disk: h.log, site: &h.site, group: group, id: state.ReplicaID, log: cache,
 		applied:     applied.CloneVT(),
 		last:        recovery.EntryID{Term: findTerm(state.Terms, state.LastIndex), Index: state.LastIndex},
-		loggedState: state.HardState, recheckIndex: applied.Index, initialLastIndex: state.LastIndex,
-	}
+		loggedState: state.HardState, initialLastIndex: state.LastIndex,
+	})
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        r.id,
 		HeartbeatTick:             1,
@@ -153,7 +126,7 @@ func (h *Host) OpenReplica(group kv.ShardID, applied *wire.LogPosition, machine 
 	r.status = r.raft.BasicStatus()
 	r.members = memberSet{self: r.id, site: &h.site, applied: r.applied}
 	r.recovery = recovery.NewMachine(new(r.getView()), h.log.GetMetadata(formatSuspectKey(group)) != nil, h.env.Random)
-	h.replicas = append(h.replicas, r)
+	h.replicas, h.replicaCount = append(h.replicas, r), h.replicaCount+1
 	h.byGroup[group] = r
 	r.markDirty()
 	return r, nil
@@ -181,39 +154,10 @@ func (h *Host) alignLog(state wal.GroupState, applied *wire.LogPosition) wal.Gro
 	return state
 }
 
-// ID returns the replica's Raft ID.
-func (r *Replica) ID() uint64 { return r.id }
-
-// Term returns the highest term that the replica has seen.
-func (r *Replica) Term() uint64 { return r.status.GetTerm() }
-
-// Leader returns the node that the replica takes for the leader, or zero.
-func (r *Replica) Leader() kv.NodeID { return kv.NodeOfReplica(r.status.Lead) }
-
-// IsLeading reports whether the state machine leads in the current term. It
-// turns false as soon as a higher term is seen, before SetLeading(false).
-func (r *Replica) IsLeading() bool {
-	return r.isLeading && r.isRaftLeader() && r.Term() == r.leadingTerm
-}
-
-func (r *Replica) isRaftLeader() bool { return r.status.RaftState == raft.StateLeader }
-
-// AppliedPosition returns the position of the last applied entry. During
-// StateMachine.Apply, that is the entry being applied.
-func (r *Replica) AppliedPosition() *wire.LogPosition {
-	return &wire.LogPosition{Index: r.applied.Index, Term: r.applied.Term, Voters: r.applied.Voters, Learners: r.applied.Learners, TermEnds: r.applied.TermEnds}
-}
-
-// UnappliedCount returns the number of log entries that are not applied yet.
-func (r *Replica) UnappliedCount() int { return int(r.last.Index - r.applied.Index) }
-
-// SetPlacement sets the order in which nodes are preferred as the leader.
-func (r *Replica) SetPlacement(nodes []uint32) { r.members.placement = nodes }
-
 // Propose appends data to the log. It returns false if nothing was appended,
 // because the replica is not leading or is handing over. True promises nothing.
 func (r *Replica) Propose(data []byte) bool {
-	r.host.loads.addAllowance(loadBytesPerProposedByte * len(data))
+	r.shared.loads.addAllowance(loadBytesPerProposedByte * len(data))
 	if !r.CanPropose() || r.raft.Propose(data) != nil {
 		return false
 	}
@@ -222,13 +166,10 @@ func (r *Replica) Propose(data []byte) bool {
 	return true
 }
 
-// CanPropose reports whether the replica is leading and not handing over.
-func (r *Replica) CanPropose() bool { return r.IsLeading() && r.status.LeadTransferee == raft.None }
-
 func (r *Replica) markDirty() {
 	if !r.isDirty {
 		r.isDirty = true
-		r.host.dirty = append(r.host.dirty, r)
+		r.shared.dirty = append(r.shared.dirty, r)
 	}
 }
 
@@ -237,16 +178,16 @@ func (r *Replica) refreshStatus() {
 	previous := r.status
 	r.status = r.raft.BasicStatus()
 	if r.Term() != previous.GetTerm() {
-		r.recordTermChange(previous.RaftState)
+		r.election.recordTermChange(previous.RaftState)
 	}
-	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.leader.isShedding {
-		r.host.shedCount++
+	if !r.isRaftLeader() && previous.LeadTransferee != raft.None && r.Supervisor.leader.isShedding {
+		r.shared.shedCount++
 	}
 	if r.isRaftLeader() && previous.RaftState != raft.StateLeader {
-		r.host.electionCount++
-		r.leader = leaderState{nextHeartbeat: r.host.env.Now() + timing.RaftHeartbeatInterval}
+		r.shared.electionCount++
+		r.Supervisor.leader = leaderState{nextHeartbeat: r.env.Now() + timing.RaftHeartbeatInterval}
 		r.members.startTerm()
-		r.host.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
+		r.env.Logger().Debug("became leader", "group", r.group, "term", r.Term())
 	}
 	r.markDirty()
 }
@@ -269,7 +210,7 @@ func (r *Replica) updateLeading() {
 func (r *Replica) setLeading(leading bool) {
 	if r.isLeading != leading {
 		r.isLeading = leading
-		r.confirmation.abandon()
+		r.confirmation.rounds.abandon()
 		r.machine.SetLeading(leading)
 	}
 }

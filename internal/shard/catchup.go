@@ -90,7 +90,7 @@ func (i *importer) maybeStartCatchUp(role leadership, fetchCount int) {
 
 // findPeerSource returns a replica of this site to copy a checkpoint from, if one is needed.
 func (i *importer) findPeerSource(isLeader bool) (kv.NodeID, bool) {
-	if source, isNeeded := i.raft.GetSnapshotSource(); isNeeded || !i.state.IsStale() {
+	if source, isNeeded := i.raft.Snapshot.GetSource(); isNeeded || !i.state.IsStale() {
 		return source, isNeeded
 	}
 	var peers []kv.NodeID
@@ -116,7 +116,7 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 	if c.refill != nil {
 		pacer = i.pacers.GetCrossSite()
 		request.Timeline, request.Timestamp, request.History = c.refill.timeline, uint64(c.refill.timestamp), i.describeHistoryEnd()
-	} else if !i.raft.NeedsSnapshotAsVoter() {
+	} else if !i.raft.Snapshot.IsNeededAsVoter() {
 		request.MinIndex = i.repair.staleIndex
 	}
 	c.fetcher = rowdiff.StartFetcher(i.env, i.jobs.runInfallible, rowdiff.Transfer{
@@ -235,7 +235,7 @@ func (i *importer) checkDiffMetadata(source kv.NodeID, minIndex uint64) ([]stora
 	if checkpoint.Position.GetIndex() < minIndex {
 		return nil, errors.New("the source's checkpoint is not ahead of this replica")
 	}
-	if !i.raft.MayInstallSnapshot(source, checkpoint.Position) {
+	if !i.raft.Snapshot.MayInstall(source, checkpoint.Position) {
 		return nil, errors.New("the source's log has diverged from this replica's")
 	}
 	_, isKnown := wire.ListDescendants(c.timelines, checkpoint.Mode.GetTimeline())

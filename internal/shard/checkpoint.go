@@ -101,7 +101,7 @@ func (c *checkpointer) findPinnedCheckpoint(limit kv.Timestamp) (kv.Timestamp, b
 // that waits for a row diff cannot checkpoint, and pins the log of all shards. It
 // discards its entries before the disk fills; a restart then makes it a learner.
 func (c *checkpointer) getReleasableIndex() uint64 {
-	if _, needsDiff := c.raft.GetSnapshotSource(); needsDiff && c.budgets.isDiskSpaceLow && !c.state.IsStale() {
+	if _, needsDiff := c.raft.Snapshot.GetSource(); needsDiff && c.budgets.isDiskSpaceLow && !c.state.IsStale() {
 		return c.raft.AppliedPosition().Index
 	}
 	return c.replayIndex

@@ -42,7 +42,7 @@ func (e *exporter) serveDiff(from kv.NodeID, request *wire.DiffRequest) {
 		replayIndex := e.checkpoints.replayIndex
 		return rowdiff.Offer{
 			Snapshot: e.store.Freeze(), InitialPosition: initialPosition,
-			OnProgress: func() { e.raft.HoldLog(from, replayIndex) },
+			OnProgress: func() { e.raft.Supervisor.HoldLog(from, replayIndex) },
 		}, true
 	})
 }

@@ -46,7 +46,7 @@ func (l *primaryLeader) finishProposal() {
 func (l *primaryLeader) maybeForwardVote(t *transaction) {
 	if t.isCrossShard() && t.coordinator != l.site.self && l.isVoteCertain(t) && l.site.Allows(version.V2) {
 		status := shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: t.vote, Fingerprint: t.fingerprint}
-		l.raft.ForwardVote(t.coordinator, l.transactions.newVote(t.id, t.fingerprint, status))
+		l.raft.Supervisor.ForwardVote(t.coordinator, l.transactions.newVote(t.id, t.fingerprint, status))
 	}
 }
 

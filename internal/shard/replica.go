@@ -102,7 +102,7 @@ func (r *replica) changeMode(previous, mode *wire.Mode) {
 func (r *replica) restartHistory() {
 	if r.state.Mode().Role.IsStandby() {
 		// Each replica's own checkpoint decides whether its base is past the fork.
-		r.raft.RecheckFollowers()
+		r.raft.Supervisor.RecheckFollowers()
 	}
 	r.exports.refillPin.release()
 	// A snapshot on the new timeline can move to disk only if a mark precedes it.
@@ -189,7 +189,7 @@ func (r *replica) findDueCheckpoint() (kv.Timestamp, bool) {
 		r.maintainChangeHistory()
 		r.state.AddMark(r.raft.AppliedPosition())
 		r.history.record(now, r.state.Applied())
-		r.raft.ReleaseLog(r.checkpoints.getReleasableIndex())
+		r.raft.Supervisor.ReleaseLog(r.checkpoints.getReleasableIndex())
 	}
 	timestamp, found := r.state.AdvanceCheckpointLimit(r.getCheckpointLimit(), now)
 	return timestamp, found && r.imports.catchUp == nil && r.checkpoints.isDue()

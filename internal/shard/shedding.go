@@ -59,7 +59,7 @@ func (w *Worker) shedLeadership(reason multiraft.ShedReason, percent uint32, isB
 		leading = leading[1:]
 	}
 	for _, r := range leading {
-		if r.raft.ShedLeadership(reason) {
+		if r.raft.Supervisor.ShedLeadership(reason) {
 			return
 		}
 	}

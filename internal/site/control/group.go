@@ -80,7 +80,7 @@ func (a *Agent) openGroup() error {
 		return err
 	}
 	g.replica.SetPlacement(a.state.Control.Nodes)
-	g.replica.ReleaseLog(snapshot.Position.GetIndex())
+	g.replica.Supervisor.ReleaseLog(snapshot.Position.GetIndex())
 	a.group = g
 	a.adoptState(snapshot.State)
 	return nil
@@ -156,7 +156,7 @@ func (g *group) maybeSaveSnapshot() {
 	g.machine.Position, g.ticksSinceSnapshot = position, 0
 	release := func() {
 		if g.agent.group == g {
-			g.replica.ReleaseLog(position.Index)
+			g.replica.Supervisor.ReleaseLog(position.Index)
 		}
 	}
 	batch := wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, g.machine)}}

@@ -49,7 +49,7 @@ func (a *Agent) followPlacement() {
 		a.env.Logger().Info("deleting the control replica, which has moved to another node")
 		a.deleteGroup()
 	case a.env.Now() >= a.lifecycle.nextRequest:
-		if source, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded {
+		if source, isNeeded := a.group.replica.Snapshot.GetSource(); isNeeded {
 			a.lifecycle.nextRequest = a.env.Now() + snapshotRequestInterval
 			a.env.Send(source, &wire.ControlSnapshotRequest{})
 		}
@@ -68,7 +68,7 @@ func (a *Agent) sendSnapshot(to kv.NodeID) {
 		return
 	}
 	machine, position := a.group.machine, a.group.replica.AppliedPosition()
-	a.group.replica.HoldLog(to, position.Index)
+	a.group.replica.Supervisor.HoldLog(to, position.Index)
 	a.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut})
 }
 
@@ -76,7 +76,7 @@ func (a *Agent) installSnapshot(from kv.NodeID, snapshot *wire.ControlSnapshot) 
 	if a.group == nil || snapshot.State.GetSite() != a.state.Site || snapshot.Position.GetIndex() <= a.group.replica.AppliedPosition().Index {
 		return
 	}
-	if _, isNeeded := a.group.replica.GetSnapshotSource(); isNeeded && a.group.replica.MayInstallSnapshot(from, snapshot.Position) {
+	if _, isNeeded := a.group.replica.Snapshot.GetSource(); isNeeded && a.group.replica.Snapshot.MayInstall(from, snapshot.Position) {
 		a.replaceSnapshot(snapshot.CloneVT())
 		a.host.WaitForWrites(a.reopenGroup)
 	}

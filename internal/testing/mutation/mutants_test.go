@@ -29,10 +29,10 @@ var mutants = []mutant{
 	},
 	{
 		name: "T1 each gateway chooses its own late participant", test: "TestOnlyLatePreparesWaitForFreshEpoch",
-		original: `call.timestamp = g.epochs.newest.Timestamp()`,
-		replacement: `call.timestamp = g.epochs.newest.Timestamp()
+		original: `call.timestamp = s.epochs.newest.Timestamp()`,
+		replacement: `call.timestamp = s.epochs.newest.Timestamp()
 			for index, all := 0, commit.transaction.participants; commit.isBlind && index < len(all); index++ {
-				all[index].isLate = index == int(g.config.NodeID)%len(all)
+				all[index].isLate = index == int(s.node)%len(all)
 			}`,
 	},
 	{
@@ -462,7 +462,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a delegation outlasts a vote", test: "TestVoteEndsDelegation",
-		original:    `r.host.appender.removeTail(r.group)`,
+		original:    `r.shared.appender.removeTail(r.group)`,
 		replacement: ``,
 	},
 	{

@@ -1,0 +1,46 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/multiraft/recovery"
+)
+
+// SnapshotNeed is the part of a Replica that knows whether it has fallen behind the start of its leader's log.
+type SnapshotNeed struct {
+	env actor.Env
+	// applied is the replica's position, which the replica updates.
+	applied    *wire.LogPosition
+	truncation truncationNotice
+}
+
+// truncationNotice says that the log of the leader on node starts after this replica's ends.
+type truncationNotice struct {
+	node   kv.NodeID
+	expiry time.Duration
+	// mayReplaceHistory means that the leader does not count this replica as a voter, or is of the first release.
+	mayReplaceHistory bool
+}
+
+// GetSource returns the node to fetch a snapshot from, or false if the
+// leader's log suffices. To install one, make it durable, close the replica,
+// call WaitForWrites, and open the replica at the snapshot's position.
+func (n *SnapshotNeed) GetSource() (kv.NodeID, bool) {
+	return n.truncation.node, n.env.Now() < n.truncation.expiry
+}
+
+// IsNeededAsVoter reports whether the leader whose snapshot the replica needs counts it as a voter.
+// That leader may be unable to commit until then, and MayInstall compares its history.
+func (n *SnapshotNeed) IsNeededAsVoter() bool {
+	_, isNeeded := n.GetSource()
+	return isNeeded && !n.truncation.mayReplaceHistory
+}
+
+// MayInstall is false if the snapshot of source at position would replace entries that this voter has committed.
+func (n *SnapshotNeed) MayInstall(source kv.NodeID, position *wire.LogPosition) bool {
+	leader, isNeeded := n.GetSource()
+	return isNeeded && source == leader && n.truncation.mayReplaceHistory || !recovery.AreDivergent(n.applied, position)
+}

@@ -1,0 +1,118 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// Supervisor is the part of a Replica that watches the followers while it leads. It keeps
+// the log for those that lag, changes the membership and hands the leadership over.
+type Supervisor struct {
+	*replicaState
+	leader leaderState
+	// lastRebalance is the time of the latest transfer by any replica of the host.
+	lastRebalance *time.Duration
+	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
+	recheckIndex uint64
+	holds        logHolds
+	forwarding   forwardingQueue
+}
+
+// leaderState is reset whenever the replica wins an election.
+type leaderState struct {
+	nextHeartbeat time.Duration
+	// isShedding means that the latest transfer went to the memberSet's sheddingTarget.
+	isShedding bool
+	// previousApplied is the applied index at the previous heartbeat.
+	previousApplied uint64
+	// membershipIndex is the index of the last membership change proposed.
+	membershipIndex uint64
+}
+
+// pollHeartbeat reports whether a heartbeat is due, and if so schedules the next.
+func (s *Supervisor) pollHeartbeat() bool {
+	now := s.env.Now()
+	if now < s.leader.nextHeartbeat {
+		return false
+	}
+	// All leaders of a node send in the same tick, so an idle peer wakes once per interval.
+	s.leader.nextHeartbeat = now.Truncate(timing.RaftHeartbeatInterval) + timing.RaftHeartbeatInterval
+	return true
+}
+
+// queryMissingNodes asks for the answers that reveal a competing leader.
+func (s *Supervisor) queryMissingNodes() {
+	for _, node := range s.members.listMissingNodes() {
+		s.env.Send(node, &wire.LogQuery{Shard: uint32(s.group), From: s.id})
+	}
+}
+
+// updateSynchronized counts a follower as caught up if it has what was applied one heartbeat ago.
+func (s *Supervisor) updateSynchronized() {
+	var caughtUp []uint64
+	followerCount := 0
+	s.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id == s.id {
+			return
+		}
+		followerCount++
+		if progress.State == tracker.StateReplicate && progress.Match >= s.leader.previousApplied && !s.site.IsOnDeadNode(id) {
+			caughtUp = append(caughtUp, id)
+		}
+	})
+	s.members.followers.recordHeartbeat(s.env.Now(), caughtUp)
+	s.leader.previousApplied = s.applied.Index
+	if len(s.members.followers.synchronized) == followerCount {
+		s.log.loaded = nil
+	}
+}
+
+// RecheckFollowers declares that the entry being applied can make a follower call
+// MarkStateLost. None counts as synchronized until it has applied that entry.
+func (s *Supervisor) RecheckFollowers() {
+	s.recheckIndex = s.applied.Index
+	s.members.followers.invalidateAll()
+}
+
+// recordHeartbeatResponse ignores the answer of a follower that has called
+// MarkStateLost, may be about to, or still suspects its disk.
+func (s *Supervisor) recordHeartbeatResponse(response *wire.Raft) {
+	s.members.announcement.recordAppliedIndex(response.From, response.Index)
+	if response.Reject || response.Index < s.recheckIndex {
+		s.members.followers.invalidateResponse(response.From)
+	} else if s.isRaftLeader() {
+		s.members.followers.recordResponse(response)
+	}
+}
+
+// pauseDeadFollowers stops streaming entries to nodes that are down.
+func (s *Supervisor) pauseDeadFollowers() {
+	for _, id := range slices.Concat(s.applied.Voters, s.applied.Learners) {
+		if s.site.IsOnDeadNode(id) {
+			s.raft.ReportUnreachable(id)
+		}
+	}
+}
+
+// maybeChangeMembership proposes the next single step toward the placement, and reports whether it has.
+func (s *Supervisor) maybeChangeMembership() bool {
+	if !s.CanPropose() || len(s.members.placement) == 0 || s.applied.Index < s.leader.membershipIndex {
+		return false
+	}
+	kind, replicaID := s.members.planChange(s.env.Now())
+	if replicaID == 0 || s.raft.ProposeConfChange(&raftpb.ConfChange{Type: &kind, NodeId: &replicaID}) != nil {
+		return false
+	}
+	s.last.Index++
+	s.leader.membershipIndex = s.last.Index
+	s.env.Logger().Info("changing membership", "group", s.group, "change", kind, "node", kv.NodeOfReplica(replicaID))
+	return true
+}
