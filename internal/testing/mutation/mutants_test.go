@@ -242,7 +242,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H4 a checkpoint passes a rollback", test: "TestCheckpointStepsEndAtARollback",
-		original:    `r.state.GetRollbackCount() == rollbackCount`,
+		original:    `c.state.GetRollbackCount() == rollbackCount`,
 		replacement: `rollbackCount >= 0`,
 	},
 	{
