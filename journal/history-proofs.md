@@ -15,6 +15,7 @@ A started node ships once every shard has accepted its standby's history. A paus
 | The same, and a compare-and-swap of a token in the standby | Chosen. Batches keep flowing during the swap. A leader uses a token only after a later commit. |
 
 The cost is 10 bytes per batch and acknowledgment, one empty record per shard and node start, and one more round trip before a started node ships.
+A challenge at every election of the control group also delayed each switchover by a round trip, so a new leader now issues one only for an unchecked process.
 I first wanted the site's nonce to be the token. A stale control leader could then have reinstated one that a stale shard leader knows, so each leader draws its own.
 
 Reading the result showed two more ways to a mixed cut. Each has a test that fails without its rule.

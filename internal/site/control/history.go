@@ -37,11 +37,16 @@ func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
 }
 
 // renewHistoryChallenge asks every shard for a new check of its standby's history (H3). It is called
-// for each process that this leader has not seen before, because its disk may have been rolled back.
+// for each process that has started, because its disk may have been rolled back.
 func (l *leader) renewHistoryChallenge() {
 	l.challengedAt = l.env.Now()
 	l.table.setChallenge(l.env.Random() | 1)
 	l.aggregateShards()
+}
+
+// hasUncheckedProcess reports whether a new leader needs a challenge. Every switchover has an election, and would pause for one.
+func (a *Agent) hasUncheckedProcess() bool {
+	return !a.isProcessChecked || slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetIsProcessUnchecked() })
 }
 
 // hasCommonHistory reports whether, since the last challenge, the standby was reachable and every shard has accepted its history.

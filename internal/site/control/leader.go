@@ -69,7 +69,10 @@ func newLeader(a *Agent) *leader {
 	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
 	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
 	l.lag.timeline, l.nodes = a.state.Mode.Timeline, a.surveyNodes()
-	l.renewHistoryChallenge()
+	if a.hasUncheckedProcess() {
+		l.renewHistoryChallenge()
+	}
+	l.aggregateShards()
 	l.announceState()
 	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
 	return l
