@@ -13,7 +13,7 @@ type callTable struct {
 func (t *callTable) getSlot(id uint64) **call { return &t.ring[id&uint64(len(t.ring)-1)] }
 
 func (t *callTable) add(added *call) {
-	const minSlotCount, maxSlotCount, slotsPerCall = 16, 1 << 14, 8
+	const minSlotCount, maxSlotCount, slotsPerCall = 16, 1 << 16, 8
 	if t.count++; t.count*slotsPerCall > len(t.ring) && len(t.ring) < maxSlotCount {
 		previous := t.ring
 		t.ring = make([]*call, max(2*len(previous), minSlotCount))
@@ -49,10 +49,10 @@ func (t *callTable) remove(id uint64) (removed *call) {
 	return removed
 }
 
-// listCalls iterates over the calls, which may be removed meanwhile.
+// listCalls iterates over the calls, which may be added and removed meanwhile. It can miss some if the ring grows.
 func (t *callTable) listCalls(yield func(*call) bool) {
-	for _, c := range t.ring {
-		if c != nil && !yield(c) {
+	for index := 0; index < len(t.ring) && t.count > 0; index++ {
+		if c := t.ring[index]; c != nil && !yield(c) {
 			return
 		}
 	}

@@ -2,51 +2,98 @@ package client
 
 import (
 	"runtime"
-	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 )
 
 const (
 	// chunkDuration is the work that is worth the wake-up of another thread.
 	chunkDuration = 250 * time.Microsecond
+	// The receiving goroutine spends at most 1/inlineShareDivisor of its time on completions, and maxInlineDuration at once.
+	inlineShareDivisor = 3
+	maxInlineDuration  = 2 * chunkDuration
+	// Above maxQueuedCompletionCount, it helps instead of receiving.
+	maxQueuedCompletionCount = 8192
 	// Each measurement moves the estimate of a call's duration by 1/durationSmoothing of their difference.
 	durationSmoothing = 4
 )
 
-// completer completes the calls of one connection, which runs the handlers of Submit. The receiving
-// goroutine keeps one chunk of each message, so that one Client can use all cores. See journal/client-scaling.md.
+// completer completes the calls of one connection, which runs the handlers of Submit. What exceeds the receiving
+// goroutine's share goes to workers, so that one Client can use all cores. See journal/client-scaling.md.
 type completer struct {
-	// onIdle runs whenever the last chunk in progress has finished.
-	onIdle     func()
-	chunkCount atomic.Int32
-	// callDuration belongs to the receiving goroutine.
+	// onIdle runs whenever no call is queued or in progress any more.
+	onIdle func()
+
+	// These belong to the receiving goroutine. inlineBudget is the time that it may spend, as of budgetTime.
+	inlineBudget time.Duration
+	budgetTime   time.Time
+
+	mutex sync.Mutex
+	queue []*call
+	// workerCount includes the receiving goroutine during completeCalls.
+	workerCount  int
 	callDuration time.Duration
 }
 
-// completeCalls does not retain calls. While every core has a chunk, it completes all of them itself.
+// completeCalls does not retain calls.
 func (c *completer) completeCalls(calls []*call) {
-	c.chunkCount.Add(1)
-	chunkLength := max(int(chunkDuration/max(c.callDuration, 1)), 1)
-	for len(calls) > chunkLength*3/2 && int(c.chunkCount.Load()) < runtime.GOMAXPROCS(0) {
-		c.chunkCount.Add(1)
-		chunk := slices.Clone(calls[:chunkLength])
-		go runInLargeFrame(func() { c.completeChunk(chunk) })
-		calls = calls[chunkLength:]
+	now := time.Now()
+	c.inlineBudget, c.budgetTime = min(c.inlineBudget+now.Sub(c.budgetTime)/inlineShareDivisor, maxInlineDuration), now
+
+	c.mutex.Lock()
+	if inlineCount := c.countCalls(c.inlineBudget); inlineCount < len(calls) && len(c.queue) < maxQueuedCompletionCount {
+		calls, c.queue = calls[:inlineCount], append(c.queue, calls[inlineCount:]...)
+		for neededCount := min(len(c.queue)/c.getChunkLength()+1, runtime.GOMAXPROCS(0)); c.workerCount < neededCount; c.workerCount++ {
+			go runInLargeFrame(c.drainQueue)
+		}
 	}
-	start := time.Now()
-	if c.completeChunk(calls); len(calls) > 0 {
-		// The bound keeps one preemption from splitting the next messages into single calls.
-		sample := min(time.Since(start)/time.Duration(len(calls)), 2*c.callDuration+time.Microsecond)
-		c.callDuration += (sample - c.callDuration) / durationSmoothing
-	}
+	c.workerCount++
+	c.inlineBudget = max(c.inlineBudget-c.completeChunk(calls), -maxInlineDuration)
+	c.removeWorker()
 }
 
-func (c *completer) completeChunk(calls []*call) {
+func (c *completer) drainQueue() {
+	c.mutex.Lock()
+	for len(c.queue) > 0 {
+		chunk := c.queue[:min(len(c.queue), c.getChunkLength())]
+		c.queue = c.queue[len(chunk):]
+		c.completeChunk(chunk)
+		clear(chunk)
+	}
+	c.removeWorker()
+}
+
+// countCalls returns how many calls take duration. The caller holds the mutex.
+func (c *completer) countCalls(duration time.Duration) int {
+	return int(max(duration, 0) / max(c.callDuration, 1))
+}
+
+func (c *completer) getChunkLength() int { return max(c.countCalls(chunkDuration), 1) }
+
+// completeChunk releases the mutex while it works, and returns that time.
+func (c *completer) completeChunk(calls []*call) time.Duration {
+	if len(calls) == 0 {
+		return 0
+	}
+	c.mutex.Unlock()
+	start := time.Now()
 	for _, waiter := range calls {
 		waiter.complete()
 	}
-	if c.chunkCount.Add(-1) == 0 {
+	duration := time.Since(start)
+	c.mutex.Lock()
+	// The bound keeps one preemption from splitting the next messages into single calls.
+	sample := min(duration/time.Duration(len(calls)), 2*c.callDuration+time.Microsecond)
+	c.callDuration += (sample - c.callDuration) / durationSmoothing
+	return duration
+}
+
+// removeWorker releases the mutex.
+func (c *completer) removeWorker() {
+	c.workerCount--
+	isIdle := c.workerCount == 0
+	c.mutex.Unlock()
+	if isIdle {
 		c.onIdle()
 	}
 }

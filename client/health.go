@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +29,7 @@ const (
 	// done less often, so that it does not slow the recovery from that backlog.
 	scannedCallsPerTick = 2048
 	maxScanPeriodTicks  = 8
+	scannedCallsPerLock = 256
 	// uploadBytesPerTick is the assumed minimum bandwidth, 2 MiB/s. A probe queues
 	// behind large requests, so they extend its timeout.
 	uploadBytesPerTick = 100 << 10
@@ -151,12 +153,18 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 	if !isScanDue(conn.tickCount, conn.pending.count) {
 		return conn.tickCount, conn.pending.count
 	}
+	scannedCount := 0
 	for waiter := range conn.pending.listCalls {
 		switch {
 		case waiter.exchange.ctx.Err() != nil:
 			conn.failCall(waiter.id, newContextError(waiter.exchange.ctx))
 		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
 			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
+		}
+		if scannedCount++; scannedCount%scannedCallsPerLock == 0 {
+			conn.mutex.Unlock()
+			runtime.Gosched()
+			conn.mutex.Lock()
 		}
 	}
 	return conn.tickCount, conn.pending.count
