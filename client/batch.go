@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -84,16 +83,13 @@ func usesAdvisoryLock(request *pb.Request) bool {
 }
 
 // take returns the encoded batch, or nil if it is empty, and starts a new one.
-func (b *batch) take() mem.Buffer {
+func (b *batch) take() []byte {
 	encoded := b.encoded
 	for _, sampleTime := range b.sampleTimes {
 		b.observeQueueTime(time.Since(sampleTime))
 	}
 	*b = batch{observeQueueTime: b.observeQueueTime, sampleTimes: b.sampleTimes[:0]}
-	if encoded == nil {
-		return nil
-	}
-	return mem.NewBuffer(&encoded, &batchBuffers)
+	return encoded
 }
 
 // bufferPool is a mem.BufferPool that, unlike gRPC's own, does not zero buffers.

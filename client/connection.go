@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
@@ -20,6 +21,8 @@ const (
 	maxPendingCalls = 1 << 17
 	// From underLoadCallCount pending calls on, a cancellation waits for expireCalls.
 	underLoadCallCount = 32
+	// From backlogCallCount pending calls on, urgent requests wait for the flush interval too, since more messages would prolong the backlog.
+	backlogCallCount = 8192
 	// probeID is the request ID of get_topology. At most one is outstanding.
 	probeID = 1
 )
@@ -33,8 +36,9 @@ type connection struct {
 	stream  grpc.BidiStreamingClient[pb.BatchRequest, pb.BatchResponse]
 	// wakeSender signals that the batch became non-empty or, after that, urgent.
 	wakeSender chan struct{}
-	// flushNanoseconds is the flush interval in the latest BatchResponse.
-	flushNanoseconds atomic.Uint32
+	// These are from the latest BatchResponse.
+	flushNanoseconds   atomic.Uint32
+	acceptsCompression atomic.Bool
 
 	mutex   sync.Mutex
 	batch   batch
@@ -150,6 +154,7 @@ func (conn *connection) run(onTopology func(*pb.Response) error) error {
 
 func (conn *connection) sendBatches() {
 	var spacer flush.Spacer
+	var compressor grpccodec.BatchCompressor
 	for {
 		select {
 		case <-conn.ctx.Done():
@@ -159,15 +164,18 @@ func (conn *connection) sendBatches() {
 		spacer.Wait(conn.getFlushInterval(), conn.wakeSender)
 		conn.mutex.Lock()
 		conn.appendTermProbe()
-		buffer := conn.batch.take()
+		encoded := conn.batch.take()
 		conn.lastSentID = conn.lastID
 		conn.mutex.Unlock()
-		if buffer == nil {
+		if encoded == nil {
 			continue
 		}
-		conn.recordUpload(buffer.Len())
+		if conn.acceptsCompression.Load() {
+			encoded = compressor.Compress(encoded)
+		}
+		conn.recordUpload(len(encoded))
 		// After a failed send, the receiver gets the stream's status.
-		if conn.stream.SendMsg(grpccodec.Encoded{buffer}) != nil {
+		if conn.stream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, &batchBuffers)}) != nil {
 			return
 		}
 	}
@@ -177,7 +185,7 @@ func (conn *connection) sendBatches() {
 func (conn *connection) getFlushInterval() time.Duration {
 	conn.mutex.Lock()
 	defer conn.mutex.Unlock()
-	if conn.batch.isUrgent || conn.pending.count < flush.MinStreamRequestCount {
+	if conn.batch.isUrgent && conn.pending.count < backlogCallCount || conn.pending.count < flush.MinStreamRequestCount {
 		return 0
 	}
 	return min(cmp.Or(time.Duration(conn.flushNanoseconds.Load()), defaultFlushInterval), flush.MaxInterval)
@@ -213,6 +221,7 @@ func (conn *connection) receiveBatches(onTopology func(*pb.Response) error) erro
 			conn.sendProbe()
 		}
 		conn.flushNanoseconds.Store(message.FlushIntervalNanoseconds)
+		conn.acceptsCompression.Store(message.AcceptsCompression)
 		conn.recordTerms(message)
 		completed = conn.confirmer.filterCalls(conn, conn.claimCalls(message.Responses, completed[:0]))
 		conn.completer.completeCalls(completed)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/metadata"
 
@@ -70,7 +69,7 @@ func openChannel(ctx context.Context, address string, config Config, socketReadC
 func buildDialOptions(config Config, socketReadCount *atomic.Uint64) []grpc.DialOption {
 	transportCredentials := insecure.NewCredentials()
 	if config.TLS != nil {
-		transportCredentials = credentials.NewTLS(config.TLS)
+		transportCredentials = grpccodec.NewTLSCredentials(config.TLS)
 	}
 	return []grpc.DialOption{
 		grpc.WithTransportCredentials(transportCredentials),

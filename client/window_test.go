@@ -40,7 +40,7 @@ func (f *windowFixture) advance(duration time.Duration) {
 	for range duration / tickInterval {
 		var sent pb.BatchRequest
 		if buffer := f.conn.batch.take(); buffer != nil {
-			requireNoError(f.t, sent.UnmarshalVT(buffer.ReadOnlyData()))
+			requireNoError(f.t, sent.UnmarshalVT(buffer))
 		}
 		time.Sleep(tickInterval)
 		var responses []*pb.Response

@@ -2341,7 +2341,10 @@ type BatchRequest struct {
 	TermProbe uint64 `protobuf:"varint,10,opt,name=term_probe,json=termProbe,proto3" json:"term_probe,omitempty"`
 	// Makes this stream the node's destination for the copies of GetRequest.relay. Use a secret
 	// random value, the same for all nodes. Only the first value of a stream counts.
-	RelayClient   uint64 `protobuf:"varint,20,opt,name=relay_client,json=relayClient,proto3" json:"relay_client,omitempty"`
+	RelayClient uint64 `protobuf:"varint,20,opt,name=relay_client,json=relayClient,proto3" json:"relay_client,omitempty"`
+	// A BatchRequest of at most 512 KiB as one MinLZ block, in place of all other fields.
+	// Send it only after BatchResponse.accepts_compression.
+	Compressed    []byte `protobuf:"bytes,30,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2397,6 +2400,13 @@ func (x *BatchRequest) GetRelayClient() uint64 {
 	return 0
 }
 
+func (x *BatchRequest) GetCompressed() []byte {
+	if x != nil {
+		return x.Compressed
+	}
+	return nil
+}
+
 type BatchResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2412,8 +2422,10 @@ type BatchResponse struct {
 	AcceptsFanOut bool `protobuf:"varint,12,opt,name=accepts_fan_out,json=acceptsFanOut,proto3" json:"accepts_fan_out,omitempty"`
 	// A client with 8 or more unanswered requests should send at most one message in this time. Zero means unknown.
 	FlushIntervalNanoseconds uint32 `protobuf:"varint,15,opt,name=flush_interval_nanoseconds,json=flushIntervalNanoseconds,proto3" json:"flush_interval_nanoseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The node invites BatchRequest.compressed. It does so unless the client is on loopback.
+	AcceptsCompression bool `protobuf:"varint,30,opt,name=accepts_compression,json=acceptsCompression,proto3" json:"accepts_compression,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -2493,6 +2505,13 @@ func (x *BatchResponse) GetFlushIntervalNanoseconds() uint32 {
 		return x.FlushIntervalNanoseconds
 	}
 	return 0
+}
+
+func (x *BatchResponse) GetAcceptsCompression() bool {
+	if x != nil {
+		return x.AcceptsCompression
+	}
+	return false
 }
 
 // ReplicaTerms describes a node's Raft replicas. Both lists are indexed by shard.
@@ -2759,13 +2778,16 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\aresolve\x18\x06 \x01(\v2\x1c.plimsoll.v1.ResolveResponseR\aresolve\x12C\n" +
 	"\fpin_snapshot\x18\a \x01(\v2 .plimsoll.v1.PinSnapshotResponseR\vpinSnapshot\x12C\n" +
 	"\fget_topology\x18\b \x01(\v2 .plimsoll.v1.GetTopologyResponseR\vgetTopology\x12(\n" +
-	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"\x82\x01\n" +
+	"\x05error\x18\x0f \x01(\v2\x12.plimsoll.v1.ErrorR\x05error\"\xa2\x01\n" +
 	"\fBatchRequest\x120\n" +
 	"\brequests\x18\x01 \x03(\v2\x14.plimsoll.v1.RequestR\brequests\x12\x1d\n" +
 	"\n" +
 	"term_probe\x18\n" +
 	" \x01(\x04R\ttermProbe\x12!\n" +
-	"\frelay_client\x18\x14 \x01(\x04R\vrelayClient\"\xca\x02\n" +
+	"\frelay_client\x18\x14 \x01(\x04R\vrelayClient\x12\x1e\n" +
+	"\n" +
+	"compressed\x18\x1e \x01(\fR\n" +
+	"compressed\"\xfb\x02\n" +
 	"\rBatchResponse\x123\n" +
 	"\tresponses\x18\x01 \x03(\v2\x15.plimsoll.v1.ResponseR\tresponses\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12)\n" +
@@ -2775,7 +2797,8 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	" \x01(\x04R\ttermProbe\x12>\n" +
 	"\rreplica_terms\x18\v \x01(\v2\x19.plimsoll.v1.ReplicaTermsR\freplicaTerms\x12&\n" +
 	"\x0faccepts_fan_out\x18\f \x01(\bR\racceptsFanOut\x12<\n" +
-	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\"E\n" +
+	"\x1aflush_interval_nanoseconds\x18\x0f \x01(\rR\x18flushIntervalNanoseconds\x12/\n" +
+	"\x13accepts_compression\x18\x1e \x01(\bR\x12acceptsCompression\"E\n" +
 	"\fReplicaTerms\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12\x14\n" +

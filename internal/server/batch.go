@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -213,7 +214,10 @@ func (b *batchStream) wakeSender() { wakeup.Notify(b.senderWakeup) }
 func (b *batchStream) sendResponses(stalled *time.Timer) error {
 	var taken []sizedResponse
 	var spacer flush.Spacer
-	message := &pb.BatchResponse{TopologyVersion: b.frontend.gateway.GetTopologyVersion()}
+	message := &pb.BatchResponse{
+		TopologyVersion:    b.frontend.gateway.GetTopologyVersion(),
+		AcceptsCompression: !b.stream.conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback(),
+	}
 	for !b.isFinishing.Load() || b.unansweredCount.Load() > 0 {
 		select {
 		case <-b.senderWakeup:

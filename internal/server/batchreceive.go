@@ -52,6 +52,10 @@ func (b *batchStream) submitMessage(encoded []byte, reservation *requestReservat
 	if err := b.caller.revalidate(); err != nil {
 		return err
 	}
+	encoded, err := grpccodec.DecompressBatch(encoded)
+	if err != nil {
+		return convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: "BatchRequest.compressed is invalid: " + err.Error()})
+	}
 	defer b.decoder.Reset()
 	options := gateway.CallOptions{ArrivalTime: b.frontend.runtime.Now()}
 	for len(encoded) > 0 {

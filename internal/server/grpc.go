@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/reflection"
@@ -50,7 +49,7 @@ func (s *server) serveGRPC() {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.credentials != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(s.credentials.ClientServerConfig())))
+		options = append(options, grpc.Creds(grpccodec.NewTLSCredentials(s.credentials.ClientServerConfig())))
 	}
 	grpcServer := registrar{grpc.NewServer(options...), s}
 	s.addCleanup(grpcServer.Stop)
