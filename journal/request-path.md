@@ -55,3 +55,32 @@ The one new rule is that the fetch number must be read after the request has arr
 by up to four network delays, so that the fetch's result can overtake it.
 
 Pages of more than 512 rows are now merged outside the loop too. That has no figure of its own.
+
+## Second run
+
+195 seconds on other machines, with the bypass. The mean second had a p50 of 23.5 ms and a p99 of 47 ms. The standard errors are as before.
+
+| Change | p50 | p99 | A primary's CPU | Packets | Kept |
+|---|---|---|---|---|---|
+| The client compresses its batches | -2.3 | -11.0 | +0.8 | -0.9, and -57 from a generator | Yes |
+| One system call for all TLS records of a gRPC write | -2.6 | -3.6 | -0.3 | -1.1, and -4 from a generator | Yes |
+| Fetches in the data connections' packets, again | +0.8 | -3.6 | -1.2 | -10.5 | Yes |
+| Aligned writes, again | +0.9 | -1.2 | -0.1 | 0.0 | Yes |
+| All flush intervals times 1.75 | +10.1 | -2.2 | -4.0 | -14.3 | |
+| Entries and fetches 2.5 intervals apart | +1.2 | -4.3 | -2.0 | -1.5 | |
+| Lock owners' requests and grants wait like all others | +1.4 | +3.3 | -1.0 | -0.5 | |
+| An urgent write replaces the next regular one | +1.3 | +5.1 | -0.5 | -0.6 | |
+| The gateway is not paced | -2.1 | +0.2 | +1.3 | +0.3 | |
+| All loops' batches twice as far apart | +2.9 | +0.4 | -1.5 | -0.2 | |
+| Writes to the standby 25 ms apart | -2.3 | -0.3 | -0.3 | -2.1 | |
+
+The first run had flattered two of its winners. Shared packets reliably save a tenth of the packets, but their gain in latency was about half as large over both runs,
+and a gain from aligned writes is not shown. It had also hidden the gain of combined TLS records, which I had dropped after it.
+
+The generators were part of the tail, through the bytes that they send. Compression costs a generator 4% more CPU, so a node does not invite it on loopback.
+All effects are differences of logarithms, so -57 is 44% fewer packets.
+
+## `Update` against `Submit`
+
+Switched in the same way for 31 s, a generator at 75,000 commits/s needed **1.44 times** the CPU through `Update` (the limit is 1.2), at the same latency.
+On five shared cores at 20,000 commits/s, the ratio was 1.21 and 1.23. There, the difference was the goroutine per transaction: its stack, its two wake-ups and its exit.

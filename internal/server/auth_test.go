@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
@@ -37,6 +38,19 @@ func TestRoles(t *testing.T) {
 		stream := sendAndCloseStream(t, callers[security.RoleRead], 2, func(index int) *pb.Request {
 			return []*pb.Request{{Get: newGetRequest("key")}, {Commit: newPutRequest("key", nil)}}[index]
 		})
+		if counts := countResponses(t, stream, 2); counts[pb.Error_PERMISSION_DENIED] != 1 {
+			t.Errorf("response counts are %v, expected one PERMISSION_DENIED", counts)
+		}
+	})
+	t.Run("stream checks each request of a compressed batch", func(t *testing.T) {
+		stream, err := callers[security.RoleRead].Batch(newContext(t))
+		requireSuccess(t, err)
+		encoded, err := (&pb.BatchRequest{Requests: []*pb.Request{{Get: newGetRequest("key")}, {Id: 1, Commit: newPutRequest("key", make([]byte, 8000))}}}).MarshalVT()
+		requireSuccess(t, err)
+		compressed := &pb.BatchRequest{}
+		requireSuccess(t, compressed.UnmarshalVTUnsafe(new(grpccodec.BatchCompressor).Compress(encoded)))
+		requireSuccess(t, stream.Send(&pb.BatchRequest{Compressed: compressed.Compressed}))
+		requireSuccess(t, stream.CloseSend())
 		if counts := countResponses(t, stream, 2); counts[pb.Error_PERMISSION_DENIED] != 1 {
 			t.Errorf("response counts are %v, expected one PERMISSION_DENIED", counts)
 		}
