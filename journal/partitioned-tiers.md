@@ -101,3 +101,35 @@ with the whole cluster on three cores and the rate limit lifted, in two runs eac
 | By files | 3.9, 3.0 s | 3.5, 2.2 s |
 
 Bulk loads still go through the log. Ingesting their tables would need a record that every replica and the standby can apply at one timestamp without its rows.
+
+## Before the upgrade is finalized
+
+The levels had lost 4d6bfe6's direct reader and key filter. Single runs of `BenchmarkFreight -freight.seconds 240`:
+
+| | 4d6bfe6 | `-freight.format 1` | Tiers |
+|---|---|---|---|
+| CPU per commit | 4.27 µs | 3.73 µs | 3.06 µs |
+| Loads per read | 0.04 | 0.30 | 0.01 |
+| Short scan | 101 µs | 82 µs | 48 µs |
+
+So only the filter was missed: every insert-if-absent waited for a job. Small levels now have a Bloom filter again, and 0.01 loads per read. It is never rebuilt, because it has to last only until the migration.
+
+## Faster merges
+
+A profile of aging from 7 to 10 GB gave compression 26% of the CPU time, decompression and its trial 11%, and **12% to `runtime.Gosched`**, which wakes a thread whenever a processor is idle.
+Jobs now yield every 0.5 ms instead of every 256 rows. A merge also reads its next window while it decodes the current one.
+
+`UsesSeveralCores` compresses and writes groups of blocks on other goroutines. The aging benchmark turns it on, and a node only for a stalled tree. Together these took aging
+from about 80 s to 48 s per GB of growth on four shared cores. None was timed by itself.
+
+Other codecs, on the rows of one checkpoint in blocks of 10 KiB, which have 498 B per commit:
+
+| Codec | Bytes per commit | Compression per block | Decompression |
+|---|---|---|---|
+| MinLZ fastest, as today | 260 | 10 µs | 2.8 µs |
+| MinLZ super fast | 278 | 7 µs | 2.1 µs |
+| The same with Huffman coding | 249 | 13 µs | 3.1 µs |
+| MinLZ balanced with Huffman coding | 241 | 36 µs | 3.5 µs |
+| Zstandard fastest | 240 | 53 µs | 5.0 µs |
+
+About 200 B are random, so no codec saves more than 8%, and the CPU binds before the disk on separate machines.

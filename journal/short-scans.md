@@ -29,3 +29,30 @@ YCSB E then ran at 7,770 operations per second; the 2,450 above are from a loade
   512 rows per round and growth by four, 471 ms.
 - Rewriting the file dropped a call that checks a bound read's leader, which had been added minutes before. The
   simulator failed on its first seeds.
+
+## On partitioned tiers
+
+A scan across hash tags read a block of each of 15 to 30 [runs](partitioned-tiers.md), and took 2.5 to 5 times as long as on the levels.
+Figures are from `go run ./internal/testing/aging`, with 12 readers on four cores of a busy machine, so read counts are more reliable than times.
+
+| Option | Reads per scan of 50 rows | Verdict |
+|---|---|---|
+| Cache the keys of sparse runs' blocks, and read a run only when the scan reaches its next key (commit `99d9fee`) | 10.6 before; 9.6 after 4 s and 8.5 after 20 s, at 10 GB | Removed. A merged run has 1.6% of the keys, so half of all such scans need it anyway, and 50,000 blocks must first be read once. |
+| **Merge only the upper runs, once their seeks have cost as much** | 9.5 at first and 3.7 after about 15,000 scans, at 7 GB | Kept. It writes an eighth of what the full merge did. |
+
+The earlier rule had priced a seek as in the page cache, at a tenth of one on the disk, so it never fired on a large shard. It also counted the pages
+of long scans, which at the right price would make every backup rewrite the upper runs. A scan now uses a merge at once, not from the next checkpoint on.
+
+Against 4d6bfe6's storage package on a shard aged from 5 to 7 GB. It had three runs, its fewest, and a page cache that was emptied before each measurement but not limited.
+Two runs of it, and one to five of the tiers:
+
+| | 4d6bfe6 | Tiers |
+|---|---|---|
+| 50 rows across tags, one reader, before any merge | 1.1-1.7 ms, 4.2 reads | 0.9 ms, 9.5 reads |
+| 4 rows, 12 readers, while the merges begin | 0.9-1.1 ms, 1.8 reads | 2.2 ms, 7.1 reads |
+| 50 rows, 12 readers, afterwards | 1.7-2.6 ms, 3.2 reads | 2.3-2.6 ms, 3.8 reads |
+| A row of a backup | 0.8-1.1 µs | 0.4 µs |
+| A row of a diff over one minute | 49-68 µs | 9-16 µs |
+| Restart: open, and first row | 12-14 ms, 13-17 ms | 4 ms, 7 ms. Before a partition's indexes loaded in parallel, 14-46 ms. |
+
+So a burst of scans is still twice as slow for its first seconds, and rare scans keep reading every run.
