@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -16,17 +15,6 @@ const (
 	maxLostBatchBytes = 1 << 20
 	maxLostBatchSpan  = 100 * time.Millisecond
 )
-
-// loss has the fields that the lost batches of one fork or rollback share.
-type loss struct {
-	timeline                     uint64
-	forkTimestamp                kv.Timestamp
-	isOutcomeUnknown, isDiverged bool
-}
-
-// LostBatches returns the commits that forks have moved out of the live state,
-// ascending by sequence. The result is immutable.
-func (s *State) LostBatches() []*wire.LostBatch { return s.lost }
 
 // LostBytes returns the memory of the lost batches, including the discarded ones that the next checkpoint frees.
 func (s *State) LostBytes() (byteCount int) {
@@ -47,10 +35,6 @@ func (s *State) LostBytes() (byteCount int) {
 	}
 	add(s.lost)
 	return byteCount
-}
-
-func (s *State) discardLost(sequence uint64) {
-	s.lost = slices.DeleteFunc(slices.Clone(s.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
 }
 
 func (s *State) applyMode(mode *wire.Mode) error {
@@ -131,9 +115,7 @@ func (s *State) resetTimestamps(resolved kv.Timestamp) {
 	if s.staleness == nil {
 		s.applied = s.resolved
 	}
-	atFork := wallTimeSample{s.resolved, s.GetEarliestWallTime(s.resolved), s.GetWallTime(s.resolved)}
-	s.wallTimes = slices.DeleteFunc(s.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= s.resolved })
-	s.wallTimes = append(s.wallTimes, atFork)
+	s.truncateWallTimes(resolved)
 }
 
 // savePrepares moves the undecided prepares into lost batches. Their votes are above
@@ -164,12 +146,4 @@ func (s *State) saveCommits(commits []kv.Commit, cause loss) {
 		batch.UpTo, batch.Commits = uint64(after), scratch.Compress(nil, encoded)
 		s.saveLost(batch, cause)
 	}
-}
-
-func (s *State) saveLost(batch *wire.ChangeBatch, cause loss) {
-	s.lastLostSequence++
-	// Appending leaves the elements that a mark refers to unchanged.
-	s.lost = append(s.lost, &wire.LostBatch{
-		Sequence: s.lastLostSequence, ForkTimestamp: uint64(cause.forkTimestamp), Batch: batch, OutcomeUnknown: cause.isOutcomeUnknown, Diverged: cause.isDiverged,
-	})
 }

@@ -9,29 +9,29 @@ import (
 const prefetchedRecordCount = 16
 
 // prefetchStatus precedes GetStatus.
-func (s *State) prefetchStatus(id kv.TxnID) {
-	s.prepares.byID.Prefetch(id)
-	if len(s.outcomes.buckets) > 0 {
-		s.outcomes.findBucket(id).outcomes.Prefetch(id)
+func (t *statusTable) prefetchStatus(id kv.TxnID) {
+	t.prepares.byID.Prefetch(id)
+	if len(t.outcomes.buckets) > 0 {
+		t.outcomes.findBucket(id).outcomes.Prefetch(id)
 	}
 }
 
 // prefetchRecords returns the number of reader's next records that it has prefetched for. It stops at one about no transaction.
 // Each pass reads what the previous one has requested, and requests the next link of the chain to a prepare's mutations.
-func (s *State) prefetchRecords(reader recordReader) (count int) {
+func (t *statusTable) prefetchRecords(reader recordReader) (count int) {
 	decidedIDs := make([]kv.TxnID, 0, prefetchedRecordCount)
 	for ; count < prefetchedRecordCount; count++ {
 		kind, id, ok := reader.skipTransactionRecord()
 		if !ok {
 			break
 		}
-		if s.prefetchStatus(id); kind == recordDecision {
+		if t.prefetchStatus(id); kind == recordDecision {
 			decidedIDs = append(decidedIDs, id)
 		}
 	}
 	decided := make([]*Prepare, 0, prefetchedRecordCount)
 	for _, id := range decidedIDs {
-		if prepare, found := s.prepares.byID.Get(id); found {
+		if prepare, found := t.prepares.byID.Get(id); found {
 			prefetch.Value(prepare)
 			decided = append(decided, prepare)
 		}

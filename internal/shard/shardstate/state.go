@@ -41,31 +41,26 @@ type Observer func(id kv.TxnID, status Status)
 
 // State is one replica's copy of a shard's state.
 type State struct {
+	statusTable
+	wallTimeIndex
+	lostQueue
+
 	store   *storage.Store
 	scratch *wire.Scratch
 
-	mode        *wire.Mode
-	closed      kv.Timestamp
-	resolved    kv.Timestamp
-	applied     kv.Timestamp
-	lastCommit  kv.Timestamp
-	gcThreshold kv.Timestamp
-	// wallTimes ascend by timestamp, and reach back to the checkpoint.
-	wallTimes []wallTimeSample
+	mode       *wire.Mode
+	closed     kv.Timestamp
+	resolved   kv.Timestamp
+	applied    kv.Timestamp
+	lastCommit kv.Timestamp
 	// refillWallTime is the primary's wall time at the start of the last refill, or zero.
 	refillWallTime int64
-
-	prepares prepareTable
-	outcomes outcomeTable
 
 	backlog backlog
 	// incarnations identify the history up to getHistoryEnd.
 	incarnations  incarnation.Chain
 	rollbackCount int
 
-	// lost is immutable: it is replaced, never modified.
-	lost             []*wire.LostBatch
-	lastLostSequence uint64
 	// staleness is nil while the store is valid.
 	staleness *Staleness
 
@@ -92,30 +87,6 @@ func (s *State) Applied() kv.Timestamp { return s.applied }
 
 // LastCommit returns the highest commit timestamp in the store.
 func (s *State) LastCommit() kv.Timestamp { return s.lastCommit }
-
-// GCThreshold returns the GC threshold (C4).
-func (s *State) GCThreshold() kv.Timestamp { return s.gcThreshold }
-
-// InDoubtCount returns the number of undecided prepares.
-func (s *State) InDoubtCount() int { return s.prepares.byID.Len() }
-
-// ListPrepares iterates over the undecided prepares in vote order.
-func (s *State) ListPrepares() iter.Seq[*Prepare] { return s.prepares.listUndecided() }
-
-// GetStatus returns the state of a transaction. It is TXN_STATE_UNKNOWN only if
-// the transaction can still get a vote.
-func (s *State) GetStatus(id kv.TxnID) Status {
-	if prepare, _ := s.prepares.byID.Get(id); prepare != nil {
-		return prepare.getStatus()
-	}
-	if result, ok := s.outcomes.get(id); ok {
-		return result.getStatus()
-	}
-	if id.Epoch().Timestamp() <= s.gcThreshold {
-		return Status{State: wire.TxnState_TXN_STATE_FORGOTTEN}
-	}
-	return Status{}
-}
 
 // Apply executes the records of a committed log entry. observe may be nil; it
 // must not use the state's wire.Scratch. After an error the state is unusable.

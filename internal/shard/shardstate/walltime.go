@@ -33,29 +33,41 @@ func (s *State) addCloseSample(closed wallTimeSample) {
 	s.wallTimes = append(s.wallTimes, closed)
 }
 
+// wallTimeIndex maps timestamps to the primary's wall times.
+type wallTimeIndex struct {
+	// wallTimes ascend by timestamp, and reach back to the checkpoint.
+	wallTimes []wallTimeSample
+}
+
+// truncateWallTimes makes end the timestamp of the last sample.
+func (w *wallTimeIndex) truncateWallTimes(end kv.Timestamp) {
+	last := wallTimeSample{end, w.GetEarliestWallTime(end), w.GetWallTime(end)}
+	w.wallTimes = append(slices.DeleteFunc(w.wallTimes, func(sample wallTimeSample) bool { return sample.timestamp >= end }), last)
+}
+
 // findWallTimeIndex returns the index of the first sample at or above
 // timestamp, or of the last sample. It returns -1 if there are none.
-func (s *State) findWallTimeIndex(timestamp kv.Timestamp) int {
-	index, _ := slices.BinarySearchFunc(s.wallTimes, timestamp, func(sample wallTimeSample, target kv.Timestamp) int {
+func (w *wallTimeIndex) findWallTimeIndex(timestamp kv.Timestamp) int {
+	index, _ := slices.BinarySearchFunc(w.wallTimes, timestamp, func(sample wallTimeSample, target kv.Timestamp) int {
 		return cmp.Compare(sample.timestamp, target)
 	})
-	return min(index, len(s.wallTimes)-1)
+	return min(index, len(w.wallTimes)-1)
 }
 
 // GetEarliestWallTime returns a wall time before which no commit above timestamp was made, or zero.
-func (s *State) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
-	for index := s.findWallTimeIndex(timestamp); index >= 0; index-- {
-		if s.wallTimes[index].timestamp <= timestamp {
-			return s.wallTimes[index].earliestWallTime
+func (w *wallTimeIndex) GetEarliestWallTime(timestamp kv.Timestamp) int64 {
+	for index := w.findWallTimeIndex(timestamp); index >= 0; index-- {
+		if w.wallTimes[index].timestamp <= timestamp {
+			return w.wallTimes[index].earliestWallTime
 		}
 	}
 	return 0
 }
 
 // GetWallTime returns the primary's approximate wall time at timestamp, in Unix nanoseconds.
-func (s *State) GetWallTime(timestamp kv.Timestamp) int64 {
-	if index := s.findWallTimeIndex(timestamp); index >= 0 {
-		return s.wallTimes[index].wallTime
+func (w *wallTimeIndex) GetWallTime(timestamp kv.Timestamp) int64 {
+	if index := w.findWallTimeIndex(timestamp); index >= 0 {
+		return w.wallTimes[index].wallTime
 	}
 	return 0
 }
@@ -66,18 +78,18 @@ func (s *State) GetLatestWallTime() int64 { return max(s.GetWallTime(s.resolved)
 
 // estimateCommitTime returns the wall time of a commit. The next close record can be
 // from after a crash, but a leader that resumes appends one before it votes again.
-func (s *State) estimateCommitTime(timestamp kv.Timestamp) int64 {
+func (w *wallTimeIndex) estimateCommitTime(timestamp kv.Timestamp) int64 {
 	const maxCloseGap = 100 * time.Millisecond
-	if index := s.findWallTimeIndex(timestamp); index > 0 && s.wallTimes[index].timestamp >= timestamp {
-		return min(s.wallTimes[index].wallTime, s.wallTimes[index-1].wallTime+int64(maxCloseGap))
+	if index := w.findWallTimeIndex(timestamp); index > 0 && w.wallTimes[index].timestamp >= timestamp {
+		return min(w.wallTimes[index].wallTime, w.wallTimes[index-1].wallTime+int64(maxCloseGap))
 	}
-	return s.GetWallTime(timestamp)
+	return w.GetWallTime(timestamp)
 }
 
 // ListWallTimes iterates over the timestamps above after that have a wall time of their own.
-func (s *State) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
+func (w *wallTimeIndex) ListWallTimes(after kv.Timestamp) iter.Seq2[kv.Timestamp, int64] {
 	return func(yield func(kv.Timestamp, int64) bool) {
-		for _, sample := range s.wallTimes[max(s.findWallTimeIndex(after), 0):] {
+		for _, sample := range w.wallTimes[max(w.findWallTimeIndex(after), 0):] {
 			if sample.timestamp > after && sample.wallTime != 0 && !yield(sample.timestamp, sample.wallTime) {
 				return
 			}

@@ -1,0 +1,38 @@
+package shardstate
+
+import (
+	"slices"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+)
+
+// lostQueue holds the lost batches that the reconciliation log has not merged yet.
+type lostQueue struct {
+	// lost is immutable: it is replaced, never modified.
+	lost             []*wire.LostBatch
+	lastLostSequence uint64
+}
+
+// loss has the fields that the lost batches of one fork or rollback share.
+type loss struct {
+	timeline                     uint64
+	forkTimestamp                kv.Timestamp
+	isOutcomeUnknown, isDiverged bool
+}
+
+// LostBatches returns the commits that forks have moved out of the live state,
+// ascending by sequence. The result is immutable.
+func (q *lostQueue) LostBatches() []*wire.LostBatch { return q.lost }
+
+func (q *lostQueue) saveLost(batch *wire.ChangeBatch, cause loss) {
+	q.lastLostSequence++
+	// Appending leaves the elements that a mark refers to unchanged.
+	q.lost = append(q.lost, &wire.LostBatch{
+		Sequence: q.lastLostSequence, ForkTimestamp: uint64(cause.forkTimestamp), Batch: batch, OutcomeUnknown: cause.isOutcomeUnknown, Diverged: cause.isDiverged,
+	})
+}
+
+func (q *lostQueue) discardLost(sequence uint64) {
+	q.lost = slices.DeleteFunc(slices.Clone(q.lost), func(lost *wire.LostBatch) bool { return lost.Sequence <= sequence })
+}
