@@ -18,8 +18,6 @@ import (
 	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -61,43 +59,19 @@ type Counters struct {
 
 // Agent is a node's control actor. All methods must run on its loop.
 type Agent struct {
-	env    actor.Env
-	log    wal.Log
-	config Config
-	// diskUsage is nil before SetDiskUsage.
-	diskUsage            *wire.DiskUsage
-	expiringCertificates []*pb.ExpiringCertificate
-	// settings is what the node announces about itself.
-	settings *wire.NodeSettings
-	host     *multiraft.Host
-	// group is nil on a node without a replica of the control group.
-	group *group
-	// leader is nil unless group is leading.
+	*nodeView
+	log       wal.Log
+	host      *multiraft.Host
+	lifecycle lifecycle
+	// leader is nil unless the node's replica of the control group is leading.
 	leader *leader
 
-	// state is the newest committed state that the node has seen, from group or from a leader.
-	state *wire.SiteState
-	// hasState is false on an empty disk. state is then only the initial one, which nothing may act on.
-	hasState bool
-	// localNodes caches the members of state's own site.
-	localNodes []kv.NodeID
-	// changedMember caches findChangedMember.
-	changedMember *wire.Member
-	progress      *wire.SiteProgress
-
-	lifecycle     lifecycle
-	detector      *detector
 	reporter      reporter
-	view          leaderView
-	link          link
-	outages       outageNotices
 	epochRequests []epochRequest
-	calls         []*pendingCall
+	calls         callQueue
 	isStarted     bool
 	// isStateConfirmed means that wire.StateConfirmed has been sent.
 	isStateConfirmed bool
-	// isProcessChecked and hasUncheckedMajority determine wire.SiteProgress.IsProcessUnchecked.
-	isProcessChecked, hasUncheckedMajority bool
 }
 
 var _ actor.Actor = (*Agent)(nil)
@@ -109,7 +83,9 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	a := &Agent{env: env, log: log, config: config, settings: newNodeSettings(config, env.Random()|1), host: multiraft.NewHost(env, log, config.Self), state: config.InitialState}
+	node := &nodeView{env: env, config: config, settings: newNodeSettings(config, env.Random()|1), state: config.InitialState}
+	a := &Agent{nodeView: node, log: log, host: multiraft.NewHost(env, log, config.Self)}
+	a.lifecycle, a.calls = lifecycle{nodeView: node, log: log, host: a.host, observer: a}, callQueue{nodeView: node}
 	if known != nil {
 		a.state, a.hasState = known.State, true
 	}
@@ -121,7 +97,7 @@ func NewAgent(env actor.Env, log wal.Log, config Config) (*Agent, error) {
 	a.reporter.reports = make([]localReport, len(a.state.Shards))
 	a.host.SetSiteState(a.state)
 	if _, exists := log.GetGroup(kv.ControlGroup); exists {
-		if err := a.restoreGroup(); err != nil {
+		if err := a.lifecycle.restoreGroup(); err != nil {
 			return nil, err
 		}
 	}
@@ -175,19 +151,19 @@ func (a *Agent) Receive(from kv.NodeID, message wire.Message) {
 	case *wire.StandbyOutage:
 		a.outages.last, a.outages.receivedAt = message, a.env.Now()
 	case *wire.ControlSnapshotRequest:
-		a.sendSnapshot(from)
+		a.lifecycle.sendSnapshot(from)
 	case *wire.ControlSnapshot:
-		a.installSnapshot(from, message)
+		a.lifecycle.installSnapshot(from, message)
 	case *wire.MergeProgress:
 		if a.leader != nil {
-			a.leader.mergeProgress = message
+			a.leader.merges.mergeProgress = message
 		}
 	case *wire.ProcedureCall:
 		if a.leader != nil {
 			a.leader.receiveCall(from, message)
 		}
 	case *wire.ProcedureReply:
-		a.completeCall(message)
+		a.calls.completeCall(message)
 	}
 }
 
@@ -199,14 +175,14 @@ func (a *Agent) Tick() {
 	}
 	a.publishLiveness()
 	a.host.Tick()
-	a.retryCalls()
+	a.calls.retryCalls(a.getControlLeader())
 	a.maybeConfirmState()
 	a.maybeClearRestoreMark()
 	a.maybeSendOutageNotice()
-	a.followPlacement()
+	a.lifecycle.followPlacement()
 	a.maybeRecoverQuorum()
-	if a.group != nil {
-		a.group.maybeSaveSnapshot()
+	if a.lifecycle.group != nil {
+		a.lifecycle.group.maybeSaveSnapshot()
 	}
 	if a.leader != nil {
 		a.leader.tick()
@@ -224,12 +200,6 @@ func (a *Agent) Flush() {
 		a.host.Flush()
 	}
 }
-
-// GetState returns the newest state that the node knows. Callers must not modify it.
-func (a *Agent) GetState() *wire.SiteState { return a.state }
-
-// GetProgress returns the newest progress that the node knows. Callers must not modify it.
-func (a *Agent) GetProgress() *wire.SiteProgress { return a.progress }
 
 // StartDraining makes the node hand over its leaderships, because it is about to stop.
 func (a *Agent) StartDraining() {
@@ -252,13 +222,6 @@ func (a *Agent) IsDrained() bool {
 	})
 }
 
-func (a *Agent) getStateVersion() uint64 {
-	if !a.hasState {
-		return 0
-	}
-	return a.state.Version
-}
-
 // adoptState makes a committed state the node's own, unless it has a newer one.
 func (a *Agent) adoptState(state *wire.SiteState) {
 	previous := a.state
@@ -271,8 +234,8 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(knownStateKey, &wire.ControlSnapshot{State: state})}}, nil)
 	a.detector.setPeers(a.localNodes)
 	a.detector.markNeighbors(state)
-	if a.group != nil {
-		a.group.replica.SetPlacement(state.Control.Nodes)
+	if a.lifecycle.group != nil {
+		a.lifecycle.group.replica.SetPlacement(state.Control.Nodes)
 	}
 	if state.Mode.Timeline != previous.Mode.Timeline {
 		a.progress = &wire.SiteProgress{Timeline: state.Mode.Timeline}
@@ -281,41 +244,18 @@ func (a *Agent) adoptState(state *wire.SiteState) {
 	a.env.Send(a.config.Self, state)
 }
 
-func (a *Agent) logStateChange(previous *wire.SiteState) {
-	if mode := a.state.Mode; mode.Version != previous.Mode.Version {
-		a.env.Logger().Info("site mode changed", "role", mode.Role, "timeline", mode.Timeline,
-			"fork_timestamp", kv.Timestamp(mode.ForkTimestamp), "fence", a.state.Fence.GetCause())
-	}
-	if a.state.LimitState != previous.LimitState {
-		a.env.Logger().Info("lag limit changed", "state", a.state.LimitState, "reason", a.state.LimitLiftedReason)
+func (a *Agent) completeRecord(record *wire.ControlRecord) {
+	if a.leader != nil {
+		a.leader.completeProposal(record)
 	}
 }
 
-// adoptProgress raises the node's progress to update. It returns false if that changes nothing.
-func (a *Agent) adoptProgress(update *wire.SiteProgress) bool {
-	a.updateProcessCheck()
-	current, isUnchecked := a.progress, !a.isProcessChecked || a.hasUncheckedMajority
-	isSameBacklog := func(left, right *wire.ShardBacklog) bool {
-		return left.Shard == right.Shard && left.Timestamp == right.Timestamp
+func (a *Agent) setLeading(leading bool) {
+	a.leader = nil
+	if g := a.lifecycle.group; leading {
+		a.env.Logger().Info("leading the control group", "term", g.replica.Term())
+		a.leader = newLeader(a.nodeView, g)
 	}
-	if update.GetTimeline() != current.Timeline || update.Watermark <= current.Watermark && update.Cut <= current.Cut &&
-		update.VisibleCut <= current.VisibleCut && update.RefillsStaged == current.RefillsStaged && update.RefillTimestamp == current.RefillTimestamp &&
-		update.AwaitsHistoryCheck == current.AwaitsHistoryCheck && update.HistoryChallenge == current.HistoryChallenge &&
-		slices.EqualFunc(update.Backlogs, current.Backlogs, isSameBacklog) &&
-		proto.Equal(update.RefillPacing, current.RefillPacing) && update.LagCause == current.LagCause && current.IsProcessUnchecked == isUnchecked {
-		return false
-	}
-	a.progress = &wire.SiteProgress{
-		Timeline: current.Timeline, Watermark: max(current.Watermark, update.Watermark), Cut: max(current.Cut, update.Cut),
-		VisibleCut: current.VisibleCut, VisibleWallTime: current.VisibleWallTime, Backlogs: update.Backlogs,
-		RefillsStaged: update.RefillsStaged, RefillTimestamp: update.RefillTimestamp, AwaitsHistoryCheck: update.AwaitsHistoryCheck,
-		RefillPacing: update.RefillPacing, LagCause: update.LagCause, IsProcessUnchecked: isUnchecked, HistoryChallenge: update.HistoryChallenge,
-	}
-	if update.VisibleCut > current.VisibleCut {
-		a.progress.VisibleCut, a.progress.VisibleWallTime = update.VisibleCut, update.VisibleWallTime
-	}
-	a.env.Send(a.config.Self, a.progress)
-	return true
 }
 
 func (a *Agent) getCounters() Counters {

@@ -304,5 +304,5 @@ func TestNewerRecordFormatStopsTheNode(t *testing.T) {
 			t.Fatalf("got error %v, expected one that names the format version", err)
 		}
 	}()
-	n.agent.group.Apply(100, wire.Marshal(&wire.ControlRecord{FormatVersion: formatVersion + 1}))
+	n.agent.lifecycle.group.Apply(100, wire.Marshal(&wire.ControlRecord{FormatVersion: formatVersion + 1}))
 }

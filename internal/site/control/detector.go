@@ -220,7 +220,7 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 		return
 	}
 	if a.leader != nil && heartbeat.Settings.GetProcessId() != p.last.GetSettings().GetProcessId() {
-		a.leader.renewHistoryChallenge()
+		a.leader.monitor.renewHistoryChallenge()
 	}
 	changesLiveness := a.detector.isDead(from) || p.last.GetDraining() != heartbeat.Draining
 	changesCheck := p.last.GetIsProcessUnchecked() != heartbeat.IsProcessUnchecked
@@ -235,11 +235,11 @@ func (a *Agent) receiveHeartbeat(from kv.NodeID, heartbeat *wire.Heartbeat) {
 	}
 }
 
-// sendHeartbeats sends to the peers whose heartbeat is due or, with hasNews, to all.
-func (a *Agent) sendHeartbeats(hasNews bool) {
+// sendHeartbeats sends to the peers whose heartbeat is due or, if isUrgent, to all.
+func (a *Agent) sendHeartbeats(isUrgent bool) {
 	counters := a.getCounters()
 	for _, p := range a.detector.peers {
-		if hasNews || a.env.Now() >= p.nextHeartbeat {
+		if isUrgent || a.env.Now() >= p.nextHeartbeat {
 			a.sendHeartbeat(p, counters)
 		}
 	}

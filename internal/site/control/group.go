@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
@@ -24,13 +25,24 @@ const (
 	snapshotTickCount = 500
 )
 
+// groupObserver is told what happens to a group.
+type groupObserver interface {
+	adoptState(state *wire.SiteState)
+	// completeRecord follows adoptState for each applied record.
+	completeRecord(record *wire.ControlRecord)
+	setLeading(leading bool)
+}
+
 // group is this node's replica of the control group.
 type group struct {
-	agent   *Agent
-	replica *multiraft.Replica
+	env      actor.Env
+	log      wal.Log
+	observer groupObserver
+	replica  *multiraft.Replica
 	// machine is the applied state. Its Position is that of the last snapshot.
 	machine            *wire.ControlSnapshot
 	ticksSinceSnapshot int
+	isClosed           bool
 }
 
 // Bootstrap returns the batch that initializes the control plane of node self.
@@ -66,26 +78,6 @@ func loadSnapshot(log wal.Log, key string) (*wire.ControlSnapshot, error) {
 	return snapshot, nil
 }
 
-// openGroup starts the control replica that the log holds.
-func (a *Agent) openGroup() error {
-	snapshot, err := loadSnapshot(a.log, snapshotKey)
-	if err != nil {
-		return err
-	}
-	if snapshot == nil {
-		return fmt.Errorf("the log has a replica of the control group but no metadata %q", snapshotKey)
-	}
-	g := &group{agent: a, machine: snapshot}
-	if g.replica, err = a.host.OpenReplica(kv.ControlGroup, snapshot.Position, g); err != nil {
-		return err
-	}
-	g.replica.SetPlacement(a.state.Control.Nodes)
-	g.replica.Supervisor.ReleaseLog(snapshot.Position.GetIndex())
-	a.group = g
-	a.adoptState(snapshot.State)
-	return nil
-}
-
 func (g *group) propose(record *wire.ControlRecord) bool {
 	record.FormatVersion = formatVersion
 	return g.replica.Propose(wire.Marshal(record))
@@ -95,16 +87,14 @@ func (g *group) propose(record *wire.ControlRecord) bool {
 func (g *group) Apply(index uint64, data []byte) {
 	record := &wire.ControlRecord{}
 	if err := record.UnmarshalVT(data); err != nil {
-		g.agent.env.Fail(fmt.Errorf("decode control record %d: %w", index, err))
+		g.env.Fail(fmt.Errorf("decode control record %d: %w", index, err))
 	}
 	if record.FormatVersion > formatVersion {
-		g.agent.env.Fail(fmt.Errorf("control record %d has format version %d, and this binary reads up to %d", index, record.FormatVersion, formatVersion))
+		g.env.Fail(fmt.Errorf("control record %d has format version %d, and this binary reads up to %d", index, record.FormatVersion, formatVersion))
 	}
 	applyRecord(g.machine, record)
-	g.agent.adoptState(g.machine.State)
-	if g.agent.leader != nil {
-		g.agent.leader.completeProposal(record)
-	}
+	g.observer.adoptState(g.machine.State)
+	g.observer.completeRecord(record)
 }
 
 func applyRecord(machine *wire.ControlSnapshot, record *wire.ControlRecord) {
@@ -138,13 +128,7 @@ func applyState(machine *wire.ControlSnapshot, state *wire.SiteState) {
 }
 
 // SetLeading implements multiraft.StateMachine.
-func (g *group) SetLeading(leading bool) {
-	g.agent.leader = nil
-	if leading {
-		g.agent.env.Logger().Info("leading the control group", "term", g.replica.Term())
-		g.agent.leader = newLeader(g.agent)
-	}
-}
+func (g *group) SetLeading(leading bool) { g.observer.setLeading(leading) }
 
 func (g *group) maybeSaveSnapshot() {
 	g.ticksSinceSnapshot++
@@ -155,10 +139,10 @@ func (g *group) maybeSaveSnapshot() {
 	}
 	g.machine.Position, g.ticksSinceSnapshot = position, 0
 	release := func() {
-		if g.agent.group == g {
+		if !g.isClosed {
 			g.replica.Supervisor.ReleaseLog(position.Index)
 		}
 	}
 	batch := wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, g.machine)}}
-	g.agent.log.Append(batch, func() { g.agent.env.Post(release) })
+	g.log.Append(batch, func() { g.env.Post(release) })
 }

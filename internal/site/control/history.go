@@ -12,7 +12,7 @@ import (
 const lostStateVersionGap = 1 << 20
 
 // getMinStateVersion returns the version to which next, the successor of current, must rise. After a
-// rollback, the other site and the nodes that were spared would ignore a fence below the versions that they know.
+// rollback, the other site and the nodes that were not rolled back would ignore a fence below the versions that they know.
 // The promotion of a split site must also pass the Modes of its second control group.
 func getMinStateVersion(current, next *wire.SiteState) uint64 {
 	endsSplit := isSplit(next) && next.SiteProcedure.GetId() != current.SiteProcedure.GetId()
@@ -27,10 +27,10 @@ func isSplit(state *wire.SiteState) bool { return len(state.Fence.GetSplitShards
 
 // adoptStandbyProgress copies the standby's cuts into a primary's progress. The cut of another history confirms
 // nothing, so a primary that has just started acknowledges no write until all shards have checked theirs.
-func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
-	checks := &l.shards.Histories
-	progress.AwaitsHistoryCheck, progress.HistoryChallenge = l.progress.Cut == 0 && !checks.IsCommon(), l.table.getChallenge()
-	if remote := l.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
+func (m *shardMonitor) adoptStandbyProgress(progress *wire.SiteProgress) {
+	checks := &m.shards.Histories
+	progress.AwaitsHistoryCheck, progress.HistoryChallenge = m.progress.Cut == 0 && !checks.IsCommon(), m.table.getChallenge()
+	if remote := m.link.getStandbyProgress(progress.Timeline); remote != nil && !progress.AwaitsHistoryCheck && checks.LostCount == 0 {
 		progress.Cut, progress.VisibleCut, progress.VisibleWallTime = remote.Cut, remote.VisibleCut, remote.VisibleWallTime
 		progress.Backlogs = remote.Backlogs
 	}
@@ -38,43 +38,39 @@ func (l *leader) adoptStandbyProgress(progress *wire.SiteProgress) {
 
 // renewHistoryChallenge asks every shard for a new check of its standby's history (H3). It is called
 // for each process that has started, because its disk may have been rolled back.
-func (l *leader) renewHistoryChallenge() {
-	l.challengedAt = l.env.Now()
-	l.table.setChallenge(l.env.Random() | 1)
-	l.aggregateShards()
+func (m *shardMonitor) renewHistoryChallenge() {
+	m.challengedAt = m.env.Now()
+	m.table.setChallenge(m.env.Random() | 1)
+	m.aggregateShards()
 }
 
 // hasUncheckedProcess reports whether a new leader needs a challenge. Every switchover has an election, and would pause for one.
-func (a *Agent) hasUncheckedProcess() bool {
-	return !a.isProcessChecked || slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetIsProcessUnchecked() })
+func (n *nodeView) hasUncheckedProcess() bool {
+	return !n.isProcessChecked || slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetIsProcessUnchecked() })
 }
 
 // hasCommonHistory reports whether, since the last challenge, the standby was reachable and every shard has accepted its history.
-func (l *leader) hasCommonHistory() bool {
-	return l.link.heardAt > l.challengedAt && l.shards.Histories.IsCommon()
+func (m *shardMonitor) hasCommonHistory() bool {
+	return m.link.heardAt > m.challengedAt && m.shards.Histories.IsCommon()
 }
 
 // getCheckedProcessID returns wire.Heartbeat.CheckedProcessId for p.
 func (a *Agent) getCheckedProcessID(p *peer) uint64 {
-	if a.leader == nil || !a.leader.hasCommonHistory() {
+	if a.leader == nil || !a.leader.monitor.hasCommonHistory() {
 		return 0
 	}
 	return p.last.GetSettings().GetProcessId()
 }
 
-// updateProcessCheck lets a started node ship. Its shards may have been rolled back while other
-// nodes kept running, and the cut that those remember proves nothing about them.
-func (a *Agent) updateProcessCheck() {
-	switch {
-	case a.isProcessChecked || isStandby(a.state):
-		a.isProcessChecked = true
-	case a.leader != nil:
-		a.isProcessChecked = a.leader.hasCommonHistory()
-	default:
-		// The first release sends no settings, and checks nothing.
-		p := a.detector.findPeer(a.view.leader)
-		a.isProcessChecked = p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
+// isCheckedByLeader reports whether a started node may ship. Its shards may have been rolled back
+// while other nodes kept running, and the cut that those remember proves nothing about them.
+func (a *Agent) isCheckedByLeader() bool {
+	if a.leader != nil {
+		return a.leader.monitor.hasCommonHistory()
 	}
+	// The first release sends no settings, and checks nothing.
+	p := a.detector.findPeer(a.view.leader)
+	return p != nil && p.last != nil && (p.last.Settings == nil || p.last.CheckedProcessId == a.settings.ProcessId)
 }
 
 // updateUncheckedMajority stops a node that has kept running from shipping while a shard's majority may have been
@@ -90,21 +86,21 @@ func (a *Agent) updateUncheckedMajority() {
 		return uncheckedCount > len(shard.Nodes)/2
 	})
 	if a.isProcessChecked {
-		a.adoptProgress(a.progress)
+		a.adoptProgress(a.progress, a.isCheckedByLeader())
 	}
 }
 
 // mayHoldOtherHistory reports whether a rejoining standby has applied nothing from its new primary.
 // Only that shows that the primary has accepted the commits up to the fork.
-func (l *leader) mayHoldOtherHistory(applied kv.Timestamp) bool {
-	procedure := l.state.SiteProcedure
-	return isRunning(procedure) && procedure.Kind == pb.ProcedureKind_REJOIN && uint64(applied) <= l.state.Mode.ForkTimestamp
+func (n *nodeView) mayHoldOtherHistory(applied kv.Timestamp) bool {
+	procedure := n.state.SiteProcedure
+	return isRunning(procedure) && procedure.Kind == pb.ProcedureKind_REJOIN && uint64(applied) <= n.state.Mode.ForkTimestamp
 }
 
 // listDivergedShards returns the shards in which the standby has commits that the primary lacks.
-func (l *leader) listDivergedShards() []uint32 {
-	if primary := l.link.heartbeat.GetProgress(); l.state.Mode.Role.IsStandby() && primary.GetTimeline() == l.state.Mode.Timeline {
+func (m *shardMonitor) listDivergedShards() []uint32 {
+	if primary := m.link.heartbeat.GetProgress(); m.state.Mode.Role.IsStandby() && primary.GetTimeline() == m.state.Mode.Timeline {
 		return primary.DivergedShards
 	}
-	return l.shards.Histories.DivergedShards
+	return m.shards.Histories.DivergedShards
 }

@@ -31,9 +31,9 @@ func (a *Agent) maybeSendOutageNotice() {
 }
 
 // findOutagePin returns nil unless the standby has recently said that it lacks a control leader.
-func (a *Agent) findOutagePin() *wire.CutPin {
-	dead := a.outages.last.GetDeadNodes()
-	if len(dead) == 0 || a.env.Now()-a.outages.receivedAt >= timing.LinkTimeout || a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
+func (n *nodeView) findOutagePin() *wire.CutPin {
+	dead := n.outages.last.GetDeadNodes()
+	if len(dead) == 0 || n.env.Now()-n.outages.receivedAt >= timing.LinkTimeout || n.link.getSilence(n.env.Now()) < timing.LinkTimeout {
 		return nil
 	}
 	return &wire.CutPin{Node: dead[0], Cause: fmt.Sprintf("the standby has no control leader, because it has lost contact with %d of its nodes", len(dead))}
@@ -45,7 +45,7 @@ func (l *leader) describeLagCause() string {
 	if !l.state.Mode.Role.IsPrimary() || l.state.LimitLiftedReason != "" || isLagLow {
 		return ""
 	}
-	switch pin := l.findPin(); {
+	switch pin := l.monitor.findPin(); {
 	case pin == nil:
 		return fmt.Sprintf("all shards are equally far behind, so the link or the whole standby is too slow (nodes %v)", l.state.ListRemoteNodes())
 	case pin.Node == 0:

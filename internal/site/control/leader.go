@@ -19,7 +19,8 @@ const (
 // leader is the volatile state of one leadership of the control group. It has at
 // most one state, one cut and one epoch range in flight.
 type leader struct {
-	*Agent
+	*nodeView
+	group     *group
 	term      uint64
 	startedAt time.Duration
 	sequencer sequencer
@@ -29,17 +30,12 @@ type leader struct {
 	versionGrant     multiraft.TermGrant
 	nextGrantRequest time.Duration
 
-	table        shardTable
-	shards       failover.Shards
-	redundancy   failover.Redundancy
+	monitor      shardMonitor
+	merges       mergeSupervisor
 	nodes        failover.Nodes
-	frontiers    frontierHistory
-	backlogs     []*wire.ShardBacklog
 	lag          lagProbe
 	lagCause     string
 	standbyStall stallTimer
-	// challengedAt is the time of the last history challenge.
-	challengedAt time.Duration
 
 	// isStale means that something has happened since lastEvaluation.
 	isStale                               bool
@@ -51,10 +47,6 @@ type leader struct {
 	procedureID     uint64
 	procedureSeenAt time.Duration
 
-	// mergeProgress is the latest from the local collector of lost commits, or nil.
-	mergeProgress   *wire.MergeProgress
-	nextLostSources time.Duration
-
 	rereplicator rereplicator
 
 	refillMeter   refillMeter
@@ -65,22 +57,24 @@ type leader struct {
 	crossSiteHeartbeats crossSiteHeartbeatSchedule
 }
 
-func newLeader(a *Agent) *leader {
-	l := &leader{Agent: a, term: a.group.replica.Term(), startedAt: a.env.Now(), table: make(shardTable, len(a.state.Shards)), isStale: true}
-	l.sequencer.raiseFloor(kv.Epoch(max(a.group.machine.EpochCeiling, a.state.EpochFloor)))
-	l.lag.timeline, l.nodes = a.state.Mode.Timeline, a.surveyNodes()
-	if a.hasUncheckedProcess() {
-		l.renewHistoryChallenge()
+func newLeader(node *nodeView, g *group) *leader {
+	l := &leader{nodeView: node, group: g, term: g.replica.Term(), startedAt: node.env.Now(), isStale: true}
+	l.monitor = shardMonitor{nodeView: node, group: g, table: make(shardTable, len(node.state.Shards))}
+	l.merges = mergeSupervisor{nodeView: node, monitor: &l.monitor, term: l.term}
+	l.sequencer.raiseFloor(kv.Epoch(max(g.machine.EpochCeiling, l.state.EpochFloor)))
+	l.lag.timeline, l.nodes = l.state.Mode.Timeline, l.surveyNodes()
+	if l.hasUncheckedProcess() {
+		l.monitor.renewHistoryChallenge()
 	}
-	l.aggregateShards()
+	l.monitor.aggregateShards()
 	l.announceState()
-	a.view.leader, a.view.term, a.view.heardAt = a.config.Self, l.term, a.env.Now()
+	l.view.leader, l.view.term, l.view.heardAt = l.config.Self, l.term, l.env.Now()
 	return l
 }
 
 func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 	for _, report := range reports {
-		l.table.record(from, report, l.env.Now())
+		l.monitor.table.record(from, report, l.env.Now())
 	}
 	l.isStale = true
 }
@@ -88,9 +82,9 @@ func (l *leader) receiveReports(from kv.NodeID, reports []*wire.ShardReport) {
 func (l *leader) tick() {
 	now := l.env.Now()
 	l.isStale, l.view.heardAt, l.nodes = true, now, l.surveyNodes()
-	l.frontiers.maybeSample(l.table, l.state.Mode, l.group.machine.Cut, now)
+	l.monitor.frontiers.maybeSample(l.monitor.table, l.state.Mode, l.group.machine.Cut, now)
 	if now-l.lastBacklogs >= backlogInterval {
-		l.backlogs, l.lastBacklogs = l.table.listBacklogs(l.state.Mode, l.frontiers.old), now
+		l.monitor.backlogs, l.lastBacklogs = l.monitor.table.listBacklogs(l.state.Mode, l.monitor.frontiers.old), now
 		l.superviseRefills()
 		l.lagCause = l.describeLagCause()
 	}
@@ -101,7 +95,7 @@ func (l *leader) tick() {
 	l.maybeRereplicate()
 	l.maybeRaiseStateVersion()
 	l.sendStatus()
-	l.sendLostSources()
+	l.merges.sendLostSources()
 }
 
 func (l *leader) flush() {
@@ -109,13 +103,13 @@ func (l *leader) flush() {
 		l.grantTerms()
 		if l.state.Fence != nil {
 			// A shard can have kept commits of epochs that the control group has lost. They must become resolved.
-			l.sequencer.raiseFloor(l.shards.LastCommit.Epoch())
+			l.sequencer.raiseFloor(l.monitor.shards.LastCommit.Epoch())
 		}
 		l.sequencer.maybeReserve(l.group)
 	}
 	if now := l.env.Now(); l.isStale && now-l.lastEvaluation >= evaluationInterval {
 		l.isStale, l.lastEvaluation = false, now
-		l.aggregateShards()
+		l.monitor.aggregateShards()
 		l.maybeProposeCut()
 		l.updateProgress()
 		l.maybeProposeAdoptedState()
@@ -128,16 +122,8 @@ func (l *leader) flush() {
 	l.group.replica.RaiseTerm(getPromotionTerm(l.group.machine.State))
 }
 
-func (l *leader) aggregateShards() {
-	l.shards = l.table.aggregate(l.state, l.detector, l.env.Now())
-	if l.group.replica.IsSplit() {
-		l.shards.Histories.AddVerdict(uint32(kv.ControlGroup), wire.HistoryCheck_HISTORY_SPLIT)
-	}
-	l.redundancy = l.assessRedundancy()
-}
-
 func (l *leader) maybeProposeCut() {
-	cut, now := uint64(l.shards.ResolvedTimestamp), l.env.Now()
+	cut, now := uint64(l.monitor.shards.ResolvedTimestamp), l.env.Now()
 	if l.state.Mode.Role == wire.Role_ROLE_STANDBY && cut > l.group.machine.Cut && !l.isProposingCut && now-l.lastCut >= timing.UrgentReportInterval {
 		l.isProposingCut = l.group.propose(&wire.ControlRecord{Cut: cut, ModeVersion: l.state.Mode.Version})
 		l.lastCut = now
@@ -150,16 +136,16 @@ func (l *leader) updateProgress() {
 	if l.state.Mode.Role.IsStandby() {
 		progress.Cut = l.group.machine.Cut
 		cut := kv.Timestamp(progress.Cut)
-		applied := min(l.shards.Applied, cut)
-		if progress.Watermark = uint64(applied); applied >= l.shards.Floor && l.shards.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
-			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.shards.AppliedWallTime
+		applied := min(l.monitor.shards.Applied, cut)
+		if progress.Watermark = uint64(applied); applied >= l.monitor.shards.Floor && l.monitor.shards.HasCut(cut) && !l.mayHoldOtherHistory(applied) {
+			progress.VisibleCut, progress.VisibleWallTime = uint64(applied), l.monitor.shards.AppliedWallTime
 		}
 		l.planRefills(progress)
 	} else {
-		progress.Watermark, progress.LagCause = uint64(l.shards.ResolvedTimestamp), l.lagCause
-		l.adoptStandbyProgress(progress)
+		progress.Watermark, progress.LagCause = uint64(l.monitor.shards.ResolvedTimestamp), l.lagCause
+		l.monitor.adoptStandbyProgress(progress)
 	}
-	if l.adoptProgress(progress) {
+	if l.adoptProgress(progress, l.monitor.hasCommonHistory()) {
 		l.updates.hasUnsentChanges, l.crossSiteHeartbeats.hasUnsentChanges = true, l.state.Mode.Role.IsStandby()
 	}
 	l.lag.update(kv.Timestamp(l.progress.VisibleCut), l.sequencer.next, l.env.Now())
@@ -172,16 +158,16 @@ func (l *leader) observe() failover.Observation {
 	}
 	remote, remoteMembers := l.link.getCurrentSummary(l.state, now)
 	return failover.Observation{
-		Shards: l.shards, Redundancy: l.redundancy, Cut: kv.Timestamp(l.progress.Cut),
-		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.listDivergedShards(),
-		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.shards.StagedCount > 0,
+		Shards: l.monitor.shards, Redundancy: l.monitor.redundancy, Cut: kv.Timestamp(l.progress.Cut),
+		RemoteCut: kv.Timestamp(l.link.getStandbyProgress(l.state.Mode.Timeline).GetCut()), DivergedShards: l.monitor.listDivergedShards(),
+		IsInstallingRefills: l.progress.RefillsStaged && l.progress.RefillTimestamp != 0 && l.monitor.shards.StagedCount > 0,
 		Remote:              remote, RemoteMembers: remoteMembers, LinkSilence: l.link.getSilence(now),
 		RemoteUnreadyCount: int(l.link.heartbeat.GetUnreadyGroupCount()), IsStandbyEmpty: l.link.heartbeat.GetEmpty(),
 		Nodes: l.nodes, StandbyStallTime: l.standbyStall.update(l.progress, now),
 		Lag: l.lag.getLag(now), IsLagMeasured: l.lag.isMeasured, LagLimit: l.getLagLimit(),
 		ProcedureTime: now - l.procedureSeenAt, LeadershipTime: now - l.startedAt,
 		NextEpoch: l.sequencer.next, EpochCeiling: kv.Epoch(max(l.group.machine.EpochCeiling, l.link.epochCeiling)),
-		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.getFinishedTombstones(),
+		WallTime: l.env.WallTime(), Random: l.env.Random, FinishedTombstones: l.merges.getFinishedTombstones(),
 	}
 }
 
@@ -202,9 +188,9 @@ func (l *leader) completeProposal(record *wire.ControlRecord) {
 		l.isProposingState, l.nodes = false, l.surveyNodes()
 		l.sequencer.raiseFloor(kv.Epoch(l.state.EpochFloor))
 		if l.lag.timeline != l.state.Mode.Timeline || l.state.Remote == nil {
-			l.lag, l.frontiers, l.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
+			l.lag, l.monitor.frontiers, l.monitor.backlogs = lagProbe{timeline: l.state.Mode.Timeline}, frontierHistory{}, nil
 		}
-		l.aggregateShards()
+		l.monitor.aggregateShards()
 		l.announceState()
 		l.sendDeferredReply()
 	case record.EpochCeiling != 0:

@@ -17,6 +17,13 @@ const snapshotRequestInterval = 200 * time.Millisecond
 // lifecycle creates, refills and deletes the node's control replica. A new
 // replica has an empty log, which no leader can continue, so it always gets a snapshot.
 type lifecycle struct {
+	*nodeView
+	log      wal.Log
+	host     *multiraft.Host
+	observer groupObserver
+
+	// group is nil on a node without a replica of the control group.
+	group *group
 	// isChanging is set while log writes that open or delete the replica are in flight.
 	isChanging  bool
 	nextRequest time.Duration
@@ -28,82 +35,103 @@ type lifecycle struct {
 
 // restoreGroup opens the control replica at startup. If its log is unusable, the
 // replica rejoins under a new ID.
-func (a *Agent) restoreGroup() error {
-	err := a.openGroup()
+func (c *lifecycle) restoreGroup() error {
+	err := c.openGroup()
 	unusable, isUnusable := errors.AsType[multiraft.UnusableLogError](err)
-	if !isUnusable || unusable.IsSoleVoter && !isStandby(a.state) || len(a.state.Control.Nodes) == 1 {
+	if !isUnusable || unusable.IsSoleVoter && !isStandby(c.state) || len(c.state.Control.Nodes) == 1 {
 		return err
 	}
-	a.env.Logger().Error("the control group's log is unusable; it will be repaired from the other replicas", "error", err)
-	a.deleteGroup()
+	c.env.Logger().Error("the control group's log is unusable; it will be repaired from the other replicas", "error", err)
+	c.deleteGroup()
 	return nil
 }
 
-func (a *Agent) followPlacement() {
+func (c *lifecycle) followPlacement() {
 	switch {
-	case a.group == nil:
-		if a.hasState && slices.Contains(a.state.Control.Nodes, uint32(a.config.Self)) {
-			a.createGroup()
+	case c.group == nil:
+		if c.hasState && slices.Contains(c.state.Control.Nodes, uint32(c.config.Self)) {
+			c.createGroup()
 		}
-	case a.group.replica.IsRemoved():
-		a.env.Logger().Info("deleting the control replica, which has moved to another node")
-		a.deleteGroup()
-	case a.env.Now() >= a.lifecycle.nextRequest:
-		if source, isNeeded := a.group.replica.Snapshot.GetSource(); isNeeded {
-			a.lifecycle.nextRequest = a.env.Now() + snapshotRequestInterval
-			a.env.Send(source, &wire.ControlSnapshotRequest{})
+	case c.group.replica.IsRemoved():
+		c.env.Logger().Info("deleting the control replica, which has moved to another node")
+		c.deleteGroup()
+	case c.env.Now() >= c.nextRequest:
+		if source, isNeeded := c.group.replica.Snapshot.GetSource(); isNeeded {
+			c.nextRequest = c.env.Now() + snapshotRequestInterval
+			c.env.Send(source, &wire.ControlSnapshotRequest{})
 		}
 	}
 }
 
-func (a *Agent) createGroup() {
-	if !a.lifecycle.isChanging {
-		a.replaceSnapshot(&wire.ControlSnapshot{State: a.state})
-		a.host.CreateReplica(kv.ControlGroup, a.reopenGroup)
+func (c *lifecycle) createGroup() {
+	if !c.isChanging {
+		c.replaceSnapshot(&wire.ControlSnapshot{State: c.state})
+		c.host.CreateReplica(kv.ControlGroup, c.reopenGroup)
 	}
 }
 
-func (a *Agent) sendSnapshot(to kv.NodeID) {
-	if a.group == nil {
+func (c *lifecycle) sendSnapshot(to kv.NodeID) {
+	if c.group == nil {
 		return
 	}
-	machine, position := a.group.machine, a.group.replica.AppliedPosition()
-	a.group.replica.Supervisor.HoldLog(to, position.Index)
-	a.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut})
+	machine, position := c.group.machine, c.group.replica.AppliedPosition()
+	c.group.replica.Supervisor.HoldLog(to, position.Index)
+	c.env.Send(to, &wire.ControlSnapshot{Position: position, State: machine.State, EpochCeiling: machine.EpochCeiling, Cut: machine.Cut})
 }
 
-func (a *Agent) installSnapshot(from kv.NodeID, snapshot *wire.ControlSnapshot) {
-	if a.group == nil || snapshot.State.GetSite() != a.state.Site || snapshot.Position.GetIndex() <= a.group.replica.AppliedPosition().Index {
+func (c *lifecycle) installSnapshot(from kv.NodeID, snapshot *wire.ControlSnapshot) {
+	if c.group == nil || snapshot.State.GetSite() != c.state.Site || snapshot.Position.GetIndex() <= c.group.replica.AppliedPosition().Index {
 		return
 	}
-	if _, isNeeded := a.group.replica.Snapshot.GetSource(); isNeeded && a.group.replica.Snapshot.MayInstall(from, snapshot.Position) {
-		a.replaceSnapshot(snapshot.CloneVT())
-		a.host.WaitForWrites(a.reopenGroup)
+	if _, isNeeded := c.group.replica.Snapshot.GetSource(); isNeeded && c.group.replica.Snapshot.MayInstall(from, snapshot.Position) {
+		c.replaceSnapshot(snapshot.CloneVT())
+		c.host.WaitForWrites(c.reopenGroup)
 	}
 }
 
 // replaceSnapshot closes the replica, and logs the snapshot that it will be opened from.
-func (a *Agent) replaceSnapshot(snapshot *wire.ControlSnapshot) {
-	a.closeGroup()
-	a.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, snapshot)}}, nil)
+func (c *lifecycle) replaceSnapshot(snapshot *wire.ControlSnapshot) {
+	c.closeGroup()
+	c.log.Append(wal.Batch{Metadata: []wal.Metadata{encodeSnapshot(snapshotKey, snapshot)}}, nil)
 }
 
 // closeGroup begins a change of the replica.
-func (a *Agent) closeGroup() {
-	if a.group != nil {
-		a.host.CloseReplica(a.group.replica)
+func (c *lifecycle) closeGroup() {
+	if c.group != nil {
+		c.host.CloseReplica(c.group.replica)
+		c.group.isClosed = true
 	}
-	a.group, a.lifecycle.isChanging = nil, true
+	c.group, c.isChanging = nil, true
 }
 
-func (a *Agent) reopenGroup() {
-	a.lifecycle.isChanging = false
-	if err := a.openGroup(); err != nil {
-		a.env.Fail(fmt.Errorf("open the control replica: %w", err))
+func (c *lifecycle) reopenGroup() {
+	c.isChanging = false
+	if err := c.openGroup(); err != nil {
+		c.env.Fail(fmt.Errorf("open the control replica: %w", err))
 	}
 }
 
-func (a *Agent) deleteGroup() {
-	a.closeGroup()
-	a.host.DeleteReplica(kv.ControlGroup, func() { a.lifecycle.isChanging = false })
+func (c *lifecycle) deleteGroup() {
+	c.closeGroup()
+	c.host.DeleteReplica(kv.ControlGroup, func() { c.isChanging = false })
+}
+
+// openGroup starts the control replica that the log holds.
+func (c *lifecycle) openGroup() error {
+	snapshot, err := loadSnapshot(c.log, snapshotKey)
+	if err != nil {
+		return err
+	}
+	if snapshot == nil {
+		return fmt.Errorf("the log has c replica of the control group but no metadata %q", snapshotKey)
+	}
+	g := &group{env: c.env, log: c.log, observer: c.observer, machine: snapshot}
+	if g.replica, err = c.host.OpenReplica(kv.ControlGroup, snapshot.Position, g); err != nil {
+		return err
+	}
+	g.replica.SetPlacement(c.state.Control.Nodes)
+	g.replica.Supervisor.ReleaseLog(snapshot.Position.GetIndex())
+	c.group = g
+	c.observer.adoptState(snapshot.State)
+	return nil
 }

@@ -168,16 +168,16 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 	}
 	if p := l.progress; l.state.Mode.Role.IsStandby() {
 		heartbeat.Progress = &wire.SiteProgress{
-			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.backlogs,
+			Timeline: p.Timeline, Cut: p.Cut, VisibleCut: p.VisibleCut, VisibleWallTime: p.VisibleWallTime, Backlogs: l.monitor.backlogs,
 		}
-		heartbeat.UnreadyGroupCount = uint32(max(l.shards.PendingCount+l.redundancy.DeficientGroupCount, len(l.shards.Leaderless)))
-		heartbeat.Empty = l.shards.PendingCount == 0 && !l.shards.HasData
+		heartbeat.UnreadyGroupCount = uint32(max(l.monitor.shards.PendingCount+l.monitor.redundancy.DeficientGroupCount, len(l.monitor.shards.Leaderless)))
+		heartbeat.Empty = l.monitor.shards.PendingCount == 0 && !l.monitor.shards.HasData
 	} else {
-		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.listDivergedShards()}
+		heartbeat.Progress = &wire.SiteProgress{Timeline: p.Timeline, Watermark: p.Watermark, DivergedShards: l.monitor.listDivergedShards()}
 	}
 	recipients := toNodeIDs(l.state.Remote.GetControl().GetNodes())
 	// The primary must know of lost batches before it sees this site catch up.
-	if now >= schedule.nextDetails || l.shards.LostBatchCount > schedule.lostBatchCount {
+	if now >= schedule.nextDetails || l.monitor.shards.LostBatchCount > schedule.lostBatchCount {
 		heartbeat.Details = l.takeCrossSiteDetails()
 		if isSilent {
 			recipients = nil
@@ -198,8 +198,8 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 
 func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
 	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
-	schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.shards.LostBatchCount
-	details := &wire.CrossSiteDetails{Pin: l.findShardPin(), LostSources: l.table.listLostSources()}
+	schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.monitor.shards.LostBatchCount
+	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.table.listLostSources()}
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
 		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+membersInterval, l.state.Version
 		details.Settings = l.listLocalSettings()

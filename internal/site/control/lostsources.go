@@ -11,10 +11,10 @@ const lostSourcesInterval = 50 * time.Millisecond
 // listLostSources returns the shards that hold lost commits. The other site's
 // count only while it is a standby of this timeline, because only then can this
 // site tell which of its commits are lost.
-func (l *leader) listLostSources() []*wire.LostSource {
-	sources := l.table.listLostSources()
-	if l.link.getStandbyProgress(l.state.Mode.Timeline) != nil {
-		for _, source := range l.link.details.GetLostSources() {
+func (m *shardMonitor) listLostSources() []*wire.LostSource {
+	sources := m.table.listLostSources()
+	if m.link.getStandbyProgress(m.state.Mode.Timeline) != nil {
+		for _, source := range m.link.details.GetLostSources() {
 			remote := source.CloneVT()
 			remote.Remote, sources = true, append(sources, remote)
 		}
@@ -22,51 +22,61 @@ func (l *leader) listLostSources() []*wire.LostSource {
 	return sources
 }
 
-// sendLostSources puts this node's collector to work.
-func (l *leader) sendLostSources() {
-	if l.state.Mode.Role != wire.Role_ROLE_PRIMARY || l.env.Now() < l.nextLostSources {
+// mergeSupervisor assigns lost commits to this node's collector, and follows its progress.
+type mergeSupervisor struct {
+	*nodeView
+	monitor *shardMonitor
+	term    uint64
+	// mergeProgress is the latest from the collector, or nil.
+	mergeProgress   *wire.MergeProgress
+	nextLostSources time.Duration
+}
+
+// sendLostSources renews the collector's assignment.
+func (s *mergeSupervisor) sendLostSources() {
+	if s.state.Mode.Role != wire.Role_ROLE_PRIMARY || s.env.Now() < s.nextLostSources {
 		return
 	}
-	l.nextLostSources = l.env.Now() + lostSourcesInterval
-	assignment := &wire.LostSources{Timeline: l.state.Mode.Timeline, Sources: l.listLostSources(), ControlTerm: l.term}
-	if l.isReconciliationLogComplete() {
-		assignment.Tombstones = l.state.GetTombstoneState()
+	s.nextLostSources = s.env.Now() + lostSourcesInterval
+	assignment := &wire.LostSources{Timeline: s.state.Mode.Timeline, Sources: s.monitor.listLostSources(), ControlTerm: s.term}
+	if s.monitor.isReconciliationLogComplete() {
+		assignment.Tombstones = s.state.GetTombstoneState()
 	}
-	l.env.Send(l.config.Self, assignment)
+	s.env.Send(s.config.Self, assignment)
 }
 
 // isReconciliationLogComplete reports whether the other site has caught up on this
 // timeline, and neither site holds lost commits.
-func (l *leader) isReconciliationLogComplete() bool {
-	return l.state.LimitState == wire.LimitState_LIMIT_ENFORCED && l.link.getStandbyProgress(l.state.Mode.Timeline) != nil &&
-		l.shards.PendingCount == 0 && len(l.listLostSources()) == 0
+func (m *shardMonitor) isReconciliationLogComplete() bool {
+	return m.state.LimitState == wire.LimitState_LIMIT_ENFORCED && m.link.getStandbyProgress(m.state.Mode.Timeline) != nil &&
+		m.shards.PendingCount == 0 && len(m.listLostSources()) == 0
 }
 
-func (l *leader) getFinishedTombstones() wire.Timeline_TombstoneState {
-	finished := l.mergeProgress.GetFinishedTombstones()
-	if finished == wire.Timeline_NONE || l.mergeProgress.Timeline != l.state.Mode.Timeline || !l.isReconciliationLogComplete() {
+func (s *mergeSupervisor) getFinishedTombstones() wire.Timeline_TombstoneState {
+	finished := s.mergeProgress.GetFinishedTombstones()
+	if finished == wire.Timeline_NONE || s.mergeProgress.Timeline != s.state.Mode.Timeline || !s.monitor.isReconciliationLogComplete() {
 		return wire.Timeline_NONE
 	}
 	return finished
 }
 
-func (l *leader) countLostBatches() (totalCount, unmergedCount uint64) {
+func (s *mergeSupervisor) countLostBatches() (totalCount, unmergedCount uint64) {
 	mergedCounts := map[wire.LostSourceID]uint32{}
-	if l.mergeProgress.GetTimeline() == l.state.Mode.Timeline {
-		for _, source := range l.mergeProgress.Sources {
+	if s.mergeProgress.GetTimeline() == s.state.Mode.Timeline {
+		for _, source := range s.mergeProgress.Sources {
 			mergedCounts[source.ID()] = source.BatchCount
 		}
 	}
-	for _, source := range l.listLostSources() {
+	for _, source := range s.monitor.listLostSources() {
 		totalCount += uint64(source.BatchCount)
 		unmergedCount += uint64(source.BatchCount - min(source.BatchCount, mergedCounts[source.ID()]))
 	}
 	return totalCount, unmergedCount
 }
 
-func (l *leader) getPendingEntryCount() uint64 {
-	if l.state.Mode.Role != wire.Role_ROLE_PRIMARY || l.mergeProgress.GetTimeline() != l.state.Mode.Timeline {
+func (s *mergeSupervisor) getPendingEntryCount() uint64 {
+	if s.state.Mode.Role != wire.Role_ROLE_PRIMARY || s.mergeProgress.GetTimeline() != s.state.Mode.Timeline {
 		return 0
 	}
-	return l.mergeProgress.GetPendingCount()
+	return s.mergeProgress.GetPendingCount()
 }

@@ -127,15 +127,15 @@ func (m groupMove) isDone() bool {
 func (m groupMove) listJoiningNodes() []uint32 { return placement.Subtract(m.current.Nodes, m.voters) }
 
 // listMoves returns one element per shard, and a last one for the control group.
-func (l *leader) listMoves() []groupMove {
-	target := l.state.MembershipTarget
-	moves := make([]groupMove, 0, len(l.table)+1)
-	for shard := range l.table {
-		entry := &l.table[shard]
-		moves = append(moves, groupMove{kv.ShardID(shard), l.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0})
+func (m *shardMonitor) listMoves() []groupMove {
+	target := m.state.MembershipTarget
+	moves := make([]groupMove, 0, len(m.table)+1)
+	for shard := range m.table {
+		entry := &m.table[shard]
+		moves = append(moves, groupMove{kv.ShardID(shard), m.state.Shards[shard], target.Shards[shard], entry.GetVoters(), len(entry.GetLearners()) > 0})
 	}
-	members := l.group.replica.ListMembers()
-	return append(moves, groupMove{kv.ControlGroup, l.state.Control, target.Control, members.Voters, len(members.Learners) > 0})
+	members := m.group.replica.ListMembers()
+	return append(moves, groupMove{kv.ControlGroup, m.state.Control, target.Control, members.Voters, len(members.Learners) > 0})
 }
 
 // advanceMembership changes one replica in the placement of each group that has
@@ -144,7 +144,7 @@ func (l *leader) advanceMembership() {
 	if l.state.MembershipTarget == nil {
 		return
 	}
-	moves := l.listMoves()
+	moves := l.monitor.listMoves()
 	if !slices.ContainsFunc(moves, func(move groupMove) bool { return !move.isDone() }) {
 		l.proposeState(finishMembershipChange(l.state))
 		return
@@ -174,8 +174,8 @@ func (l *leader) advanceMembership() {
 }
 
 // planStep returns the group's next placement, or nil if it has to wait.
-func (l *leader) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
-	isDead := func(node uint32) bool { return l.detector.isDead(kv.NodeID(node)) }
+func (n *nodeView) planStep(move groupMove, copyCounts map[uint32]int) *wire.Placement {
+	isDead := func(node uint32) bool { return n.detector.isDead(kv.NodeID(node)) }
 	isAbandoned := func(node uint32) bool {
 		return !slices.Contains(move.target.Nodes, node) && (isDead(node) || !slices.Contains(move.voters, node) && len(move.voters) > 0)
 	}
@@ -184,7 +184,7 @@ func (l *leader) planStep(move groupMove, copyCounts map[uint32]int) *wire.Place
 	}
 	step := placement.StepToward(move.current, move.target, isAbandoned)
 	for _, node := range placement.Subtract(step.Nodes, move.current.Nodes) {
-		if !l.hasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode {
+		if !n.hasAnswered(kv.NodeID(node)) || copyCounts[node] >= maxCopiesPerNode {
 			return nil
 		}
 		copyCounts[node]++
@@ -193,9 +193,9 @@ func (l *leader) planStep(move groupMove, copyCounts map[uint32]int) *wire.Place
 }
 
 // hasAnswered reports whether node is alive by evidence, and not only because it is new.
-func (l *leader) hasAnswered(node kv.NodeID) bool {
-	p := l.detector.findPeer(node)
-	return node == l.config.Self || p != nil && p.last != nil && !l.detector.isDead(node)
+func (n *nodeView) hasAnswered(node kv.NodeID) bool {
+	p := n.detector.findPeer(node)
+	return node == n.config.Self || p != nil && p.last != nil && !n.detector.isDead(node)
 }
 
 func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
@@ -208,15 +208,15 @@ func finishMembershipChange(state *wire.SiteState) *wire.SiteState {
 	return next
 }
 
-func (l *leader) describeMembershipStep() string {
-	moves := l.listMoves()
+func (m *shardMonitor) describeMembershipStep() string {
+	moves := m.listMoves()
 	doneCount, waiting := 0, ""
 	for _, move := range moves {
 		if move.isDone() {
 			doneCount++
 		}
 		for _, node := range placement.Subtract(move.target.Nodes, move.voters) {
-			if !l.hasAnswered(kv.NodeID(node)) {
+			if !m.hasAnswered(kv.NodeID(node)) {
 				waiting = fmt.Sprintf("; waiting for node %d, which does not answer", node)
 			}
 		}

@@ -39,7 +39,7 @@ func isRunning(procedure *pb.Procedure) bool { return procedure.GetState() == pb
 // loop, when the procedure has been refused, planned or replicated. Follow a
 // running procedure with GetProcedure.
 func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Procedure, error)) {
-	if len(a.calls) == maxPendingCalls {
+	if len(a.calls.pending) == maxPendingCalls {
 		done(nil, fmt.Errorf("%d requests are waiting: %w", maxPendingCalls, ErrNoControlLeader))
 		return
 	}
@@ -47,8 +47,8 @@ func (a *Agent) StartProcedure(request *pb.ProcedureRequest, done func(*pb.Proce
 		request = request.CloneVT()
 		request.RequestId = max(a.env.Random(), 1)
 	}
-	a.calls = append(a.calls, &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout})
-	a.retryCalls()
+	a.calls.pending = append(a.calls.pending, &pendingCall{request: request, done: done, deadline: a.env.Now() + timing.ProcedureCallTimeout, waitUntil: a.detector.clock + timing.ProcedureReadinessTimeout})
+	a.calls.retryCalls(a.getControlLeader())
 }
 
 // GetProcedure returns the latest that this node knows about a procedure that
@@ -77,33 +77,40 @@ func (a *Agent) findProcedure(started *pb.Procedure) *pb.Procedure {
 	return replaced
 }
 
-func (a *Agent) retryCalls() {
-	now := a.env.Now()
-	a.calls = slices.DeleteFunc(a.calls, func(call *pendingCall) bool {
+// callQueue repeats a node's pendingCalls until the control leader replies.
+type callQueue struct {
+	*nodeView
+	pending []*pendingCall
+}
+
+// retryCalls takes the control leader, or zero.
+func (q *callQueue) retryCalls(leader kv.NodeID) {
+	now := q.env.Now()
+	q.pending = slices.DeleteFunc(q.pending, func(call *pendingCall) bool {
 		if now >= call.deadline {
 			call.done(nil, ErrNoControlLeader)
 		}
 		return now >= call.deadline
 	})
-	for _, call := range a.calls {
-		if leader := a.getControlLeader(); leader != 0 && now >= call.nextSend {
+	for _, call := range q.pending {
+		if leader != 0 && now >= call.nextSend {
 			call.nextSend = now + timing.ProcedureCallRetryInterval
-			a.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: a.state.Mode.Version, MayWait: a.detector.clock < call.waitUntil})
+			q.env.Send(leader, &wire.ProcedureCall{Request: call.request, ModeVersion: q.state.Mode.Version, MayWait: q.detector.clock < call.waitUntil})
 		}
 	}
 }
 
-func (a *Agent) completeCall(reply *wire.ProcedureReply) {
-	index := slices.IndexFunc(a.calls, func(call *pendingCall) bool { return call.request.RequestId == reply.RequestId })
+func (q *callQueue) completeCall(reply *wire.ProcedureReply) {
+	index := slices.IndexFunc(q.pending, func(call *pendingCall) bool { return call.request.RequestId == reply.RequestId })
 	if index < 0 {
 		return
 	}
-	call := a.calls[index]
+	call := q.pending[index]
 	if reply.Procedure == nil {
-		call.deadline = a.env.Now() + timing.ProcedureCallTimeout
+		call.deadline = q.env.Now() + timing.ProcedureCallTimeout
 		return
 	}
-	a.calls = slices.Delete(a.calls, index, index+1)
+	q.pending = slices.Delete(q.pending, index, index+1)
 	call.done(reply.Procedure, nil)
 }
 
@@ -148,7 +155,7 @@ func (l *leader) startProcedure(request *pb.ProcedureRequest, mayWait bool) (*wi
 	case pb.ProcedureKind_ADD_NODES, pb.ProcedureKind_REMOVE_NODES, pb.ProcedureKind_SET_REPLICA_COUNT:
 		return startMembershipChange(l.state, request, l.detector.liveness.Dead)
 	default:
-		l.aggregateShards()
+		l.monitor.aggregateShards()
 		l.updateProgress()
 		observation := l.observe()
 		observation.MayWait = mayWait

@@ -41,8 +41,8 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 		a.env.Logger().Warn("an operator has declared nodes lost", "nodes", request.LostNodes)
 		a.lifecycle.orderExpiry = a.env.Now() + timing.QuorumRecoveryOrderLifetime
 		a.env.Send(a.config.Self, &wire.QuorumRecoveryOrder{LostNodes: request.LostNodes})
-		if a.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
-			a.createGroup()
+		if a.lifecycle.group == nil && len(placement.Subtract(a.state.Control.Nodes, request.LostNodes)) == 0 {
+			a.lifecycle.createGroup()
 		}
 	}
 	return response, nil
@@ -53,19 +53,19 @@ func (a *Agent) ReformGroups(request *pb.ReformGroupsRequest) (*pb.ReformGroupsR
 // issued no epochs, and its cut follows from its shards.
 func (a *Agent) maybeRecoverQuorum() {
 	isAllowed := isStandby(a.state) || a.env.Now() < a.lifecycle.orderExpiry
-	if a.group == nil || !a.group.replica.ShouldRecoverQuorum(isAllowed) {
+	if a.lifecycle.group == nil || !a.lifecycle.group.replica.ShouldRecoverQuorum(isAllowed) {
 		return
 	}
 	a.env.Logger().Warn("re-forming the control group, which has lost its majority")
-	replica := a.group.replica
+	replica := a.lifecycle.group.replica
 	record := &wire.ControlRecord{FormatVersion: formatVersion, RecoversQuorum: true, State: a.state, ModeVersion: a.state.Mode.Version, MinStateVersion: replica.GetQuorumRecoveryTerm()}
 	if a.state.Mode.Role.IsPrimary() {
 		record.EpochCeiling = uint64(a.findHighestEpoch() + quorumRecoveryEpochGap)
 	} else {
 		record.Cut = a.progress.Cut
 	}
-	a.closeGroup()
-	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.reopenGroup) })
+	a.lifecycle.closeGroup()
+	a.host.WaitForWrites(func() { a.host.RecoverQuorum(replica, wire.Marshal(record), a.lifecycle.reopenGroup) })
 }
 
 // isStandby includes a fenced standby, which has issued no epochs either.
@@ -89,7 +89,7 @@ func (l *leader) maybeProposeAdoptedState() {
 func (l *leader) maybeRaiseStateVersion() {
 	isAhead := func(entry shardEntry) bool { return entry.GetModeVersion() > l.state.Mode.Version }
 	switch now := l.env.Now(); {
-	case !l.state.Mode.Role.IsStandby() || l.shards.PendingCount == 0 || !slices.ContainsFunc(l.table, isAhead):
+	case !l.state.Mode.Role.IsStandby() || l.monitor.shards.PendingCount == 0 || !slices.ContainsFunc(l.monitor.table, isAhead):
 		l.versionGrant = multiraft.TermGrant{}
 	case l.versionGrant.Term != 0 && !l.isProposingState:
 		l.isProposingState = l.group.propose(&wire.ControlRecord{State: l.state.CloneSuccessor(), MinStateVersion: l.versionGrant.Term})
@@ -106,7 +106,7 @@ func (a *Agent) findHighestEpoch() kv.Epoch {
 	for _, report := range a.reporter.reports {
 		timestamp = max(timestamp, report.GetResolvedTimestamp())
 	}
-	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
+	return max(kv.Timestamp(timestamp).Epoch(), kv.Epoch(a.lifecycle.group.machine.EpochCeiling), kv.Epoch(a.state.EpochFloor))
 }
 
 // maybeRestartAsStandby gives a state to a site that has lost all of its disks,

@@ -16,7 +16,7 @@ import (
 // voters, except on nodes that have failed. Those need not be current: a voter
 // without a base still votes. A group that has kept its voters therefore needs only a
 // current majority, and one standby node that is down or being rebuilt delays nothing.
-func (l *leader) assessRedundancy() (redundancy failover.Redundancy) {
+func (m *shardMonitor) assessRedundancy() (redundancy failover.Redundancy) {
 	addGroup := func(awaitedNodes []uint32) {
 		redundancy.DeficientGroupCount++
 		for _, node := range awaitedNodes {
@@ -25,29 +25,29 @@ func (l *leader) assessRedundancy() (redundancy failover.Redundancy) {
 			}
 		}
 	}
-	replicaCount := int(l.state.GetEffectiveReplicaCount())
-	for shard, group := range l.state.Shards {
-		entry := &l.table[shard]
-		if l.state.IsDestroyed(kv.ShardID(shard)) || !entry.hasApplied(l.state.Mode) {
+	replicaCount := int(m.state.GetEffectiveReplicaCount())
+	for shard, group := range m.state.Shards {
+		entry := &m.table[shard]
+		if m.state.IsDestroyed(kv.ShardID(shard)) || !entry.hasApplied(m.state.Mode) {
 			continue
 		}
 		if 2*len(entry.Synchronized) <= max(len(entry.Voters), replicaCount) {
 			addGroup(placement.Subtract(group.Nodes, entry.Synchronized))
-		} else if nodes := l.listMissingVoters(group, entry.Voters, replicaCount); len(nodes) > 0 {
+		} else if nodes := m.listMissingVoters(group, entry.Voters, replicaCount); len(nodes) > 0 {
 			addGroup(nodes)
 		}
 	}
 	// The control group replicates each decision that follows from this result, so its majority is current.
-	if nodes := l.listMissingVoters(l.state.Control, l.group.replica.ListMembers().Voters, len(l.state.Control.Nodes)); len(nodes) > 0 {
+	if nodes := m.listMissingVoters(m.state.Control, m.group.replica.ListMembers().Voters, len(m.state.Control.Nodes)); len(nodes) > 0 {
 		addGroup(nodes)
 	}
 	return redundancy
 }
 
 // listMissingVoters returns the working nodes of group that are not in voters, if there are fewer than expectedCount of those.
-func (l *leader) listMissingVoters(group *wire.Placement, voters []uint32, expectedCount int) []uint32 {
+func (n *nodeView) listMissingVoters(group *wire.Placement, voters []uint32, expectedCount int) []uint32 {
 	if len(voters) >= expectedCount {
 		return nil
 	}
-	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool { return l.detector.hasFailed(kv.NodeID(node)) })
+	return slices.DeleteFunc(placement.Subtract(group.Nodes, voters), func(node uint32) bool { return n.detector.hasFailed(kv.NodeID(node)) })
 }

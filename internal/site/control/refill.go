@@ -15,15 +15,15 @@ import (
 // Safety does not depend on rounds: promotion checks the shards' own reports.
 
 // chooseRefillTimestamp returns the timestamp of the running round, or zero.
-func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
-	current, shards := kv.Timestamp(l.progress.RefillTimestamp), &l.shards
+func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
+	current, shards := kv.Timestamp(m.progress.RefillTimestamp), &m.shards
 	isNeeded := shards.FetchingCount+shards.StagedCount > 0
 	if current > shards.ResolvedTimestamp && (isNeeded || !hasCut) {
 		return current
 	}
-	primary := l.link.heartbeat.GetProgress()
-	isPrimaryKnown := l.link.getSilence(l.env.Now()) < timing.LinkTimeout &&
-		l.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == l.state.Mode.Timeline
+	primary := m.link.heartbeat.GetProgress()
+	isPrimaryKnown := m.link.getSilence(m.env.Now()) < timing.LinkTimeout &&
+		m.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == m.state.Mode.Timeline
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
 	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.ResolvedTimestamp {
 		return watermark
@@ -33,15 +33,15 @@ func (l *leader) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 
 // planRefills sets the fields of a standby's progress that control its row diffs.
 func (l *leader) planRefills(progress *wire.SiteProgress) {
-	hasCut := l.shards.HasCut(kv.Timestamp(progress.Cut))
-	timestamp := l.chooseRefillTimestamp(hasCut)
+	hasCut := l.monitor.shards.HasCut(kv.Timestamp(progress.Cut))
+	timestamp := l.monitor.chooseRefillTimestamp(hasCut)
 	progress.RefillTimestamp, progress.RefillPacing = uint64(timestamp), l.refillPacing
-	if l.shards.PendingCount > 0 || !hasCut {
-		progress.RefillsStaged = l.shards.PendingCount == 0
+	if l.monitor.shards.PendingCount > 0 || !hasCut {
+		progress.RefillsStaged = l.monitor.shards.PendingCount == 0
 		return
 	}
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
 	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
-	mayBegin := !isPromoting && len(l.shards.Leaderless) == 0
-	progress.RefillsStaged = timestamp != 0 && l.shards.ResolvedUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
+	mayBegin := !isPromoting && len(l.monitor.shards.Leaderless) == 0
+	progress.RefillsStaged = timestamp != 0 && l.monitor.shards.ResolvedUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
 }

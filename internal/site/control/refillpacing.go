@@ -35,8 +35,8 @@ func (m *streamMonitor) update(table shardTable, primaryWatermark uint64, now ti
 }
 
 // getRefillRate returns the lowest refill_rate of the live nodes of both sites, or zero if none has one.
-func (a *Agent) getRefillRate() (lowest uint64) {
-	for _, settings := range a.listSettings() {
+func (n *nodeView) getRefillRate() (lowest uint64) {
+	for _, settings := range n.listSettings() {
 		if rate := settings.RefillBytesPerSecond; rate != 0 && (lowest == 0 || rate < lowest) {
 			lowest = rate
 		}
@@ -47,11 +47,11 @@ func (a *Agent) getRefillRate() (lowest uint64) {
 // superviseRefills measures a standby's row diffs, and divides the link among them.
 func (l *leader) superviseRefills() {
 	now := l.env.Now()
-	if l.refillMeter.update(l.table, now); l.refillMeter.status == nil {
+	if l.refillMeter.update(l.monitor.table, now); l.refillMeter.status == nil {
 		l.streamMonitor, l.refillPacing = streamMonitor{}, nil
 		return
 	}
-	l.streamMonitor.update(l.table, l.link.heartbeat.GetProgress().GetWatermark(), now)
+	l.streamMonitor.update(l.monitor.table, l.link.heartbeat.GetProgress().GetWatermark(), now)
 	l.refillPacing = &wire.RefillPacing{
 		BytesPerSecond: l.getRefillRate(), ShardCount: l.refillMeter.status.ShardCount, StreamsDelayed: l.streamMonitor.isDelayed,
 	}

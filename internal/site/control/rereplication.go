@@ -139,9 +139,6 @@ func getFailureDomains(state *wire.SiteState) placement.Domains {
 	return domains
 }
 
-// SetDiskUsage replaces what the node announces about its disk.
-func (a *Agent) SetDiskUsage(usage *wire.DiskUsage) { a.diskUsage = usage }
-
 func (l *leader) maybeRereplicate() {
 	r, now := &l.rereplicator, l.detector.clock
 	if now < r.nextCheck || l.isProposingState {
@@ -156,7 +153,7 @@ func (l *leader) maybeRereplicate() {
 		}
 	}
 	// A group without a majority needs its dead nodes back, so they must keep their replicas.
-	if r.recordConditions(conditions, now); len(l.shards.Leaderless) > 0 {
+	if r.recordConditions(conditions, now); len(l.monitor.shards.Leaderless) > 0 {
 		return
 	}
 	delay := findSafestDelay(l.listLocalSettings(), (*wire.NodeSettings).GetRereplicationDelayMs)

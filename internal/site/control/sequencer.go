@@ -47,11 +47,11 @@ func (a *Agent) queueEpochRequest(from kv.NodeID, request *wire.EpochRequest) {
 // answerEpochRequests reports this replica's term and, on a primary's leader, a
 // new epoch. Requests stay queued while the leader has no range.
 func (a *Agent) answerEpochRequests() {
-	if len(a.epochRequests) == 0 || a.group == nil || !a.group.replica.MayAnswer() {
+	if len(a.epochRequests) == 0 || a.lifecycle.group == nil || !a.lifecycle.group.replica.MayAnswer() {
 		a.epochRequests = a.epochRequests[:0]
 		return
 	}
-	replica, mode := a.group.replica, a.group.machine.State.Mode
+	replica, mode := a.lifecycle.group.replica, a.lifecycle.group.machine.State.Mode
 	isIssuing := a.leader != nil && replica.IsLeading() && mode.Role.IsPrimary()
 	voters := replica.AppliedPosition().Voters
 	a.epochRequests = slices.DeleteFunc(a.epochRequests, func(request epochRequest) bool {

@@ -47,10 +47,10 @@ func (p *peer) getSettings() *wire.NodeSettings {
 }
 
 // listLocalSettings returns the settings of the site's live nodes, this node's first.
-func (a *Agent) listLocalSettings() []*wire.NodeSettings {
-	settings := []*wire.NodeSettings{a.settings}
-	for _, p := range a.detector.peers {
-		if p.last != nil && !a.detector.isDead(p.node) {
+func (n *nodeView) listLocalSettings() []*wire.NodeSettings {
+	settings := []*wire.NodeSettings{n.settings}
+	for _, p := range n.detector.peers {
+		if p.last != nil && !n.detector.isDead(p.node) {
 			settings = append(settings, p.getSettings())
 		}
 	}
@@ -58,20 +58,20 @@ func (a *Agent) listLocalSettings() []*wire.NodeSettings {
 }
 
 // listSettings returns the settings of the live nodes of both sites.
-func (a *Agent) listSettings() []*wire.NodeSettings {
-	settings := a.listLocalSettings()
-	if a.link.getSilence(a.env.Now()) < timing.LinkTimeout {
-		settings = append(settings, a.link.settings...)
+func (n *nodeView) listSettings() []*wire.NodeSettings {
+	settings := n.listLocalSettings()
+	if n.link.getSilence(n.env.Now()) < timing.LinkTimeout {
+		settings = append(settings, n.link.settings...)
 	}
 	return settings
 }
 
-func (a *Agent) surveyNodes() failover.Nodes {
+func (n *nodeView) surveyNodes() failover.Nodes {
 	nodes := failover.Nodes{
-		LowestVersion: version.Deployment(a.settings.BinaryVersion), Oldest: a.config.Self, LowestLagLimit: a.config.LagLimit,
-		HaveCurrentState: !slices.ContainsFunc(a.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < a.state.Version }),
+		LowestVersion: version.Deployment(n.settings.BinaryVersion), Oldest: n.config.Self, LowestLagLimit: n.config.LagLimit,
+		HaveCurrentState: !slices.ContainsFunc(n.detector.peers, func(p *peer) bool { return p.last.GetStateVersion() < n.state.Version }),
 	}
-	all := a.listSettings()
+	all := n.listSettings()
 	nodes.Live, nodes.AutoSuspendDelay = all, findSafestDelay(all, (*wire.NodeSettings).GetAutoSuspendDelayMs)
 	for _, settings := range all {
 		supported := version.Deployment(settings.BinaryVersion)
@@ -83,7 +83,7 @@ func (a *Agent) surveyNodes() failover.Nodes {
 			nodes.LowestLagLimit, nodes.HighestLagLimit = min(nodes.LowestLagLimit, limit), max(nodes.HighestLagLimit, limit)
 		}
 	}
-	for _, member := range a.state.Members {
+	for _, member := range n.state.Members {
 		if !slices.ContainsFunc(all, func(settings *wire.NodeSettings) bool { return settings.Node == member.Id }) {
 			nodes.Silent = append(nodes.Silent, kv.NodeID(member.Id))
 		}
@@ -115,14 +115,14 @@ func listNodesWithoutAutoSuspension(all []*wire.NodeSettings) (nodes []uint32) {
 	return nodes
 }
 
-func (a *Agent) getLagLimit() time.Duration { return a.state.GetEnforcedLagLimit(a.config.LagLimit) }
+func (n *nodeView) getLagLimit() time.Duration { return n.state.GetEnforcedLagLimit(n.config.LagLimit) }
 
 // findChangedMember returns the node's record as its configuration file has it, or nil if the state agrees.
-func (a *Agent) findChangedMember() *wire.Member {
-	if stored := a.state.FindMember(uint32(a.config.Self)); stored == nil || proto.Equal(stored, a.config.Member) {
+func (n *nodeView) findChangedMember() *wire.Member {
+	if stored := n.state.FindMember(uint32(n.config.Self)); stored == nil || proto.Equal(stored, n.config.Member) {
 		return nil
 	}
-	return a.config.Member
+	return n.config.Member
 }
 
 // maybeUpdateMembers replicates the addresses that a node has been restarted with. Its own file is their source.

@@ -59,7 +59,7 @@ func (a *Agent) receiveUpdate(from kv.NodeID, update *wire.SiteUpdate) {
 	if len(update.Status) > 0 {
 		a.view.status = update
 	}
-	a.adoptProgress(update.Progress)
+	a.adoptProgress(update.Progress, a.isCheckedByLeader())
 }
 
 func (a *Agent) maybeConfirmState() {
@@ -74,9 +74,9 @@ func (a *Agent) maybeConfirmState() {
 
 // requestState asks a node for its state if its version is higher. Members get
 // the same request with every heartbeat, but node may have joined since this node's state.
-func (a *Agent) requestState(node kv.NodeID, version uint64) {
-	if version > a.getStateVersion() {
-		a.env.Send(node, &wire.Heartbeat{StateVersion: a.getStateVersion(), Settings: a.settings})
+func (n *nodeView) requestState(node kv.NodeID, version uint64) {
+	if version > n.getStateVersion() {
+		n.env.Send(node, &wire.Heartbeat{StateVersion: n.getStateVersion(), Settings: n.settings})
 	}
 }
 
@@ -119,7 +119,7 @@ func (l *leader) sendStatus() {
 	if l.env.Now() < l.updates.nextStatus {
 		return
 	}
-	interval := max(timing.MaxUpdateInterval, time.Duration(len(l.localNodes)*len(l.table))*statusCostPerShard)
+	interval := max(timing.MaxUpdateInterval, time.Duration(len(l.localNodes)*len(l.monitor.table))*statusCostPerShard)
 	update := l.newUpdate()
 	update.Status = wire.Marshal(l.buildStatus())
 	l.view.status, l.updates.nextStatus = update, l.env.Now()+interval

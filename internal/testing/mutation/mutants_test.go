@@ -177,8 +177,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a running node ships beside an unchecked majority", test: "TestNoNodeShipsWhileTheMajorityOfAShardIsUnchecked",
-		original:    `!a.isProcessChecked || a.hasUncheckedMajority`,
-		replacement: `!a.isProcessChecked`,
+		original:    `!n.isProcessChecked || n.hasUncheckedMajority`,
+		replacement: `!n.isProcessChecked`,
 	},
 	{
 		name: "H2 a staged refill is not checked", test: "TestStagedRefillOfALostHistoryIsReported",
@@ -192,7 +192,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "H3 a started node causes no challenge", test: "TestStartedNodeShipsOnlyAfterAllShardsHaveAnsweredANewChallenge",
-		original:    `a.leader.renewHistoryChallenge()`,
+		original:    `a.leader.monitor.renewHistoryChallenge()`,
 		replacement: ``,
 	},
 	{
@@ -357,7 +357,7 @@ var mutants = []mutant{
 	},
 	{
 		name: "C4 a forgotten ID counts as new", test: "TestSeeds",
-		original:    `id.Epoch().Timestamp() <= s.gcThreshold`,
+		original:    `id.Epoch().Timestamp() <= t.gcThreshold`,
 		replacement: `false`,
 	},
 	{
