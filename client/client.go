@@ -112,7 +112,7 @@ func (c *Client) ShardOfKey(key []byte) int { return int(kv.ShardOfKey(key, c.sh
 
 // Get reads the latest value of key.
 func (c *Client) Get(ctx context.Context, key []byte) (Value, error) {
-	return firstValue(c.GetMany(ctx, [][]byte{key}))
+	return getFirstValue(c.GetMany(ctx, [][]byte{key}))
 }
 
 // GetMany reads the latest values of keys at one read point, in the order of keys.

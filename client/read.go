@@ -270,7 +270,7 @@ func takeKeyChunk(keys [][]byte) [][]byte {
 	return keys
 }
 
-func firstValue(values []Value, err error) (Value, error) {
+func getFirstValue(values []Value, err error) (Value, error) {
 	if err != nil {
 		return Value{}, err
 	}

@@ -97,7 +97,7 @@ func (s *Snapshot) ReadPoint() ReadPoint { return s.reader.point }
 
 // Get reads key.
 func (s *Snapshot) Get(ctx context.Context, key []byte) (Value, error) {
-	return firstValue(s.GetMany(ctx, [][]byte{key}))
+	return getFirstValue(s.GetMany(ctx, [][]byte{key}))
 }
 
 // GetMany reads keys. The values are in the order of keys.

@@ -122,7 +122,7 @@ func (t *Txn) ReadPoint() ReadPoint {
 // Get reads key.
 func (t *Txn) Get(key []byte) (Value, error) {
 	t.oneKey[0] = key
-	return firstValue(t.get(t.oneKey[:], false))
+	return getFirstValue(t.get(t.oneKey[:], false))
 }
 
 // GetMany reads keys in one round trip. The values are in the order of keys.
@@ -140,7 +140,7 @@ func (t *Txn) GetMany(keys [][]byte) ([]Value, error) { return t.get(keys, false
 // A queue that would take over 2 seconds, or half the time to the context's
 // deadline, is not joined: the request is retried, and may fail with ErrThrottled.
 func (t *Txn) GetForUpdate(key []byte) (Value, error) {
-	return firstValue(t.GetManyForUpdate([][]byte{key}))
+	return getFirstValue(t.GetManyForUpdate([][]byte{key}))
 }
 
 // GetManyForUpdate is GetForUpdate for all of keys in one round trip, so a hot row

@@ -9,7 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
-// windowFixture plays a node that admits callLimit calls per tick, and refuses the rest.
+// windowFixture simulates a node that admits callLimit calls per tick, and refuses the rest.
 type windowFixture struct {
 	t                           *testing.T
 	conn                        *connection

@@ -44,7 +44,7 @@ func (g *Gateway) expireBypassedReads() {
 	}
 }
 
-// publishBypassView keeps the bypass open only while Submit would start any direct read, with room to spare.
+// publishBypassView keeps the bypass open only while Submit would start any direct read, and no refusal is near.
 func (g *Gateway) publishBypassView() {
 	if !g.epochs.allowsDirectReads() || !g.isServingPrimary() || !g.calls.overload.hasSpareCapacity() {
 		g.Bypass.view.Store(nil)

@@ -6,7 +6,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-// A leader returns the leadership to a preferred follower only with its consent.
+// A leader returns the leadership to a preferred follower only if that accepts it.
 // Heartbeats make the offer, and their responses decline it until the follower's
 // state machine is ready to serve. A draining leader does not wait for that.
 

@@ -16,7 +16,7 @@ import (
 
 const (
 	keyPathPrefix = "/v1/keys/"
-	// keyPattern addresses one key, whose value is the raw body. It spares a
+	// keyPattern addresses one key, whose value is the raw body. It saves a
 	// shell user the base64 encoding that JSON needs for bytes.
 	keyPattern = keyPathPrefix + "{key...}"
 	// versionHeader holds the commit timestamp of the key's last write.

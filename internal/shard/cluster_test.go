@@ -46,7 +46,7 @@ type testSite struct {
 	nodes    []*testNode
 }
 
-// testCluster runs one shard on real workers. The test plays the gateways and the control groups.
+// testCluster runs one shard on real workers. The test simulates the gateways and the control groups.
 type testCluster struct {
 	t                testing.TB
 	now              time.Duration

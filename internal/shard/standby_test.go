@@ -68,7 +68,7 @@ func (c *testCluster) decodeLostKeys(lost *wire.LostBatch) (keys []string) {
 	return keys
 }
 
-// collectLostRows plays the collector for the standby's stale base. It returns the keys and its barrier.
+// collectLostRows simulates the collector for the standby's stale base. It returns the keys and its barrier.
 func (c *testCluster) collectLostRows() (keys []string, barrier kv.Timestamp) {
 	c.t.Helper()
 	leader, request := c.waitForLeader(c.standby), &wire.FetchLost{BaseStale: true}

@@ -26,8 +26,8 @@ func newLocation(segmentNumber, offset int) location {
 	return location(segmentNumber)<<32 | location(offset)
 }
 
-func (l location) segmentNumber() int { return int(l >> 32) }
-func (l location) offset() int        { return int(uint32(l)) }
+func (l location) getSegmentNumber() int { return int(l >> 32) }
+func (l location) getOffset() int        { return int(uint32(l)) }
 
 // segment holds encoded commits in arrival order. Appended bytes never change.
 type segment struct {
@@ -104,7 +104,7 @@ func (d *delta) findInsertionIndex(commit kv.Commit) int {
 }
 
 func (d *delta) bytesAt(l location) []byte {
-	return d.segments[l.segmentNumber()-d.firstSegmentNumber].data[l.offset():]
+	return d.segments[l.getSegmentNumber()-d.firstSegmentNumber].data[l.getOffset():]
 }
 
 // countCommitsUpTo returns the number of commits at or below timestamp.
@@ -112,7 +112,7 @@ func (d *delta) countCommitsUpTo(timestamp kv.Timestamp) int {
 	return sort.Search(len(d.commits), func(index int) bool { return d.commits[index].timestamp > timestamp })
 }
 
-func (d *delta) commitsBetween(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
+func (d *delta) listCommitsBetween(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
 	return func(yield func(kv.Commit) bool) {
 		for _, reference := range d.commits[d.countCommitsUpTo(after):] {
 			if reference.timestamp > upTo {
@@ -146,7 +146,7 @@ func (d *delta) truncate(timestamp kv.Timestamp) {
 	}
 	var copied []kv.Commit
 	d.commits = slices.DeleteFunc(d.commits[:d.countCommitsUpTo(timestamp)], func(reference commitReference) bool {
-		isReplaced := reference.location.segmentNumber() >= d.firstSegmentNumber+keptCount
+		isReplaced := reference.location.getSegmentNumber() >= d.firstSegmentNumber+keptCount
 		if isReplaced {
 			commit, _, _ := kv.CutCommit(d.bytesAt(reference.location))
 			copied = append(copied, commit)

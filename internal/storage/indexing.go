@@ -34,9 +34,9 @@ func (s *Store) updateIndex() {
 // addNewCommits indexes the commits from end on that are above after.
 func (index *versionIndex) addNewCommits(after kv.Timestamp) {
 	batch := make([]unindexedMutation, 0, indexBatchLength)
-	for number, d := index.end.segmentNumber(), index.delta; number < d.firstSegmentNumber+len(d.segments); number++ {
+	for number, d := index.end.getSegmentNumber(), index.delta; number < d.firstSegmentNumber+len(d.segments); number++ {
 		index.end = max(index.end, newLocation(number, 0))
-		for commit, end := range readCommits(d.segments[number-d.firstSegmentNumber].data, index.end.offset()) {
+		for commit, end := range readCommits(d.segments[number-d.firstSegmentNumber].data, index.end.getOffset()) {
 			index.end = newLocation(number, end)
 			for rest := commit.Mutations; len(rest) > 0 && commit.Timestamp > after; {
 				if len(batch) == indexBatchLength {

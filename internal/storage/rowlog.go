@@ -56,7 +56,7 @@ func newRowLog() *rowLog {
 }
 
 func (log *rowLog) getRow(l location) (key []byte, entry rowEntry) {
-	key, entry, _ = kv.CutField(log.segments[l.segmentNumber()-log.firstSegmentNumber].data[l.offset():])
+	key, entry, _ = kv.CutField(log.segments[l.getSegmentNumber()-log.firstSegmentNumber].data[l.getOffset():])
 	return key, entry
 }
 
@@ -67,7 +67,7 @@ func (log *rowLog) find(hash uint64, key []byte) (entry rowEntry, ageBytes int, 
 		return nil, 0, false
 	}
 	_, entry = log.getRow(location(slot.reference))
-	newerSegmentCount := log.firstSegmentNumber + len(log.segments) - 1 - location(slot.reference).segmentNumber()
+	newerSegmentCount := log.firstSegmentNumber + len(log.segments) - 1 - location(slot.reference).getSegmentNumber()
 	return entry, log.chargeBytes / len(log.segments) * newerSegmentCount, true
 }
 

@@ -162,7 +162,7 @@ func (s *Store) Apply(commit kv.Commit) {
 // be at or above the checkpoint timestamp. The slices of a commit are immutable
 // and stay valid; the Store must not be changed during the iteration.
 func (s *Store) Commits(after, upTo kv.Timestamp) iter.Seq[kv.Commit] {
-	return s.delta.commitsBetween(after, upTo)
+	return s.delta.listCommitsBetween(after, upTo)
 }
 
 // Rollback removes and returns the commits above to, in commit order. to must be

@@ -127,7 +127,7 @@ func (index *versionIndex) setTotals(newest *version, total int64) {
 // trim drops the versions in segments that the delta has dropped.
 func (index *versionIndex) trim() {
 	count := sort.Search(index.versions.length, func(position int) bool {
-		return index.versions.getElement(position).location.segmentNumber() >= index.delta.firstSegmentNumber
+		return index.versions.getElement(position).location.getSegmentNumber() >= index.delta.firstSegmentNumber
 	})
 	index.versions.dropPrefix(count)
 	index.newest.floor += uint64(count)

@@ -40,7 +40,7 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 	if options.Part != (Part{}) && options.To.IsZero() && state.hasLog() {
 		return Result{}, fmt.Errorf("the parts of a restore must agree on its end: pass --to, at most %s", changelog.Point{Time: state.Position.Time})
 	}
-	// The early check spares the operator the verification of a large backup.
+	// The early check avoids the verification of a large backup.
 	if err := target.DB.View(ctx, func(txn *client.Txn) error {
 		unfinished, err := job.Find(txn.GetMany, restoreJobName)
 		return cmp.Or(err, state.checkTarget(txn, unfinished))

@@ -5,7 +5,7 @@
 //   - A binary reads the formats of every version up to Latest, whatever the
 //     deployment version is, because nodes learn of a raise at different times.
 //   - A node writes a format only once the deployment version allows it, so the
-//     previous release can take over its disks and talk to it until then.
+//     previous release can take over its disks and communicate with it until then.
 //   - The deployment version never falls.
 package version
 

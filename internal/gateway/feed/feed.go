@@ -53,9 +53,9 @@ type Feed struct {
 	// consumer is the callback of the pending call of Next, or nil.
 	consumer func(*Window, *pb.Error)
 	failure  *pb.Error
-	// hasNews makes the Hub's next Flush call advance.
-	hasNews  bool
-	isClosed bool
+	// isAdvanceDue makes the Hub's next Flush call advance.
+	isAdvanceDue bool
+	isClosed     bool
 }
 
 func newFeed(view *siteView, request *pb.WatchRequest, start start, memoryBytes int) *Feed {
@@ -72,7 +72,7 @@ func newFeed(view *siteView, request *pb.WatchRequest, start start, memoryBytes 
 // Next declares the previous Window merged. consumer is called once, with the next
 // Window or with the error that ends the feed. It must not block.
 func (f *Feed) Next(consumer func(*Window, *pb.Error)) {
-	f.consumer, f.hasNews = consumer, true
+	f.consumer, f.isAdvanceDue = consumer, true
 	for _, shard := range f.fetchers {
 		shard.release(f.position.Timestamp)
 	}
@@ -109,7 +109,7 @@ func (f *Feed) measureBufferedBytes() (byteCount int) {
 func (f *Feed) receiveChanges(from kv.NodeID, reply *wire.Changes) {
 	if f.isRunning() && int(reply.Shard) < len(f.fetchers) {
 		f.fetchers[reply.Shard].receiveReply(from, reply)
-		f.hasNews = true
+		f.isAdvanceDue = true
 	}
 }
 
@@ -131,7 +131,7 @@ func (f *Feed) tick() {
 // advance sends the requests that are due, and answers the consumer if it can.
 func (f *Feed) advance() {
 	var window *Window
-	if f.hasNews = false; f.isRunning() {
+	if f.isAdvanceDue = false; f.isRunning() {
 		window, f.failure = f.fetchWindow()
 	}
 	if consumer := f.consumer; consumer != nil && (window != nil || f.failure != nil) {

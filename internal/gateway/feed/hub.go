@@ -118,7 +118,7 @@ func (h *Hub) Tick() {
 // Flush implements actor.Actor.
 func (h *Hub) Flush() {
 	for _, f := range h.feeds {
-		if f.hasNews {
+		if f.isAdvanceDue {
 			f.advance()
 		}
 	}

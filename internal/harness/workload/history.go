@@ -31,7 +31,7 @@ type record struct {
 	outcome              Outcome
 }
 
-func (r *record) observed() revision { return revision{r.observedWriter, r.observedRewriteCount} }
+func (r *record) getObserved() revision { return revision{r.observedWriter, r.observedRewriteCount} }
 
 // CommitPoint is a position in the commit order of one timeline.
 type CommitPoint struct {
@@ -97,8 +97,8 @@ func (set historySet) findRecord(id OperationID) *record {
 	return history.getOperation(index).record
 }
 
-// lastID returns the highest ID that any generator issued.
-func (set historySet) lastID() OperationID {
+// getLastID returns the highest ID that any generator issued.
+func (set historySet) getLastID() OperationID {
 	var last OperationID
 	for _, history := range set {
 		if history.length > 0 {

@@ -87,7 +87,7 @@ func (w *Workload) Verify(ctx context.Context, histories []*History, options Ver
 		Workload:         w,
 		options:          options,
 		histories:        histories,
-		evidence:         make([]atomic.Uint32, historySet(histories).lastID()+1),
+		evidence:         make([]atomic.Uint32, historySet(histories).getLastID()+1),
 		balances:         make([]int64, w.accounts.count()),
 		expectedBalances: make([]int64, w.accounts.count()),
 	}
@@ -126,7 +126,7 @@ func (v *verifier) scanSites(ctx context.Context) error {
 	return group.Wait()
 }
 
-// compareDigests spares the scan from moving the standby's rows across the link.
+// compareDigests keeps the scan from moving the standby's rows across the link.
 // Without a complete set of equal digests, the scan compares every row.
 func (v *verifier) compareDigests(ctx context.Context) {
 	differences, err := v.store.CompareDigests(ctx)
@@ -176,7 +176,7 @@ func (c *operationChecker) mergeResults() {
 func (c *operationChecker) checkOperation(id OperationID, r *record) {
 	c.generatePlan(&c.plan, id, r.phase)
 	if r.observedWriter != 0 {
-		c.checkRead(id, r.observed())
+		c.checkRead(id, r.getObserved())
 	}
 	if c.plan.kind == track {
 		return

@@ -157,6 +157,6 @@ func (s *shardScanner) traceRewrites(key []byte, id rowID, header revision) {
 			s.violations.add(unexpectedCommit, "rewrite %d of %s comes from an aborted attempt of %s %d", header.rewriteCount, key, s.plan.kind, header.writer)
 			return
 		}
-		header = writer.observed()
+		header = writer.getObserved()
 	}
 }

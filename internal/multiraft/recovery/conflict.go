@@ -25,7 +25,7 @@ type logConflict struct {
 
 // resolveConflict handles the proof that replicaID has diverged in divergentTerm, and reports whether it may be rebuilt.
 func (m *Machine) resolveConflict(v *View, replicaID, divergentTerm uint64, effects *Effects) bool {
-	// A disk from before a voter was created has another replica ID, and speaks for that voter in its report.
+	// A disk from before a voter was created has another replica ID, and represents that voter in its report.
 	if !slices.ContainsFunc(v.Applied.Voters, func(voter uint64) bool { return kv.NodeOfReplica(voter) == kv.NodeOfReplica(replicaID) }) {
 		return true
 	}

@@ -165,7 +165,7 @@ func (a *Advisory) IsAwaited(token uint64) bool {
 }
 
 // MayReleaseEarly reports whether the locks of token may pass on while its writes are undecided. A waiting
-// write would lose its turn to them, and a range's next owner would not know that it has to wait.
+// write would be overtaken by them, and a range's next owner would not know that it has to wait.
 func (a *Advisory) MayReleaseEarly(token uint64) bool {
 	return !slices.ContainsFunc(a.owners[token], func(key string) bool { return len(a.keys[key].writers) > 0 || a.keys[key].covered != nil })
 }

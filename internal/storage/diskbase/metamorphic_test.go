@@ -20,7 +20,7 @@ import (
 
 var metamorphicSeedCount = flag.Int("metamorphic.seeds", 6, "number of random histories")
 
-// historyGenerator draws keys from a range that moves, so that partitions grow, cool down and empty.
+// historyGenerator draws keys from a range that moves, so that partitions grow, become cold and empty.
 type historyGenerator struct {
 	*rand.Rand
 	keyCount int
