@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// inFlightBytes is shared by the transactions of all shards, and maxBatchBytes bounds each.
+	// inFlightBytes is shared by the transactions of one process, and maxBatchBytes bounds each.
 	inFlightBytes = 16 << 20
 	maxBatchBytes = 1 << 20
 	// concurrentShardCount bounds the shards whose base is being loaded.
@@ -64,7 +64,8 @@ type loader struct {
 
 func newLoader(state *State, restore *job.Job, part Part, progress *bulk.Progress) *loader {
 	l := &loader{state: state, progress: progress, sequences: make([]*bulk.Sequence, state.Base.ShardCount)}
-	batchBytes := min(maxBatchBytes, inFlightBytes/min(len(l.sequences), concurrentShardCount))
+	ownShardCount := max(1, len(l.sequences)/max(1, part.Count))
+	batchBytes := min(maxBatchBytes, inFlightBytes/min(ownShardCount, concurrentShardCount))
 	for shard := range l.sequences {
 		if part.includes(shard) {
 			l.sequences[shard] = bulk.NewSequence(restore.OpenCursor(shard%restore.DB().ShardCount(), shard), int64(batchBytes), progress)
