@@ -23,7 +23,7 @@ const (
 	// The workers shed round-robin, slowly enough for the load to show the effect.
 	samplesPerSlot = 2
 	// Balancing follows the speed of the machines, so its average is longer and its slots are further apart.
-	balancingSampleCount, samplesPerBalancingSlot = 20, 6
+	balancingSampleCount, samplesPerBalancingSlot = 50, 8
 	// Below minBalancedShare, a node's workers are too idle for fewer leaderships to shorten their queues.
 	minBalancedShare = 0.15
 	// An actor whose busy share is within bottleneckMargin of the highest counts as a bottleneck.

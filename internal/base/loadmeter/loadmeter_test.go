@@ -10,13 +10,13 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// sampleSaturatedNode returns each worker's loads during 3 s in which busyActor
+// sampleSaturatedNode returns each worker's loads during 5 s in which busyActor
 // runs batches of batchDuration back to back, and the others run none.
 func sampleSaturatedNode(node Node, busyActor actor.ID, batchDuration time.Duration) (loads [2][]*wire.Load) {
 	meter := New(int(actor.FirstWorker) + len(loads))
 	timer := meter.GetTimer(busyActor)
 	timer.StartBatch(0)
-	for now := timing.TickInterval; now <= 3*time.Second; now += timing.TickInterval {
+	for now := timing.TickInterval; now <= 5*time.Second; now += timing.TickInterval {
 		if now%batchDuration == 0 {
 			timer.FinishBatch(now)
 			timer.StartBatch(now)

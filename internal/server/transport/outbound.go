@@ -56,6 +56,7 @@ type outbound struct {
 	isConnected atomic.Bool
 	// fallbackBytes counts the messages that were sent under a heavy load since the last socket was connected.
 	fallbackBytes atomic.Int64
+	warmth        warmthMeter
 	// redialDeadline belongs to the sending goroutine, which until then dials with an empty queue too.
 	redialDeadline time.Time
 

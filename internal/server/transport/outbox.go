@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
@@ -50,13 +51,22 @@ func (o *Outbox) Add(to kv.NodeID, message wire.Message) {
 	if destination == nil {
 		return
 	}
-	frame := &destination.frames[lane][destination.peer.selectConnection(lane, message)]
+	index := destination.peer.selectConnection(lane, message)
+	o.addToFrame(&destination.frames[lane][index], message)
+	if batch, isBatch := message.(*wire.ChangeBatch); isBatch {
+		if c := destination.peer.selectCopyConnection(batch, index, time.Now()); c != nil {
+			o.addToFrame(&destination.frames[lane][c.index], message)
+		}
+	}
+}
+
+func (o *Outbox) addToFrame(frame *openFrame, message wire.Message) {
 	if frame.buffer == nil {
 		frame.buffer = startFrame(o.takeBuffer())
 		o.open = append(o.open, frame)
 	}
 	frame.buffer, frame.isUrgent = wire.AppendMessage(frame.buffer, message), frame.isUrgent || wire.IsUrgent(message)
-	if len(frame.buffer) >= destination.peer.profile.targetFrameBytes {
+	if len(frame.buffer) >= frame.connection.peer.profile.targetFrameBytes {
 		frame.connection.enqueue(frame.buffer)
 		frame.buffer = frame.buffer[:frameHeaderBytes]
 	}
