@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 
 	// maxShortageTicks separates a backlog from an overload. The backlog of a
 	// 1.5 s stall drains in 3.5 s at 70% load, and in 8.5 s at 85%.
-	maxShortageTicks = int(10 * time.Second / tickInterval)
+	maxShortageTicks = int(10 * time.Second / timing.ClientTickInterval)
 )
 
 // retryBudget is a token bucket that keeps the retries of throttled requests from
@@ -73,7 +75,7 @@ func (b *retryBudget) recordRefusedRetry() {
 	b.refundCount--
 }
 
-// tick adds the tokens of one tickInterval with successCount successful responses, and serves the waiters.
+// tick adds the tokens of one timing.ClientTickInterval with successCount successful responses, and serves the waiters.
 func (b *retryBudget) tick(successCount int64) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

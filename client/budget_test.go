@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // startTokenWaiters calls acquireToken count times, in order, and returns the indexes of those that have succeeded.
@@ -116,8 +117,8 @@ func TestWaitForRetryTokenEndsWithContextRetryTimeoutOrClose(t *testing.T) {
 		ctx, cancel := context.WithDeadline(t.Context(), deadline)
 		defer cancel()
 		r := retrier{client: &Client{pool: new(pool)}, firstFailureTime: time.Now()}
-		time.AfterFunc(time.Until(deadline)-maxDeadlineMargin/2, func() { r.client.pool.retryBudget.tick(0) })
-		requireEqual(t, "acquireToken within maxDeadlineMargin", r.acquireToken(ctx), false)
+		time.AfterFunc(time.Until(deadline)-timing.MaxDeadlineMargin/2, func() { r.client.pool.retryBudget.tick(0) })
+		requireEqual(t, "acquireToken within timing.MaxDeadlineMargin", r.acquireToken(ctx), false)
 	})
 
 	failWhileWaiting := func(interrupt func(cancel context.CancelFunc)) error {

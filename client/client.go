@@ -9,9 +9,8 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-const defaultRetryTimeout = 30 * time.Second
 
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
@@ -80,7 +79,7 @@ func Open(ctx context.Context, config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
 	}
-	config.RetryTimeout = cmp.Or(config.RetryTimeout, defaultRetryTimeout)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, timing.DefaultRetryTimeout)
 	pool := startPool(config)
 	shardCount, err := pool.waitForShardCount(ctx)
 	if err != nil {

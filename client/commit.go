@@ -7,10 +7,8 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-// maxEpochAge keeps transaction IDs well above the shards' GC threshold.
-const maxEpochAge = 3 * time.Second
 
 // committer sends the commits of one transaction's attempts.
 type committer struct {
@@ -111,7 +109,7 @@ func (c *committer) findIDPoint(selected route) (ReadPoint, bool) {
 	}
 	epoch := selected.conn.epoch.Load()
 	point := ReadPoint{Timestamp: Timestamp(kv.Epoch(epoch.value).Timestamp()), Timeline: TimelineID(selected.timeline)}
-	return point, epoch.value != 0 && time.Since(epoch.time) < maxEpochAge && c.expiredCount == 0
+	return point, epoch.value != 0 && time.Since(epoch.time) < timing.MaxEpochAge && c.expiredCount == 0
 }
 
 func fetchRecentPoint(ctx context.Context, selected route) (ReadPoint, *Error) {

@@ -15,10 +15,10 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
-	dialTimeout = 5 * time.Second
 	// A static window also turns off gRPC's bandwidth estimation, which costs one
 	// ping per round trip.
 	flowControlWindowBytes = 32 << 20
@@ -35,7 +35,7 @@ func dial(ctx context.Context, address string, config Config) (*connection, erro
 		cancel(err)
 		return nil, err
 	}
-	timer := time.AfterFunc(dialTimeout, func() { cancel(fmt.Errorf("no connection within %s", dialTimeout)) })
+	timer := time.AfterFunc(timing.ClientDialTimeout, func() { cancel(fmt.Errorf("no connection within %s", timing.ClientDialTimeout)) })
 	defer timer.Stop()
 	if conn.stream, err = pb.NewKeyValueClient(channel).Batch(ctx); err != nil {
 		// gRPC has no error type for a server that accepts the socket and then closes it.

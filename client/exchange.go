@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // operationFields tells which operation fields of a request or a response are set.
@@ -140,7 +141,7 @@ func (e *exchange) cancelCalls() {
 
 func hasImminentDeadline(ctx context.Context) bool {
 	deadline, hasDeadline := ctx.Deadline()
-	return hasDeadline && time.Until(deadline) < 10*tickInterval
+	return hasDeadline && time.Until(deadline) < 10*timing.ClientTickInterval
 }
 
 // roundTrip sends request and waits for its response.

@@ -7,24 +7,24 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // A paused, partitioned or powered-off node produces no error, so the client
 // detects silence. It counts ticks instead of reading a clock, so that a pause
 // of the client's own process is not attributed to the nodes.
 const (
-	tickInterval = 50 * time.Millisecond
 	// probeAfterTicks of silence with pending calls trigger a probe.
 	probeAfterTicks = 2
 	// probeTimeoutTicks of silence after a probe end the connection.
 	probeTimeoutTicks = 9
 	// handshakeTimeoutTicks replaces probeTimeoutTicks for the first probe.
-	handshakeTimeoutTicks = uint64(dialTimeout / tickInterval)
+	handshakeTimeoutTicks = uint64(timing.ClientDialTimeout / timing.ClientTickInterval)
 	// refreshTicks is the period of the probes that keep the topology and the
 	// epoch of an idle connection current.
-	refreshTicks = uint64(time.Second / tickInterval)
+	refreshTicks = uint64(timing.TopologyRefreshInterval / timing.ClientTickInterval)
 	// callTimeoutTicks bounds the wait for a node that answers probes but not a call.
-	callTimeoutTicks = uint64(20 * time.Second / tickInterval)
+	callTimeoutTicks = uint64(timing.ClientCallTimeout / timing.ClientTickInterval)
 	// The scan of the pending calls blocks the connection. With a backlog it is
 	// done less often, so that it does not slow the recovery from that backlog.
 	scannedCallsPerTick = 2048
@@ -37,7 +37,7 @@ const (
 
 	// A node that is cut off from its peers answers probes but fails every call.
 	avoidAfterFailureCount = 3
-	avoidTicks             = int64(time.Second / tickInterval)
+	avoidTicks             = int64(time.Second / timing.ClientTickInterval)
 )
 
 // health is the failure detector of one connection.
@@ -106,7 +106,7 @@ func (h *health) recordUpload(byteCount int) {
 	}
 }
 
-// tick advances the failure detector by tickInterval. With refresh, it requests
+// tick advances the failure detector by timing.ClientTickInterval. With refresh, it requests
 // the topology in any case.
 func (conn *connection) tick(refresh bool) {
 	if conn.isAvoided() {
@@ -138,7 +138,7 @@ func (conn *connection) checkProbeTimeout() {
 		timeoutTicks = probeTimeoutTicks + min(unconfirmedTicks, callTimeoutTicks)
 	}
 	if conn.probeWaitTicks++; conn.probeWaitTicks >= timeoutTicks {
-		conn.cancel(fmt.Errorf("no response for %s", time.Duration(conn.silentTicks)*tickInterval))
+		conn.cancel(fmt.Errorf("no response for %s", time.Duration(conn.silentTicks)*timing.ClientTickInterval))
 	}
 }
 
@@ -159,7 +159,7 @@ func (conn *connection) expireCalls() (tickCount uint64, pendingCount int) {
 		case waiter.exchange.ctx.Err() != nil:
 			conn.failCall(waiter.id, newContextError(waiter.exchange.ctx))
 		case conn.tickCount-waiter.startTick >= callTimeoutTicks:
-			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*tickInterval))
+			conn.failCall(waiter.id, newError(ErrUnavailable, "node %s: no response for %s", conn.address, time.Duration(callTimeoutTicks)*timing.ClientTickInterval))
 		}
 		if scannedCount++; scannedCount%scannedCallsPerLock == 0 {
 			conn.mutex.Unlock()

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -19,10 +20,6 @@ const (
 	// A scan that ended early locks only the part that it covered, until wideningConflictCount shows that this moves.
 	wideningConflictCount = 4
 	maxLockRangeCount     = 16
-
-	// lateLockRetryDelay precedes the only retry of a lock queue that is too long for the caller's deadline.
-	// That can only correct an estimate that a stall has raised: the deadline nears as fast as the queue advances.
-	lateLockRetryDelay = 100 * time.Millisecond
 )
 
 // advisoryLocks tracks the GetForUpdate locks of an Update.
@@ -91,9 +88,9 @@ func (lock lockRequest) addToRequest(request *pb.GetRequest, firstKey int) {
 func computeMaxLockWait(ctx context.Context) time.Duration {
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline {
-		return kv.MaxLockWait
+		return timing.MaxLockWait
 	}
-	return min(max(time.Until(deadline)/2, time.Millisecond), kv.MaxLockWait)
+	return min(max(time.Until(deadline)/2, time.Millisecond), timing.MaxLockWait)
 }
 
 // recordConflict notes what failed has read of the conflicting key or, if the server named none, all

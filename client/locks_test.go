@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const fakeLockPriority = 77
@@ -94,7 +94,7 @@ func TestFullLockQueueIsRetriedWithItsPriorityUnlessDeadlineIsNear(t *testing.T)
 	requireNoError(t, lockKey(newTestContext(t), "busy"))
 	requireEqual(t, "requests", cluster.describeGets()[:2], []string{"busy 0", "busy 77"})
 
-	ctx, cancel := context.WithTimeout(t.Context(), 2*kv.MaxLockWait)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*timing.MaxLockWait)
 	defer cancel()
 	err := requireErrorKind(t, lockKey(ctx, "overloaded"), ErrThrottled)
 	requireEqual(t, "the error matches context.DeadlineExceeded", errors.Is(err, context.DeadlineExceeded), false)

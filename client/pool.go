@@ -11,11 +11,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-)
-
-const (
-	minRedialDelay = 25 * time.Millisecond
-	maxRedialDelay = 500 * time.Millisecond
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // node is the state of one address.
@@ -119,7 +115,7 @@ func (p *pool) maintainConnection(ctx context.Context, n *node) {
 		if conn != nil {
 			conn.failPendingCalls(failure.Message)
 		}
-		if !sleep(ctx, computeBackoff(minRedialDelay, maxRedialDelay, failureCount)) {
+		if !sleep(ctx, computeBackoff(timing.MinClientRedialDelay, timing.MaxClientRedialDelay, failureCount)) {
 			return
 		}
 	}
@@ -226,7 +222,7 @@ func (p *pool) publishRoutes() {
 }
 
 func (p *pool) runTicks() {
-	ticker := time.NewTicker(tickInterval)
+	ticker := time.NewTicker(timing.ClientTickInterval)
 	defer ticker.Stop()
 	defer p.retryBudget.close()
 	var connections []*connection

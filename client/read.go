@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -133,8 +134,8 @@ func (r *reader) send(ctx context.Context, shard int, request *pb.Request, point
 			return nil, failure
 		}
 		if failure.isLockQueueFull() && request.Get != nil {
-			if maxWait := computeMaxLockWait(ctx); maxWait < kv.MaxLockWait {
-				if failure.minRetryDelay = min(lateLockRetryDelay, maxWait); time.Since(lockStart) >= failure.minRetryDelay {
+			if maxWait := computeMaxLockWait(ctx); maxWait < timing.MaxLockWait {
+				if failure.minRetryDelay = min(timing.LateLockRetryDelay, maxWait); time.Since(lockStart) >= failure.minRetryDelay {
 					return nil, failure
 				}
 			}

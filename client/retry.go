@@ -4,16 +4,11 @@ import (
 	"context"
 	"math/rand/v2"
 	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
-	minConflictBackoff = 250 * time.Microsecond
-	maxConflictBackoff = 20 * time.Millisecond
-	// The stall after a node failure includes one such backoff, so the bound is low.
-	minUnavailableBackoff = 4 * time.Millisecond
-	maxUnavailableBackoff = 100 * time.Millisecond
-	minThrottledBackoff   = 10 * time.Millisecond
-	maxThrottledBackoff   = 500 * time.Millisecond
 
 	// maxLockRetryCount bounds a Client's operations that wait to retry a full lock queue.
 	// Beyond a row's capacity nearly all of them fail anyway. Kept until their deadlines,
@@ -96,17 +91,17 @@ func (r *retrier) computeDelay(failure *Error) (delay time.Duration, retryable b
 		return 0, true
 	case failure.is(ErrConflict):
 		r.conflictCount++
-		return computeBackoff(minConflictBackoff, maxConflictBackoff, r.conflictCount-1), true
+		return computeBackoff(timing.MinConflictBackoff, timing.MaxConflictBackoff, r.conflictCount-1), true
 	case failure.is(ErrUnavailable):
 		r.unavailableCount++
-		return computeBackoff(minUnavailableBackoff, maxUnavailableBackoff, r.unavailableCount-1), true
+		return computeBackoff(timing.MinUnavailableBackoff, timing.MaxUnavailableBackoff, r.unavailableCount-1), true
 	case failure.is(ErrThrottled):
 		r.throttledCount++
-		return computeBackoff(minThrottledBackoff, maxThrottledBackoff, r.throttledCount-1), true
+		return computeBackoff(timing.MinThrottledBackoff, timing.MaxThrottledBackoff, r.throttledCount-1), true
 	case failure.is(ErrSnapshotExpired):
 		// The backoff gives the routing table time to catch up with a new timeline.
 		r.expiredCount++
-		return computeBackoff(minThrottledBackoff, maxThrottledBackoff, r.expiredCount), r.expiredCount <= maxExpiredRetries
+		return computeBackoff(timing.MinThrottledBackoff, timing.MaxThrottledBackoff, r.expiredCount), r.expiredCount <= maxExpiredRetries
 	default:
 		return 0, false
 	}

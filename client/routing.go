@@ -6,14 +6,11 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-const (
-	// anyShard routes a request that has no key, or spans all shards.
-	anyShard = -1
-	// routeTimeout bounds one attempt's wait for a site to appear.
-	routeTimeout = time.Second
-)
+// anyShard routes a request that has no key, or spans all shards.
+const anyShard = -1
 
 // routingTable is an immutable view of the usable nodes.
 type routingTable struct {
@@ -167,14 +164,14 @@ func (table *routingTable) findRoute(target destination) route {
 }
 
 // selectRoute returns a route to target. If no node has the role, it waits up
-// to routeTimeout for one, so that a promotion is followed without a backoff.
+// to timing.ClientRouteTimeout for one, so that a promotion is followed without a backoff.
 func (p *pool) selectRoute(ctx context.Context, target destination) (route, *Error) {
 	if selected := p.routes.Load().findRoute(target); selected.conn != nil {
 		return selected, nil
 	}
 	p.routeWaiterCount.Add(1)
 	defer p.routeWaiterCount.Add(-1)
-	for deadline := time.Now().Add(routeTimeout); ; {
+	for deadline := time.Now().Add(timing.ClientRouteTimeout); ; {
 		table := p.routes.Load()
 		switch selected := table.findRoute(target); {
 		case selected.conn != nil:

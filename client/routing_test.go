@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 func waitForPrimaryTimeline(t *testing.T, db *Client, timeline uint64) {
@@ -67,7 +68,7 @@ func TestSilentNodeIsAvoidedUntilItAnswers(t *testing.T) {
 
 func TestNodeThatAnswersProbesIsKept(t *testing.T) {
 	cluster, db := startScriptedClient(t, func(*fakeNode, *pb.Request) *pb.Response { return noResponse })
-	ctx, cancel := context.WithTimeout(t.Context(), 3*(probeAfterTicks+probeTimeoutTicks)*tickInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*(probeAfterTicks+probeTimeoutTicks)*timing.ClientTickInterval)
 	defer cancel()
 	_, err := db.Get(ctx, []byte("key"))
 	_ = requireErrorKind(t, err, context.DeadlineExceeded)
@@ -112,7 +113,7 @@ func TestPromotionIsFollowedAndAncestorIsNeverUsedAgain(t *testing.T) {
 
 	cluster.nodes[2].server.Stop()
 	waitForPrimaryTimeline(t, db, 0)
-	ctx, cancel := context.WithTimeout(t.Context(), 4*tickInterval)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*timing.ClientTickInterval)
 	defer cancel()
 	_, err = commitPut(ctx, db, []byte("key"))
 	_ = requireErrorKind(t, err, ErrUnavailable)

@@ -9,15 +9,11 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
-const (
-	defaultSnapshotTTL = time.Minute
-	minSnapshotTTL     = time.Second
-	// renewalsPerTTL lets a snapshot survive failed renewals.
-	renewalsPerTTL = 4
-	releaseTimeout = 2 * time.Second
-)
+// renewalsPerTTL lets a snapshot survive failed renewals.
+const renewalsPerTTL = 4
 
 // SnapshotOptions configures OpenSnapshot. The zero value pins the primary.
 type SnapshotOptions struct {
@@ -44,9 +40,9 @@ type Snapshot struct {
 // OpenSnapshot pins the latest state of all shards and renews the pin in the
 // background. The context only bounds this call.
 func (c *Client) OpenSnapshot(ctx context.Context, options SnapshotOptions) (*Snapshot, error) {
-	ttl := cmp.Or(options.TTL, defaultSnapshotTTL)
-	if ttl < minSnapshotTTL {
-		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, minSnapshotTTL)
+	ttl := cmp.Or(options.TTL, timing.DefaultSnapshotTTL)
+	if ttl < timing.MinSnapshotTTL {
+		return nil, newError(ErrInvalidArgument, "SnapshotOptions.TTL is %s, the minimum is %s", ttl, timing.MinSnapshotTTL)
 	}
 	snapshot := &Snapshot{reader: reader{client: c, standby: options.Standby, pinned: true}, label: options.Label}
 	if failure := snapshot.pin(ctx, ttl); failure != nil {
@@ -84,7 +80,7 @@ func (s *Snapshot) Close() error {
 	}
 	s.stopRenewing()
 	s.renewer.Wait()
-	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.SnapshotReleaseTimeout)
 	defer cancel()
 	if failure := s.pin(ctx, 0); failure != nil && !failure.is(ErrSnapshotExpired) {
 		return failure

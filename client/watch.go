@@ -10,10 +10,8 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-// siteFallbackDuration is how long a feed stays on the other site before it tries the preferred one again.
-const siteFallbackDuration = 30 * time.Second
 
 // WatchOptions configures Watch. The zero value follows all keys from now on.
 type WatchOptions struct {
@@ -123,7 +121,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 		}
 		// The preferred site gets two attempts of every three.
 		target.standby, target.excluded = w.prefersStandby != (w.failureCount%3 == 1), selected.conn
-		sleep(ctx, computeBackoff(minRedialDelay, maxRedialDelay, w.failureCount))
+		sleep(ctx, computeBackoff(timing.MinClientRedialDelay, timing.MaxClientRedialDelay, w.failureCount))
 	}
 }
 
@@ -151,7 +149,7 @@ func (w *watcher) receiveStream(ctx context.Context, address string, isFallback 
 		if err != nil {
 			return convertWatchError(address, err)
 		}
-		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= defaultRetryTimeout {
+		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= timing.DefaultRetryTimeout {
 			w.failingSince = time.Time{}
 		}
 		if response.Stalled {
@@ -161,7 +159,7 @@ func (w *watcher) receiveStream(ctx context.Context, address string, isFallback 
 			return nil
 		}
 		preferred := destination{standby: w.prefersStandby, shard: anyShard}
-		if isFallback && time.Since(openedAt) >= siteFallbackDuration && w.client.pool.routes.Load().findRoute(preferred).conn != nil {
+		if isFallback && time.Since(openedAt) >= timing.SiteFallbackDuration && w.client.pool.routes.Load().findRoute(preferred).conn != nil {
 			return newError(ErrUnavailable, "node %s is not of the preferred site", address)
 		}
 	}

@@ -13,10 +13,8 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-// watchSilenceTimeout is three times the interval of a node's heartbeats.
-const watchSilenceTimeout = 1500 * time.Millisecond
 
 // watchStream is one Watch call. It has its own connection, so that no transaction queues behind its responses.
 type watchStream struct {
@@ -56,19 +54,19 @@ func (s *watchStream) receive() (response *pb.WatchResponse, err error) {
 	return grpccodec.DecompressWatchResponse(response)
 }
 
-// waitUnlessSilent runs wait, and ends the stream if no byte arrives during one watchSilenceTimeout of it.
+// waitUnlessSilent runs wait, and ends the stream if no byte arrives during one timing.WatchSilenceTimeout of it.
 func (s *watchStream) waitUnlessSilent(wait func() error) error {
 	var isOver atomic.Bool
 	defer isOver.Store(true)
 	var scheduleCheck func() *time.Timer
 	scheduleCheck = func() *time.Timer {
 		readCount := s.socketReadCount.Load()
-		return time.AfterFunc(watchSilenceTimeout, func() {
+		return time.AfterFunc(timing.WatchSilenceTimeout, func() {
 			if isOver.Load() {
 				return
 			}
 			if s.socketReadCount.Load() == readCount {
-				s.cancel(fmt.Errorf("no response within %s", watchSilenceTimeout))
+				s.cancel(fmt.Errorf("no response within %s", timing.WatchSilenceTimeout))
 			} else {
 				scheduleCheck()
 			}

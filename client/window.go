@@ -5,6 +5,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // A refusal costs an overloaded node CPU, and its retry loses its position. So after the first one, a
@@ -17,13 +18,7 @@ const (
 	// From fastGrowthTicks after a refusal, a full window grows with each tick. From
 	// unlimitedTicks on, it is removed if no request is queued.
 	fastGrowthTicks = 6
-	unlimitedTicks  = int(time.Second / tickInterval)
-
-	// maxDeadlineMargin is the time before its deadline at which a queued request is dropped,
-	// because the node might do the work after the caller has given up.
-	maxDeadlineMargin = time.Second
-	// overloadQueueTimeout bounds the wait in a queue that has not been empty for maxShortageTicks.
-	overloadQueueTimeout = time.Second
+	unlimitedTicks  = int(time.Second / timing.ClientTickInterval)
 )
 
 // sendWindow is guarded by its connection's mutex. The zero value has no limit.
@@ -86,7 +81,7 @@ func (w *sendWindow) addRequest(body requestBody, waiter *call, now time.Time) {
 
 // computeExpiry returns the end of a wait for capacity that begins at now.
 func computeExpiry(deadline, now time.Time) time.Time {
-	return deadline.Add(-min(deadline.Sub(now)/2, maxDeadlineMargin))
+	return deadline.Add(-min(deadline.Sub(now)/2, timing.MaxDeadlineMargin))
 }
 
 // removeRequest returns the request of waiter, which must be queued.
@@ -112,7 +107,7 @@ func (w *sendWindow) findNextCall() *call {
 
 func (w *sendWindow) isExpired(request *queuedRequest, now time.Time) bool {
 	return !request.expiry.IsZero() && now.After(request.expiry) ||
-		w.backlogTicks >= maxShortageTicks && now.Sub(request.start) > overloadQueueTimeout
+		w.backlogTicks >= maxShortageTicks && now.Sub(request.start) > timing.OverloadQueueTimeout
 }
 
 // recordResponses resizes the window. pendingCount still includes the calls that responses answer.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // windowFixture simulates a node that admits callLimit calls per tick, and refuses the rest.
@@ -21,7 +22,7 @@ func runWindowTest(t *testing.T, callLimit int, test func(*testing.T, *windowFix
 	synctest.Test(t, func(t *testing.T) {
 		f := &windowFixture{t: t, conn: newConnection(t.Context(), "node", nil), callLimit: callLimit}
 		f.startReads(t.Context(), 3*callLimit)
-		f.advance(tickInterval)
+		f.advance(timing.ClientTickInterval)
 		f.admittedCount, f.refusalCount = 0, 0
 		test(t, f)
 	})
@@ -37,12 +38,12 @@ func (f *windowFixture) startReads(ctx context.Context, count int) (last *exchan
 }
 
 func (f *windowFixture) advance(duration time.Duration) {
-	for range duration / tickInterval {
+	for range duration / timing.ClientTickInterval {
 		var sent pb.BatchRequest
 		if buffer := f.conn.batch.take(); buffer != nil {
 			requireNoError(f.t, sent.UnmarshalVT(buffer))
 		}
-		time.Sleep(tickInterval)
+		time.Sleep(timing.ClientTickInterval)
 		var responses []*pb.Response
 		for index, request := range sent.Requests {
 			if responses = append(responses, &pb.Response{Id: request.Id}); index < f.callLimit {
@@ -62,17 +63,17 @@ func isAdmitted(e *exchange) bool {
 }
 
 func TestFourfoldOverloadKeepsGoodputAndLeavesNoBacklog(t *testing.T) {
-	const callLimit, tickCount = 100, int(time.Minute / tickInterval)
+	const callLimit, tickCount = 100, int(time.Minute / timing.ClientTickInterval)
 	runWindowTest(t, callLimit, func(t *testing.T, f *windowFixture) {
 		for range tickCount {
 			f.startReads(t.Context(), 4*callLimit)
-			f.advance(tickInterval)
+			f.advance(timing.ClientTickInterval)
 		}
 		requireEqual(t, "admittedCount", f.admittedCount, callLimit*tickCount)
 		if f.refusalCount > f.admittedCount/20 {
 			t.Fatalf("the node refused %d calls and admitted %d, expected at most 5%%", f.refusalCount, f.admittedCount)
 		}
-		f.advance(overloadQueueTimeout + 2*tickInterval)
+		f.advance(timing.OverloadQueueTimeout + 2*timing.ClientTickInterval)
 		requireEqual(t, "pending calls after the overload", f.conn.pending.count, 0)
 		f.advance(time.Second)
 		requireEqual(t, "window size without refusals", f.conn.window.size, 0)
@@ -87,7 +88,7 @@ func TestWindowSendsContinuingWorkThenRetriesThenOldest(t *testing.T) {
 		retry.start(f.conn, &pb.Request{Get: &pb.GetRequest{}})
 		commit.start(f.conn, &pb.Request{Commit: &pb.CommitRequest{ReadKeys: [][]byte{[]byte("key")}}})
 		for _, expected := range [][4]bool{{true}, {true, true, true}, {true, true, true, true}} {
-			f.advance(tickInterval)
+			f.advance(timing.ClientTickInterval)
 			requireEqual(t, "admitted calls", [4]bool{isAdmitted(commit), isAdmitted(retry), isAdmitted(older), isAdmitted(newer)}, expected)
 		}
 	})
@@ -108,8 +109,8 @@ func TestQueuedRequestFailsDefinitelyBeforeItsDeadlineOrWithItsConnection(t *tes
 		defer cancel()
 		expiring, disconnected := f.startReads(ctx, 10_000), f.startReads(t.Context(), 1000)
 		f.advance(2 * time.Second)
-		requireEqual(t, "failure before maxDeadlineMargin", expiring.calls[0].failure, nil)
-		f.advance(tickInterval)
+		requireEqual(t, "failure before timing.MaxDeadlineMargin", expiring.calls[0].failure, nil)
+		f.advance(timing.ClientTickInterval)
 		requireEqual(t, "isDefinite after the expiry", requireErrorKind(t, expiring.calls[0].failure, ErrThrottled).isDefinite(), true)
 		f.conn.lastSentID = f.conn.lastID
 		f.conn.failPendingCalls("closed")

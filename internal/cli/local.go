@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 )
@@ -78,7 +79,7 @@ func newClusterFlagSet(options *localcluster.Options) *pflag.FlagSet {
 	flags.BoolVar(&options.OmitStandby, "no-standby", false, "run only the primary site")
 	flags.IntVar(&options.ShardCount, "shards", config.DefaultShardCount, "number of shards")
 	options.RereplicationDelay = flags.Duration("rereplication-delay", config.DefaultRereplicationDelay, "time until a dead node's replicas are rebuilt on others; 0 means never")
-	flags.DurationVar(&options.LagLimit, "lag-limit", config.DefaultLagLimit, "standby lag before which writes are refused")
+	flags.DurationVar(&options.LagLimit, "lag-limit", timing.DefaultLagLimit, "standby lag before which writes are refused")
 	flags.DurationVar(&options.AutoSuspendDelay, "auto-suspend-delay", 0, "time without progress of the standby until the lag limit is lifted (default: never)")
 	flags.Var(&options.RefillRate, "refill-rate", "bytes per second for refilling the standby (default: the link's spare bandwidth)")
 	flags.BoolVar(&options.UseTLS, "tls", false, "create certificates, and require TLS and authentication")

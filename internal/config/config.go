@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -28,7 +29,6 @@ const (
 // Defaults for omitted fields.
 const (
 	DefaultShardCount          = 64
-	DefaultLagLimit            = 10 * time.Second
 	DefaultRereplicationDelay  = 15 * time.Minute
 	DefaultPrimaryReplicaCount = 3
 	DefaultStandbyReplicaCount = 1
@@ -128,7 +128,7 @@ func New() *Config {
 		FormatVersion: FormatVersion,
 		DeploymentID:  NewDeploymentID(),
 		ShardCount:    DefaultShardCount,
-		LagLimit:      Duration{DefaultLagLimit},
+		LagLimit:      Duration{timing.DefaultLagLimit},
 
 		RereplicationDelay: Duration{DefaultRereplicationDelay},
 	}

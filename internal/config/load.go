@@ -13,6 +13,8 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // maxFileBytes is far above the size of a file with 65,535 nodes.
@@ -64,7 +66,7 @@ func Parse(text []byte, baseDirectory string) (*Config, error) {
 		return nil, err
 	}
 
-	c := &Config{ShardCount: DefaultShardCount, LagLimit: Duration{DefaultLagLimit}, RereplicationDelay: Duration{DefaultRereplicationDelay}}
+	c := &Config{ShardCount: DefaultShardCount, LagLimit: Duration{timing.DefaultLagLimit}, RereplicationDelay: Duration{DefaultRereplicationDelay}}
 	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(c); err != nil {
 		return nil, describeDecodeError(err, text)
 	}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // Limits on settings.
@@ -21,7 +22,6 @@ const (
 	MaxReplicaCount = 7
 	MinCache        = 8 * MiB
 	MaxWorkerCount  = 256
-	MinLagLimit     = time.Second
 	MinMemory       = 64 * MiB
 	MinLogRetention = MiB
 )
@@ -69,8 +69,8 @@ func (c *Config) Validate() error {
 	if minRate := 64 * KiB; c.RefillRate != 0 && c.RefillRate < minRate {
 		v.reject("refill_rate", "%v is below the minimum of %v; omit the field for no limit", c.RefillRate, minRate)
 	}
-	if c.LagLimit.Duration < MinLagLimit {
-		v.reject("lag_limit", "%v is below the minimum of %v", c.LagLimit, MinLagLimit)
+	if c.LagLimit.Duration < timing.MinLagLimit {
+		v.reject("lag_limit", "%v is below the minimum of %v", c.LagLimit, timing.MinLagLimit)
 	}
 	v.checkBudgets("budgets.", c.Budgets)
 	v.checkSites(c)

@@ -7,6 +7,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -14,11 +15,6 @@ const (
 	// refusalPercent is the share of the lag limit at which new writes are refused.
 	// The rest is the margin in which admitted commits can still be acknowledged.
 	refusalPercent = 80
-
-	// firstMeasurementTimeout is how long commits wait for the first measurement of
-	// the lag, which takes a few round trips after a start or a switchover. Refusing
-	// them all would exhaust the clients' retry budgets.
-	firstMeasurementTimeout = time.Second
 
 	lagRemedy = "`plimsoll standby suspend` lets writes go on without the standby"
 )
@@ -65,7 +61,7 @@ func (a *admissionControl) isLagAdmissible() bool {
 }
 
 func (a *admissionControl) isAwaitingFirstMeasurement() bool {
-	return a.lag.isEnforced && !a.lag.isMeasured && a.lag.getAge(0, a.env.Now()) < firstMeasurementTimeout
+	return a.lag.isEnforced && !a.lag.isMeasured && a.lag.getAge(0, a.env.Now()) < timing.FirstLagMeasurementTimeout
 }
 
 // mayAcknowledge reports whether a client may learn of a commit. If a forced

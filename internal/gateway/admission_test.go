@@ -18,7 +18,7 @@ func (h *harness) confirmNewestEpoch() {
 
 func TestCommitThatIgnoresLagIsAdmittedAndAcknowledged(t *testing.T) {
 	h := newHarness(t, withStandbySite)
-	h.advance(2 * firstMeasurementTimeout)
+	h.advance(2 * timing.FirstLagMeasurementTimeout)
 	key, request := h.newCommit(0)
 	var response *pb.Response
 	h.gateway.Submit(h.gateway.NewCall(request, SinkFunc(func(reply *pb.Response) { response = reply }), CallOptions{IgnoresLag: true}))
@@ -33,7 +33,7 @@ func TestLagLimitRefusesWritesAndWithholdsAcknowledgments(t *testing.T) {
 	_, request := h.newCommit(0)
 	unmeasured := h.submit(request)
 	h.requirePending(unmeasured)
-	h.advance(firstMeasurementTimeout + 100*time.Millisecond)
+	h.advance(timing.FirstLagMeasurementTimeout + 100*time.Millisecond)
 	h.requireError(unmeasured, pb.Error_THROTTLED, "not measured")
 
 	h.confirmNewestEpoch()
@@ -58,7 +58,7 @@ func TestCommitWaitsForFirstMeasurement(t *testing.T) {
 	h := newHarness(t, withStandbySite)
 	key, request := h.newCommit(0)
 	result := h.submit(request)
-	h.advance(firstMeasurementTimeout / 2)
+	h.advance(timing.FirstLagMeasurementTimeout / 2)
 	h.confirmNewestEpoch()
 	h.deliverVote(key, 0, committed, 9)
 	requireEqual(t, "commit timestamp", result.GetCommit().GetCommitTimestamp(), 9)

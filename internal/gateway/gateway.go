@@ -29,11 +29,11 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 const (
-	defaultLagLimit         = 10 * time.Second
 	defaultMaxInFlightCalls = 100_000
 	defaultMaxInFlightBytes = 256 << 20
 )
@@ -43,7 +43,7 @@ type Config struct {
 	NodeID       kv.NodeID
 	DeploymentID string
 	ShardCount   int
-	// LagLimit bounds the standby's lag. Zero means 10 s.
+	// LagLimit bounds the standby's lag. Zero means timing.DefaultLagLimit.
 	LagLimit time.Duration
 	// MaxInFlightCalls and MaxInFlightBytes bound the calls that await a reply. Zero selects a default.
 	MaxInFlightCalls, MaxInFlightBytes int
@@ -65,7 +65,7 @@ type Gateway struct {
 
 // New returns a gateway that serves requests once it has received a wire.SiteState.
 func New(env actor.Env, config Config) *Gateway {
-	config.LagLimit = cmp.Or(config.LagLimit, defaultLagLimit)
+	config.LagLimit = cmp.Or(config.LagLimit, timing.DefaultLagLimit)
 	config.MaxInFlightCalls = cmp.Or(config.MaxInFlightCalls, defaultMaxInFlightCalls)
 	config.MaxInFlightBytes = cmp.Or(config.MaxInFlightBytes, defaultMaxInFlightBytes)
 	g := &Gateway{config: config}

@@ -20,7 +20,7 @@ import (
 const (
 	maxLockRangeCount = 16
 	// maxLockHoldMs is the lifetime of a snapshot, beyond which the owner cannot commit.
-	maxLockHoldMs = 5000
+	maxLockHoldMs = uint32(timing.SnapshotLifetime / time.Millisecond)
 )
 
 type lockPhase uint8
@@ -53,7 +53,7 @@ func newLockState(request *pb.GetRequest) lockState {
 	if request.LockOwner == 0 {
 		return lockState{}
 	}
-	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, kv.MaxLockWait), kv.MaxLockWait)
+	maxWait := min(cmp.Or(time.Duration(request.MaxLockWaitMs)*time.Millisecond, timing.MaxLockWait), timing.MaxLockWait)
 	return lockState{
 		owner: request.LockOwner, priority: request.LockPriority, holdMs: min(request.LockHoldMs, maxLockHoldMs), relay: request.Relay,
 		keyCount: len(request.Keys) - int(request.UnlockedKeyCount), timeout: kv.ComputeLockTimeout(maxWait), previousPoint: request.PreviousReadPoint,

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // callPriority orders calls by how late overload control refuses them.
@@ -37,9 +38,7 @@ const (
 	minStalledCallLimit  = 4 * minCallLimit
 	// Calls of up to maxSmallCallBytes have twice the byte limit, so that larger ones are refused first.
 	maxSmallCallBytes = 16 << 10
-	// maxQueueDelay bounds the time that new work may have waited before Submit.
-	maxQueueDelay = 500 * time.Millisecond
-	// planningTimePerByte extends maxQueueDelay, which includes the request's own planning.
+	// planningTimePerByte extends timing.MaxQueueDelay, which includes the request's own planning.
 	// A slow machine would otherwise refuse the largest transactions on every attempt.
 	planningTimePerByte = 200 * time.Nanosecond
 )
@@ -146,7 +145,7 @@ func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
 		return errTooManyCalls
 	case l.byteCount >= byteLimit:
 		return errTooManyBytes
-	case call.priority == newWork && now-call.arrivalTime > maxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
+	case call.priority == newWork && now-call.arrivalTime > timing.MaxQueueDelay+time.Duration(call.byteCount)*planningTimePerByte:
 		return errQueueDelay
 	}
 	return nil
@@ -156,7 +155,7 @@ func (l *overloadLimiter) checkCall(call *Call, now time.Duration) *pb.Error {
 var (
 	errTooManyCalls = newOverloadError("too many requests are in flight")
 	errTooManyBytes = newError(pb.Error_THROTTLED, "the node is overloaded: too many request bytes are in flight")
-	errQueueDelay   = newOverloadError("the request was queued for more than " + maxQueueDelay.String())
+	errQueueDelay   = newOverloadError("the request was queued for more than " + timing.MaxQueueDelay.String())
 )
 
 // newOverloadError returns a refusal that makes clients send fewer concurrent requests.

@@ -1,20 +1,16 @@
 package gateway
 
 import (
-	"time"
 	"unicode/utf8"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-const (
-	// maxPinTTL bounds how long an abandoned snapshot keeps disk space.
-	maxPinTTL        = 24 * time.Hour
-	maxPinLabelBytes = 64
-)
+const maxPinLabelBytes = 64
 
 // pinOperation serves PinSnapshot. Every replica gets the pin, so that the
 // snapshot survives a leader change, but only the leaders' answers are awaited.
@@ -24,8 +20,8 @@ type pinOperation struct {
 }
 
 func (p planner) planPin(call *Call, request *pb.PinSnapshotRequest) *pb.Error {
-	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
-		return newError(pb.Error_LIMIT_EXCEEDED, "ttl_ms is %d, and the limit is %d", request.TtlMs, maxPinTTL.Milliseconds())
+	if request.TtlMs > uint64(timing.MaxPinTTL.Milliseconds()) {
+		return newError(pb.Error_LIMIT_EXCEEDED, "ttl_ms is %d, and the limit is %d", request.TtlMs, timing.MaxPinTTL.Milliseconds())
 	}
 	if len(request.Label) > maxPinLabelBytes || !utf8.ValidString(request.Label) {
 		return newError(pb.Error_INVALID_ARGUMENT, "label has %d bytes, and must be UTF-8 of at most %d", len(request.Label), maxPinLabelBytes)

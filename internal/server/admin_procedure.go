@@ -10,13 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
-)
-
-const (
-	procedurePollInterval = 20 * time.Millisecond
-	// procedureRepeatInterval lets a caller tell a long step from a paused node.
-	procedureRepeatInterval = time.Second
 )
 
 func (a adminService) RunProcedure(request *pb.ProcedureRequest, stream grpc.ServerStreamingServer[pb.Procedure]) error {
@@ -24,12 +19,12 @@ func (a adminService) RunProcedure(request *pb.ProcedureRequest, stream grpc.Ser
 	procedure, err := callAgent(ctx, a.server, func(agent *control.Agent, reply func(*pb.Procedure, error)) {
 		agent.StartProcedure(request, reply)
 	})
-	ticker := time.NewTicker(procedurePollInterval)
+	ticker := time.NewTicker(timing.ProcedurePollInterval)
 	defer ticker.Stop()
 	var sent *pb.Procedure
 	var sentAt time.Time
 	for err == nil {
-		if !proto.Equal(procedure, sent) || time.Since(sentAt) >= procedureRepeatInterval {
+		if !proto.Equal(procedure, sent) || time.Since(sentAt) >= timing.ProcedureRepeatInterval {
 			if err := stream.Send(procedure); err != nil || procedure.State != pb.Procedure_RUNNING {
 				return err
 			}

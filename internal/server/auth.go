@@ -11,11 +11,9 @@ import (
 	"google.golang.org/grpc/peer"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 )
-
-// revalidationInterval bounds how long a revoked token keeps working on an open stream.
-const revalidationInterval = time.Second
 
 // noRole marks a method that needs no authentication.
 const noRole security.Role = 0
@@ -76,9 +74,9 @@ func (s *server) authenticate(ctx context.Context, connection *tls.ConnectionSta
 	return context.WithValue(ctx, callerKey{}, c), nil
 }
 
-// revalidate checks the credentials, unless that was done within revalidationInterval.
+// revalidate checks the credentials, unless that was done within timing.TokenRevalidationInterval.
 func (c *caller) revalidate() (err error) {
-	if c == nil || time.Since(c.validatedAt) < revalidationInterval {
+	if c == nil || time.Since(c.validatedAt) < timing.TokenRevalidationInterval {
 		return nil
 	}
 	if c.identity, err = c.credentials.Authenticate(c.connection, c.authorization); err != nil {

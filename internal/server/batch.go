@@ -17,6 +17,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
 
@@ -28,8 +29,6 @@ const (
 	minUnsentBytes = 256 << 10
 	// Above maxUnsentBytes, or half of the node's budget, the results of reads are replaced by THROTTLED errors.
 	maxUnsentBytes = 128 << 20
-	// A stream whose client accepts no message for sendTimeout is closed.
-	sendTimeout = 30 * time.Second
 
 	// A BatchResponse ends with the response that takes it to this size.
 	targetResponseBytes = 1 << 20
@@ -93,7 +92,7 @@ func (f *frontend) serveBatch(stream *limitedStream) error {
 // run returns when the stream must end. That cancels the stream's context, which
 // unblocks the receiver and the sender.
 func (b *batchStream) run() error {
-	stalled := time.NewTimer(sendTimeout)
+	stalled := time.NewTimer(timing.StreamSendTimeout)
 	stalled.Stop()
 	receiverResult, senderResult := make(chan error, 1), make(chan error, 1)
 	go func() { receiverResult <- b.receiveRequests() }()
@@ -113,7 +112,7 @@ func (b *batchStream) run() error {
 			}
 			return err
 		case <-stalled.C:
-			return status.Errorf(codes.ResourceExhausted, "the client has read no response for %s", sendTimeout)
+			return status.Errorf(codes.ResourceExhausted, "the client has read no response for %s", timing.StreamSendTimeout)
 		}
 		b.isFinishing.Store(true)
 		b.wakeSender()
@@ -232,7 +231,7 @@ func (b *batchStream) sendResponses(stalled *time.Timer) error {
 		b.frontend.runtime.Stages[stagetime.Reply].Record(b.frontend.runtime.Now()-b.sampleTime, len(taken))
 		b.mutex.Unlock()
 		for remaining := taken; len(remaining) > 0 || b.termProbes.isAnswerDue() || message.TopologyVersion != b.frontend.gateway.GetTopologyVersion(); {
-			stalled.Reset(sendTimeout)
+			stalled.Reset(timing.StreamSendTimeout)
 			sentCount, err := b.sendMessage(message, remaining)
 			stalled.Stop()
 			if err != nil {

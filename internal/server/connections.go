@@ -1,15 +1,11 @@
 package server
 
 import (
-	"time"
-
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/sys/machine"
 )
 
 const (
-	// handshakeTimeout covers TLS, and the HTTP/2 preface or a request's HTTP/1 headers.
-	handshakeTimeout = 10 * time.Second
 	// maxHeaderBytes has room for the longest key in percent-encoding.
 	maxHeaderBytes = 32 << 10
 

@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
@@ -33,8 +34,6 @@ const (
 	damagedLogDirectoryName = "wal.damaged"
 	baseDirectoryName       = "base"
 )
-
-const startupWriteTimeout = 30 * time.Second
 
 // ErrAlreadyInitialized reports that Initialize found a data directory in use.
 var ErrAlreadyInitialized = errors.New("already initialized")
@@ -214,8 +213,8 @@ func appendDurably(log wal.Log, batch wal.Batch) error {
 	select {
 	case <-synced:
 		return nil
-	case <-time.After(startupWriteTimeout):
-		return fmt.Errorf("a write to the log did not finish within %s: the disk is full or has failed", startupWriteTimeout)
+	case <-time.After(timing.StartupWriteTimeout):
+		return fmt.Errorf("a write to the log did not finish within %s: the disk is full or has failed", timing.StartupWriteTimeout)
 	}
 }
 

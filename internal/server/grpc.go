@@ -13,6 +13,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 const (
@@ -40,12 +41,12 @@ func (s *server) listServices() []grpcService {
 func (s *server) serveGRPC() {
 	options := []grpc.ServerOption{
 		grpc.ForceServerCodecV2(grpccodec.Codec{}),
-		grpc.ConnectionTimeout(handshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
+		grpc.ConnectionTimeout(timing.ClientHandshakeTimeout), grpc.MaxHeaderListSize(maxHeaderBytes), grpc.MaxSendMsgSize(kv.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(streamWindowBytes), grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentStreams),
 		grpc.WriteBufferSize(socketBufferBytes),
 		grpc.NumStreamWorkers(uint32(4 * runtime.GOMAXPROCS(0))),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: 30 * time.Second, Timeout: 20 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: timing.KeepAliveInterval, Timeout: timing.KeepAliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 	}
 	if s.credentials != nil {

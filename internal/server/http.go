@@ -7,16 +7,11 @@ import (
 	"net/http/pprof"
 	"net/url"
 	"strings"
-	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/server/faults"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
-)
-
-const (
-	httpReadTimeout = 2 * time.Minute
-	httpIdleTimeout = 2 * time.Minute
 )
 
 func (s *server) serveHTTP() {
@@ -27,7 +22,7 @@ func (s *server) serveHTTP() {
 
 	httpServer := &http.Server{
 		Handler:           s.rejectForeignRequests(s.rejectOtherDeployments(rejectUncleanKeyPaths(mux))),
-		ReadHeaderTimeout: handshakeTimeout, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: httpReadTimeout, IdleTimeout: httpIdleTimeout,
+		ReadHeaderTimeout: timing.ClientHandshakeTimeout, MaxHeaderBytes: maxHeaderBytes, ReadTimeout: timing.HTTPReadTimeout, IdleTimeout: timing.HTTPIdleTimeout,
 		ErrorLog: slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
 	}
 	s.frontend.shutdowns = append(s.frontend.shutdowns, httpServer.Shutdown)

@@ -13,6 +13,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // maxDiscardedBodyBytes bounds what is read of a refused body. It exceeds every limit, because closing a socket with unread data resets it.
@@ -73,7 +74,7 @@ func newBodyLimitError(maxBytes int64) error {
 func readRemainingBody(writer http.ResponseWriter, source io.Reader, prefix []byte) ([]byte, error) {
 	controller, body := http.NewResponseController(writer), bytes.NewBuffer(prefix)
 	for {
-		if err := controller.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+		if err := controller.SetReadDeadline(time.Now().Add(timing.TransferChunkTimeout)); err != nil {
 			return nil, err
 		}
 		if _, err := io.CopyN(body, source, transferChunkBytes); errors.Is(err, io.EOF) {
@@ -125,7 +126,7 @@ func countJSONElements(text []byte) (count int) {
 	return count
 }
 
-// timedWriter gives the client transferTimeout for each transferChunkBytes of a response.
+// timedWriter gives the client timing.TransferChunkTimeout for each transferChunkBytes of a response.
 type timedWriter struct{ http.ResponseWriter }
 
 func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -133,7 +134,7 @@ func (w timedWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }
 func (w timedWriter) Write(data []byte) (total int, err error) {
 	controller := http.NewResponseController(w.ResponseWriter)
 	for chunk := range slices.Chunk(data, transferChunkBytes) {
-		if err := controller.SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
+		if err := controller.SetWriteDeadline(time.Now().Add(timing.TransferChunkTimeout)); err != nil {
 			return total, err
 		}
 		written, err := w.ResponseWriter.Write(chunk)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/admin/health"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/config/security"
 	"github.com/jinhai-freight/plimsoll/internal/server/metrics"
@@ -50,7 +51,7 @@ func (s *server) newStatusPage() *statuspage.Page {
 }
 
 func (s *server) newRemoteNode(remote config.Node) statuspage.RemoteNode {
-	scheme, connections := "http://", &http.Transport{IdleConnTimeout: httpIdleTimeout}
+	scheme, connections := "http://", &http.Transport{IdleConnTimeout: timing.HTTPIdleTimeout}
 	if s.credentials != nil {
 		scheme, connections.TLSClientConfig = "https://", s.credentials.PeerDialConfig(remote.ID)
 	}

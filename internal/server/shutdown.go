@@ -12,16 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
 
-const (
-	handoverTimeout = 4 * time.Second
-	requestTimeout  = 4 * time.Second
-	// A failed disk may block a job or the log's writer forever.
-	cleanupTimeout = 10 * time.Second
-	// decisionDelay lets the decisions of the last commits reach their participants.
-	// Without it they would be resolved as in doubt, which is safe but slower.
-	decisionDelay = 20 * time.Millisecond
-)
-
 // drain hands over the node's leaderships while it still serves clients, and
 // then finishes the requests that it has accepted.
 func (s *server) drain() {
@@ -31,17 +21,17 @@ func (s *server) drain() {
 	if err := s.handOverLeaderships(); err != nil {
 		s.logger.Warn("stopping with leaderships that no peer took over", "error", err)
 	}
-	ctx, cancel := context.WithTimeout(s.runtime.Context(), requestTimeout)
+	ctx, cancel := context.WithTimeout(s.runtime.Context(), timing.ShutdownRequestTimeout)
 	defer cancel()
 	if err := s.frontend.shutDown(ctx); err != nil {
 		s.logger.Warn("stopping with unfinished requests", "error", err)
 	}
-	time.Sleep(decisionDelay)
+	time.Sleep(timing.ShutdownDecisionDelay)
 	s.logger.Info("drained", "duration", time.Since(startTime).Round(time.Millisecond))
 }
 
 func (s *server) handOverLeaderships() error {
-	ctx, cancel := context.WithTimeout(s.runtime.Context(), handoverTimeout)
+	ctx, cancel := context.WithTimeout(s.runtime.Context(), timing.ShutdownHandoverTimeout)
 	defer cancel()
 	s.runtime.GetLoop(actor.Agent).Post(s.node.Agent.StartDraining)
 	for {
@@ -64,7 +54,7 @@ func (s *server) cleanUp() error {
 	select {
 	case err := <-result:
 		return err
-	case <-time.After(cleanupTimeout):
-		return fmt.Errorf("the data directory did not close within %s", cleanupTimeout)
+	case <-time.After(timing.ShutdownCleanupTimeout):
+		return fmt.Errorf("the data directory did not close within %s", timing.ShutdownCleanupTimeout)
 	}
 }

@@ -16,14 +16,12 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/grpccodec"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
-// A connection is closed if it moves less than transferChunkBytes of a large message in transferTimeout.
-const (
-	transferChunkBytes = 1 << 20
-	transferTimeout    = 10 * time.Second
-)
+// A connection is closed if it moves less than transferChunkBytes of a large message in timing.TransferChunkTimeout.
+const transferChunkBytes = 1 << 20
 
 // messageReader is implemented by gRPC's transport stream. ServerStream.RecvMsg
 // buffers a whole message before the server can learn its length.
@@ -104,10 +102,10 @@ func (s *limitedStream) readMessage(maxUnreservedBytes int) (encoded []byte, res
 }
 
 func (s *limitedStream) readChunks(length int) ([]byte, error) {
-	timer := time.AfterFunc(transferTimeout, s.closeConnection)
+	timer := time.AfterFunc(timing.TransferChunkTimeout, s.closeConnection)
 	defer timer.Stop()
 	encoded := make([]byte, length)
-	for offset := 0; offset < length; timer.Reset(transferTimeout) {
+	for offset := 0; offset < length; timer.Reset(timing.TransferChunkTimeout) {
 		buffers, err := s.reader.Read(min(length-offset, transferChunkBytes))
 		if err != nil {
 			return nil, err
@@ -140,7 +138,7 @@ func (s *limitedStream) sendAndWait(message sizedMessage) error {
 	if err != nil {
 		return err
 	}
-	timer := time.AfterFunc(transferTimeout*time.Duration(len(encoded)/transferChunkBytes+1), s.closeConnection)
+	timer := time.AfterFunc(timing.TransferChunkTimeout*time.Duration(len(encoded)/transferChunkBytes+1), s.closeConnection)
 	defer timer.Stop()
 	freed, isTracked := make(freeNotifier), !mem.IsBelowBufferPoolingThreshold(cap(encoded))
 	if err := s.ServerStream.SendMsg(grpccodec.Encoded{mem.NewBuffer(&encoded, freed)}); err != nil || !isTracked {

@@ -2,15 +2,11 @@ package shard
 
 import (
 	"cmp"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
-
-// throttledAppendInterval paces the log of a follower that waits for its
-// checkpoint. It cannot stop: a mark needs a later close record to become eligible.
-const throttledAppendInterval = 2 * time.Second
 
 // logCacheDivisor relates the cache of applied log entries to a worker's budget, which does not include it.
 const logCacheDivisor = 32
@@ -164,6 +160,6 @@ func (w *Worker) admitAppend(r *replica, message *wire.Raft) bool {
 	if w.env.Now() < r.nextThrottledAppend {
 		return false
 	}
-	r.nextThrottledAppend = w.env.Now() + throttledAppendInterval
+	r.nextThrottledAppend = w.env.Now() + timing.ThrottledAppendInterval
 	return true
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -22,7 +23,6 @@ const (
 	// They share one window, and the source retains its whole log until a copy ends.
 	maxFullCopyCount = 2
 	maxDeclinedCount = 50
-	fetchRetryDelay  = 200 * time.Millisecond
 )
 
 // importer replaces a base that is stale or behind the log, with a row diff from a peer or from the primary site.
@@ -202,7 +202,7 @@ func (i *importer) cancelCatchUp(reason error) {
 		level = slog.LevelDebug
 	}
 	i.env.Logger().Log(context.Background(), level, "a row diff was cancelled", "shard", i.shard, "error", reason)
-	c.refill, i.repair.nextAttempt = nil, i.env.Now()+fetchRetryDelay
+	c.refill, i.repair.nextAttempt = nil, i.env.Now()+timing.DiffRetryDelay
 	i.jobs.runInfallible(c.target.Abort, func() { i.catchUp = nil })
 }
 

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"strings"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -19,10 +18,8 @@ import (
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-// statusTimeout bounds connecting to a node and reading its status.
-const statusTimeout = 2 * time.Second
 
 // Connection is a gRPC connection to one node.
 type Connection struct {
@@ -85,7 +82,7 @@ type Reply struct {
 	Err      error
 }
 
-// FetchStatus asks one endpoint for its status, and fails after statusTimeout.
+// FetchStatus asks one endpoint for its status, and fails after timing.AdminStatusTimeout.
 func FetchStatus(ctx context.Context, config client.Config, endpoint string) Reply {
 	connection, err := Dial(config, endpoint)
 	if err != nil {
@@ -96,7 +93,7 @@ func FetchStatus(ctx context.Context, config client.Config, endpoint string) Rep
 }
 
 func (c *Connection) fetchStatus(ctx context.Context, endpoint string) Reply {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.AdminStatusTimeout)
 	defer cancel()
 	siteStatus, err := c.GetStatus(ctx, &plimsollv1.GetStatusRequest{})
 	if err != nil {

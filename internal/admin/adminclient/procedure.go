@@ -12,15 +12,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
-)
-
-const (
-	// reportTimeout is the silence after which a node that runs a procedure counts as paused.
-	reportTimeout = 7 * time.Second
-	// reconnectTimeout bounds the search for a node that can report a procedure.
-	reconnectTimeout  = 20 * time.Second
-	reconnectInterval = 100 * time.Millisecond
 )
 
 // DescribeNodes converts nodes for a ProcedureRequest.
@@ -77,10 +70,10 @@ func RunProcedureVia(ctx context.Context, config client.Config, connection *Conn
 			return procedure, nil
 		case code == codes.PermissionDenied || code == codes.Unauthenticated || code == codes.Unimplemented:
 			return nil, errors.New(status.Convert(err).Message())
-		case ctx.Err() != nil || time.Since(lastReport) >= reconnectTimeout:
+		case ctx.Err() != nil || time.Since(lastReport) >= timing.ProcedureReconnectTimeout:
 			return nil, fmt.Errorf("%s; if the procedure has started it continues, and running the command again follows it", status.Convert(err).Message())
 		}
-		time.Sleep(reconnectInterval)
+		time.Sleep(timing.ProcedureReconnectInterval)
 	}
 }
 
@@ -90,7 +83,7 @@ func (c *Connection) followProcedure(ctx context.Context, request *plimsollv1.Pr
 ) (*plimsollv1.Procedure, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(reportTimeout, cancel)
+	watchdog := time.AfterFunc(timing.ProcedureReportTimeout, cancel)
 	defer watchdog.Stop()
 	stream, err := c.RunProcedure(ctx, request)
 	if err != nil {
@@ -101,7 +94,7 @@ func (c *Connection) followProcedure(ctx context.Context, request *plimsollv1.Pr
 		if err != nil || procedure.State != plimsollv1.Procedure_RUNNING {
 			return procedure, err
 		}
-		watchdog.Reset(reportTimeout)
+		watchdog.Reset(timing.ProcedureReportTimeout)
 		report(procedure)
 	}
 }

@@ -8,12 +8,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-)
-
-const (
-	mergePollInterval = 100 * time.Millisecond
-	// mergeStallTimeout is how long merging may make no progress.
-	mergeStallTimeout = 15 * time.Second
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // ConnectToReconciliationLog connects to the primary and waits until its
@@ -25,7 +20,7 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 	if err != nil {
 		return nil, err
 	}
-	for lastProgress := time.Now(); time.Since(lastProgress) < mergeStallTimeout; {
+	for lastProgress := time.Now(); time.Since(lastProgress) < timing.MergeStallTimeout; {
 		remaining := connection.Status.UnmergedLostBatchCount
 		if remaining == 0 && connection.Status.Available {
 			break
@@ -33,7 +28,7 @@ func ConnectToReconciliationLog(ctx context.Context, config client.Config, onPro
 		if onProgress != nil {
 			onProgress(remaining)
 		}
-		time.Sleep(mergePollInterval)
+		time.Sleep(timing.MergePollInterval)
 		if connection.Status, err = connection.GetStatus(ctx, &plimsollv1.GetStatusRequest{}); err != nil {
 			connection.Close()
 			return nil, fmt.Errorf("wait for the reconciliation log: %w", err)

@@ -11,13 +11,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
-)
-
-const (
-	recoveryTimeout      = 30 * time.Second
-	recoveryPollInterval = 500 * time.Millisecond
-	// failureDetectionTime is enough for a site to notice that a node has gone silent.
-	failureDetectionTime = time.Second
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // FindSurvivors returns the other nodes of the site of lostNodes that reply.
@@ -61,7 +55,7 @@ func SendQuorumRecoveryOrder(ctx context.Context, config client.Config, endpoint
 
 // RecoverQuorums repeats the order to recover quorums without lostNodes, which expires, until isRecovered holds for a survivor.
 func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint32, isRecovered func(Reply) bool) error {
-	for deadline := time.Now().Add(recoveryTimeout); time.Now().Before(deadline); time.Sleep(recoveryPollInterval) {
+	for deadline := time.Now().Add(timing.NodeRecoveryTimeout); time.Now().Before(deadline); time.Sleep(timing.NodeRecoveryPollInterval) {
 		survivors, err := FindSurvivors(ctx, config, lostNodes)
 		if err != nil {
 			return err
@@ -76,7 +70,7 @@ func RecoverQuorums(ctx context.Context, config client.Config, lostNodes []uint3
 			return nil
 		}
 	}
-	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", recoveryTimeout, lostNodes)
+	return fmt.Errorf("the site is still unavailable after %v: every node other than %v must be running; see `plimsoll status`", timing.NodeRecoveryTimeout, lostNodes)
 }
 
 // PrepareRemoval precedes a REMOVE_NODES request. If that names dead nodes without which the standby cannot follow,
@@ -94,7 +88,7 @@ func PrepareRemoval(ctx context.Context, config client.Config, request *plimsoll
 		return nil
 	}
 	if slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(true)) {
-		time.Sleep(failureDetectionTime)
+		time.Sleep(timing.FailureDetectionTime)
 		replies = FetchAllStatuses(ctx, config)
 	}
 	if !slices.ContainsFunc(selectSurvivors(replies, silentNodes), isStandbyWithAvailability(false)) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // Snapshot is a pinned snapshot, and the nodes that have its pin.
@@ -51,7 +52,7 @@ func ReleaseSnapshots(ctx context.Context, config client.Config, ids []uint64) (
 
 // callAllEndpoints runs call concurrently for each endpoint of config, and returns the errors.
 func callAllEndpoints(ctx context.Context, config client.Config, call func(ctx context.Context, index int, connection *Connection) error) []error {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.AdminStatusTimeout)
 	defer cancel()
 	failures := make([]error, len(config.Endpoints))
 	var group sync.WaitGroup

@@ -6,16 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"google.golang.org/grpc/status"
 
 	"github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/client"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
-
-// pinTTL covers the time until every replica has taken its own pin.
-const pinTTL = time.Minute
 
 // Verification is the result of comparing all replicas at one timestamp.
 type Verification struct {
@@ -73,7 +70,7 @@ func VerifyReplicas(ctx context.Context, config client.Config, sites []string) (
 	}
 	first, store := connections[0].Status, plimsollv1.NewKeyValueClient(connections[0].ClientConn)
 	pin, err := store.PinSnapshot(ctx, &plimsollv1.PinSnapshotRequest{
-		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY}, TtlMs: uint64(pinTTL.Milliseconds()), Label: "verify",
+		ReadPoint: &plimsollv1.ReadPoint{Standby: first.Role == plimsollv1.SiteRole_STANDBY}, TtlMs: uint64(timing.VerificationPinTTL.Milliseconds()), Label: "verify",
 	})
 	if err != nil {
 		return nil, fmt.Errorf("pin a snapshot in site %q: %s", first.Site, status.Convert(err).Message())

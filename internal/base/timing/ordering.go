@@ -21,6 +21,11 @@ const (
 	_ = nonNegative(DiffStallTimeout - 4*max(DiffKeepAliveInterval, DiffRetransmitTimeout))
 	_ = nonNegative(min(PrepareTimeout, QueryTimeout) - 4*RequestRetransmitTimeout)
 	_ = nonNegative(ProcedureCallTimeout - 4*ProcedureCallRetryInterval)
+	_ = nonNegative(ProcedureReportTimeout - 4*ProcedureRepeatInterval)
+	_ = nonNegative(LostSourcesTimeout - 4*LostSourcesInterval)
+	_ = nonNegative(OtherSiteTimeout - 3*CrossSiteProbeInterval)
+	_ = nonNegative(WatchSilenceTimeout - 3*FeedHeartbeatInterval)
+	_ = nonNegative(MaxEpochAge - 2*TopologyRefreshInterval)
 )
 
 // Work that ticks drive cannot be more frequent than they are.
@@ -36,6 +41,9 @@ const (
 	_ = nonNegative(StreamRestartTimeout - StreamGapTimeout)
 	_ = nonNegative(SubscriptionTimeout - StreamAckTimeout)
 	_ = nonNegative(DiffOutageTimeout - DiffStallTimeout)
+	_ = nonNegative(SameSiteAckTimeout - NodeSilenceTimeout)
+	_ = nonNegative(CrossSiteAckTimeout - LinkTimeout)
+	_ = nonNegative(FeedSourceTimeout - FeedFetchTimeout)
 )
 
 const (
@@ -71,4 +79,33 @@ const (
 	_ = nonNegative(MaxSwitchoverLag - max(MinCaughtUpLag, PreferredSwitchoverLag))
 	// The source of a refill keeps its rows for as long as the transfer waits for the link.
 	_ = nonNegative(RefillPinTTL - DiffOutageTimeout)
+)
+
+// A caller waits longer than its callee, so that it gets the callee's more precise error.
+const (
+	// A repeatable commit is followed by its resolution.
+	_ = nonNegative(ClientCallTimeout - (MaxQueueDelay + LargeWriteWaitTimeout + 2*GatewayCallTimeout))
+	_ = nonNegative(ClientCallTimeout - AppliedWaitTimeout)
+	_ = nonNegative(DefaultRetryTimeout - (ClientDialTimeout + ClientCallTimeout))
+	// A request stays in a lock's queue for less than twice its expected wait.
+	_ = nonNegative(GatewayCallTimeout - 2*MaxLockWait)
+	_ = nonNegative(ProcedureReportTimeout - (max(ProcedureCallTimeout, ProcedureReadinessTimeout) + ProcedureRepeatInterval))
+	_ = nonNegative(ProcedureReconnectTimeout - ProcedureReportTimeout)
+	_ = nonNegative(NodeRecoveryTimeout - QuorumRecoveryOrderLifetime)
+	_ = nonNegative(FailureDetectionTime - (NodeSilenceTimeout + MaxDistantHeartbeatInterval))
+	_ = nonNegative(MergeStallTimeout - 2*LostFetchTimeout)
+	_ = nonNegative(StatusPageTimeout - 2*RemoteStatusTimeout)
+)
+
+const (
+	// An ID from a client's oldest epoch is valid for the whole call.
+	_ = nonNegative(TransactionIDLifetime - (MaxEpochAge + GatewayCallTimeout))
+	// A node does not close a connection for whose handshake the client still waits.
+	_ = nonNegative(ClientHandshakeTimeout - ClientDialTimeout)
+	// A new peer does not count as dead because of one failed dial.
+	_ = nonNegative(FirstContactTimeout - (SameSiteConnectTimeout + MaxPeerRedialDelay))
+	// The queue that a row diff causes does not look like a loss.
+	_ = nonNegative(DiffRetransmitTimeout - 4*max(SameSiteDiffDelay, CrossSiteDiffDelay))
+	// Under any lag limit, a standby that has caught up does not count as behind.
+	_ = nonNegative(MinLagLimit/2-MinCaughtUpLag) + nonNegative(DefaultLagLimit-MinLagLimit)
 )

@@ -49,3 +49,14 @@ const (
 	// TakeoverInterval lets a new leader cache its hottest rows before the next one begins.
 	TakeoverInterval = 300 * time.Millisecond
 )
+
+// Replicas that catch up or move.
+const (
+	ControlSnapshotInterval = 200 * time.Millisecond
+	RereplicationInterval   = time.Second
+	// MaxNodeReturnDelay is the longest time for which a node without replicas must be healthy before it gets some.
+	MaxNodeReturnDelay = time.Minute
+	// ThrottledAppendInterval paces the log of a follower that waits for its
+	// checkpoint. It cannot stop: a mark needs a later close record to become eligible.
+	ThrottledAppendInterval = 2 * time.Second
+)

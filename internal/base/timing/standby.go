@@ -51,3 +51,31 @@ const (
 	// unconfirmed commits for the standby, if memory allows.
 	LiftedRetention = 5 * time.Minute
 )
+
+// The lag limit.
+const (
+	DefaultLagLimit = 10 * time.Second
+	MinLagLimit     = time.Second
+	// FirstLagMeasurementTimeout is how long commits wait for the first measurement of
+	// the lag, which takes a few round trips after a start or a switchover. Refusing
+	// them all would exhaust the clients' retry budgets.
+	FirstLagMeasurementTimeout = time.Second
+)
+
+// Further messages between the sites, and the pacing of row diffs.
+const (
+	// CrossSiteDetailsInterval paces wire.CrossSiteDetails.
+	CrossSiteDetailsInterval = 200 * time.Millisecond
+	// CrossSiteMembersInterval paces the members in the details while the site's state does not change.
+	CrossSiteMembersInterval = time.Second
+	// CrossSiteProbeInterval paces the heartbeats to the other site's nodes outside its control group.
+	CrossSiteProbeInterval = 300 * time.Millisecond
+	// StreamCheckInterval is the least time by which a delayed change stream is behind the primary's cross-site heartbeats.
+	StreamCheckInterval = 300 * time.Millisecond
+	// SubscriberProbeInterval bounds how long a follower may lack a connection to the subscriber.
+	SubscriberProbeInterval = 10 * time.Second
+	DiffRetryDelay          = 200 * time.Millisecond
+	// These are the queueing delays that row diffs may cause.
+	SameSiteDiffDelay  = 25 * time.Millisecond
+	CrossSiteDiffDelay = 200 * time.Millisecond
+)

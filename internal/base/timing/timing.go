@@ -1,7 +1,7 @@
-// Package timing holds the timeouts and intervals of the protocols between nodes.
+// Package timing holds the timeouts and intervals of the protocols between nodes, and with clients.
 // ordering.go states their relations, which the compiler checks.
 //
-// A duration that only tunes one component, such as a pacer, is declared with that component.
+// A duration that only tunes one component, such as a sampling period, is declared with that component.
 package timing
 
 import "time"

@@ -59,3 +59,14 @@ const (
 	// SnapshotLifetime is how long a timestamp stays readable after a checkpoint could have passed it (S1).
 	SnapshotLifetime = 5 * time.Second
 )
+
+// Limits on what a request may wait for, or keep.
+const (
+	// MaxLockWait is the longest expected wait with which a request joins the queue of an
+	// advisory lock. It refuses the load beyond a row's capacity.
+	MaxLockWait = 2 * time.Second
+	// MaxQueueDelay bounds the time that new work may have waited before it reaches the gateway.
+	MaxQueueDelay = 500 * time.Millisecond
+	// MaxPinTTL bounds how long an abandoned snapshot keeps disk space.
+	MaxPinTTL = 24 * time.Hour
+)

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/gateway/feed"
 	"github.com/jinhai-freight/plimsoll/internal/server/eventloop"
@@ -26,10 +27,7 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/sys/background"
 )
 
-const (
-	statusTimeout        = time.Second
-	maxConcurrentScrapes = 8
-)
+const maxConcurrentScrapes = 8
 
 // Sources are the parts of a node that have counters.
 type Sources struct {
@@ -77,7 +75,7 @@ func (c nodeCollector) Collect(output chan<- prometheus.Metric) {
 	if getExpiry := c.sources.GetCertificateExpiry; getExpiry != nil {
 		s.addGauge("certificate_expiry_timestamp_seconds", "When the node's certificate, or one that it depends on, expires.", float64(getExpiry().Unix()))
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.MetricsStatusTimeout)
 	defer cancel()
 	// If the agent does not answer, status is nil and the site counts as unavailable.
 	status, _ := c.sources.GetStatus(ctx)

@@ -30,7 +30,7 @@ func TestNodeLeadsItsShardsWithAnyWorkerCount(t *testing.T) {
 		log = log.Clone()
 		env := actortest.NewEnv(uint64(workerCount))
 		n, err := New(
-			Config{Self: self, InitialState: state, LagLimit: config.DefaultLagLimit, Assignment: actor.Assignment{WorkerCount: workerCount}, WorkerMemoryBytes: 64 << 20},
+			Config{Self: self, InitialState: state, LagLimit: timing.DefaultLagLimit, Assignment: actor.Assignment{WorkerCount: workerCount}, WorkerMemoryBytes: 64 << 20},
 			Host{GetEnv: func(actor.ID) actor.Env { return env }, Log: log, Engine: engine})
 		if err != nil {
 			t.Fatal(err)

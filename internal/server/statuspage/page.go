@@ -19,15 +19,14 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 )
 
 const (
-	ownSitePath       = "/status/site.json"
-	overviewPath      = "/status/overview.json"
-	requestTimeout    = 3 * time.Second
-	remoteNodeTimeout = 1400 * time.Millisecond
-	maxDocumentBytes  = 8 << 20
+	ownSitePath      = "/status/site.json"
+	overviewPath     = "/status/overview.json"
+	maxDocumentBytes = 8 << 20
 )
 
 //go:embed static
@@ -84,7 +83,7 @@ func (p *Page) RecordSample(status *pb.SiteStatus) {
 
 func serveDocument[Document siteDocument | overview](load func(context.Context) (Document, error)) http.HandlerFunc {
 	return func(writer http.ResponseWriter, request *http.Request) {
-		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
+		ctx, cancel := context.WithTimeout(request.Context(), timing.StatusPageTimeout)
 		defer cancel()
 		document, err := load(ctx)
 		if err != nil {
@@ -113,7 +112,7 @@ func (p *Page) fetchOtherSite(ctx context.Context) (document siteDocument, isFou
 }
 
 func (n RemoteNode) fetchSite(ctx context.Context) (document siteDocument, err error) {
-	ctx, cancel := context.WithTimeout(ctx, remoteNodeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timing.RemoteStatusTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.BaseURL+ownSitePath, nil)
 	if err != nil {

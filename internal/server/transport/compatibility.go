@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
 // refusalLifetime drops the refusal of a node that is no longer dialed.
-const refusalLifetime = 5 * rejectedRedialDelay
+const refusalLifetime = 5 * timing.RejectedRedialDelay
 
 const tlsMismatchReason = "security.tls_directory must be set on all nodes or on none"
 

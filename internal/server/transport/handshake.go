@@ -4,17 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-const (
-	handshakeTimeout  = 3 * time.Second
-	maxHandshakeBytes = 4 << 10
-)
+const maxHandshakeBytes = 4 << 10
 
 // FixedSetting is a value that cannot change, so nodes that disagree on it must not connect.
 type FixedSetting struct {

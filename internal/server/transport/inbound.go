@@ -15,15 +15,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/connlimit"
 )
 
-const (
-	acceptRetryDelay = 50 * time.Millisecond
-	readBufferBytes  = 64 << 10
-)
+const readBufferBytes = 64 << 10
 
 // inboundKey identifies a connection across redials.
 type inboundKey struct {
@@ -46,7 +44,7 @@ func (t *Transport) Serve(listener net.Listener) {
 				return
 			case err != nil:
 				warnings.Do(func() { t.config.Logger.Warn("cannot accept a peer connection", "error", err) })
-				time.Sleep(acceptRetryDelay)
+				time.Sleep(timing.AcceptRetryDelay)
 			default:
 				// No slot is ever confirmed, so the newest connection always gets one.
 				if slot := handshakes.Admit(socket); !t.startGoroutine(func() { t.serveSocket(socket, slot, warnings) }) {
@@ -134,7 +132,7 @@ func (t *Transport) mayHaveMoved(key inboundKey) bool {
 }
 
 func (t *Transport) acceptHandshake(socket net.Conn) (inboundKey, io.ReadWriter, error) {
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(timing.PeerHandshakeTimeout)); err != nil {
 		return inboundKey{}, nil, err
 	}
 	stream := socket

@@ -16,15 +16,9 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/flush"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
-)
-
-const (
-	minRedialDelay = 10 * time.Millisecond
-	maxRedialDelay = 200 * time.Millisecond
-	// A peer that rejects the handshake is misconfigured, and is retried less often.
-	rejectedRedialDelay = time.Second
 )
 
 var (
@@ -149,7 +143,7 @@ func (c *outbound) swapQueue(empty []byte) frameQueue {
 // run sends whenever there is something to send, until the Transport closes.
 func (c *outbound) run() {
 	lifetime := c.transport.lifetime
-	delay := minRedialDelay
+	delay := timing.MinPeerRedialDelay
 	loggedError := ""
 	for {
 		select {
@@ -159,7 +153,7 @@ func (c *outbound) run() {
 		}
 		if shared := c.findSharedSocket(); shared != nil {
 			c.sendOnSharedSocket(shared)
-			delay, loggedError = minRedialDelay, ""
+			delay, loggedError = timing.MinPeerRedialDelay, ""
 			continue
 		}
 		established, err := c.dialAndSend()
@@ -176,11 +170,11 @@ func (c *outbound) run() {
 		}
 		switch {
 		case established:
-			delay, loggedError = minRedialDelay, ""
+			delay, loggedError = timing.MinPeerRedialDelay, ""
 		case errors.Is(err, errRejected):
-			delay = rejectedRedialDelay
+			delay = timing.RejectedRedialDelay
 		default:
-			delay = min(2*delay, maxRedialDelay)
+			delay = min(2*delay, timing.MaxPeerRedialDelay)
 		}
 		if cause := describeCause(err); c.lane == wire.ControlLane && cause != loggedError && lifetime.Err() == nil {
 			loggedError = cause
@@ -259,7 +253,7 @@ func (c *outbound) dialAndSend() (established bool, err error) {
 
 func (c *outbound) performHandshake(socket net.Conn) (io.ReadWriter, error) {
 	config := c.transport.config
-	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+	if err := socket.SetDeadline(time.Now().Add(timing.PeerHandshakeTimeout)); err != nil {
 		return nil, err
 	}
 	var stream io.ReadWriter = socket

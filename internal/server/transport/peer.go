@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/sys/wakeup"
 )
@@ -36,8 +37,8 @@ var (
 		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 1, wire.BulkLane: 1},
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 64 << 20, wire.BulkLane: 32 << 20},
 		targetFrameBytes:   256 << 10,
-		connectTimeout:     500 * time.Millisecond,
-		acknowledgeTimeout: 1500 * time.Millisecond,
+		connectTimeout:     timing.SameSiteConnectTimeout,
+		acknowledgeTimeout: timing.SameSiteAckTimeout,
 		movesSockets:       true,
 	}
 	// The window of one TCP connection carries about 15 MB/s at a 120 ms round trip.
@@ -45,8 +46,8 @@ var (
 		connectionCounts:   [laneCount]int{wire.ControlLane: 1, wire.DataLane: 16, wire.BulkLane: 4},
 		queueBytes:         [laneCount]int{wire.ControlLane: 4 << 20, wire.DataLane: 16 << 20, wire.BulkLane: 16 << 20},
 		targetFrameBytes:   16 << 10,
-		connectTimeout:     time.Second,
-		acknowledgeTimeout: 4 * time.Second,
+		connectTimeout:     timing.CrossSiteConnectTimeout,
+		acknowledgeTimeout: timing.CrossSiteAckTimeout,
 	}
 )
 

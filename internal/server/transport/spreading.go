@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -26,9 +27,6 @@ const (
 	// A larger message always waits for its own connection, as does a stream that is catching up. On a
 	// slow link its successors would overtake it by seconds, and a change stream would take it as lost.
 	maxFallbackMessageBytes = 64 << 10
-	// redialDuration is how long a connection that failed under a heavy load is dialed again without
-	// a message to send. A peer that restarts then has its connections when its log has been replayed.
-	redialDuration = 30 * time.Second
 )
 
 // loadMeter tells whether a node's data and bulk traffic with the other site is heavy.
@@ -87,7 +85,7 @@ func (c *outbound) admitFallback(message wire.Message) bool {
 // scheduleRedials is called by the sending goroutine when a socket has ended.
 func (c *outbound) scheduleRedials() {
 	if c.peer.profile == &crossSiteProfile && c.transport.crossSiteLoad.isHeavy() {
-		c.redialDeadline = time.Now().Add(redialDuration)
+		c.redialDeadline = time.Now().Add(timing.PeerRedialDuration)
 	}
 }
 

@@ -10,9 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// probeInterval bounds how long a follower may lack a connection to the subscriber.
-const probeInterval = 10 * time.Second
-
 // Subscription is the last acknowledgment that a primary replica has seen, from
 // the standby or as a copy from its leader. With it a new leader resumes the stream
 // at once. Waiting for the receiver to find it would add timing.SourceSearchTimeout and a round
@@ -42,7 +39,7 @@ func (s *Subscription) TakeCopy(now time.Duration) *wire.StreamAck {
 // trips that a leader change would add to the lag. A receiver ignores a batch without a timeline.
 func (s *Subscription) MaybeSendProbe(env actor.Env) {
 	if now := env.Now(); now >= s.nextProbe {
-		s.nextProbe = now.Truncate(probeInterval) + probeInterval
+		s.nextProbe = now.Truncate(timing.SubscriberProbeInterval) + timing.SubscriberProbeInterval
 		env.Send(s.subscriber, &wire.ChangeBatch{Shard: s.ack.Shard})
 	}
 }

@@ -7,12 +7,11 @@ import (
 	"time"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/multiraft"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
 )
-
-const snapshotRequestInterval = 200 * time.Millisecond
 
 // lifecycle creates, refills and deletes the node's control replica. A new
 // replica has an empty log, which no leader can continue, so it always gets a snapshot.
@@ -57,7 +56,7 @@ func (c *lifecycle) followPlacement() {
 		c.deleteGroup()
 	case c.env.Now() >= c.nextRequest:
 		if source, isNeeded := c.group.replica.Snapshot.GetSource(); isNeeded {
-			c.nextRequest = c.env.Now() + snapshotRequestInterval
+			c.nextRequest = c.env.Now() + timing.ControlSnapshotInterval
 			c.env.Send(source, &wire.ControlSnapshotRequest{})
 		}
 	}

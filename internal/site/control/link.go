@@ -13,13 +13,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
 )
 
-const (
-	// detailsInterval paces wire.CrossSiteDetails.
-	detailsInterval = 200 * time.Millisecond
-	// membersInterval paces the members in the details while the site's state does not change.
-	membersInterval = time.Second
-)
-
 // link is what a node has heard from the other site. Every control replica keeps
 // it, so that a new leader starts with it.
 type link struct {
@@ -60,7 +53,7 @@ func (k *link) getSilence(now time.Duration) time.Duration {
 func (k *link) describeConflict(state *wire.SiteState, now time.Duration) string {
 	remote := k.heartbeat.GetSummary()
 	switch {
-	case k.unknownSite != "" && now-k.unknownSiteHeardAt < probeInterval+timing.LinkTimeout:
+	case k.unknownSite != "" && now-k.unknownSiteHeardAt < timing.CrossSiteProbeInterval+timing.LinkTimeout:
 		return fmt.Sprintf("a site with sites.name %q is sending to it, and is not attached", k.unknownSite)
 	case k.getSilence(now) < timing.LinkTimeout && remote.Role == state.Mode.Role && len(remote.Timelines) == 1 && len(state.Timelines) == 1:
 		return fmt.Sprintf("site %q was initialized with the same sites.role", k.heartbeat.Site)
@@ -184,9 +177,9 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 		}
 	}
 	// A probe avoids the large details, unless this leader is so slow that every cross-site heartbeat has them.
-	isProbeDue := now >= schedule.nextProbe && (heartbeat.Details == nil || now >= schedule.nextProbe+detailsInterval)
+	isProbeDue := now >= schedule.nextProbe && (heartbeat.Details == nil || now >= schedule.nextProbe+timing.CrossSiteDetailsInterval)
 	if isProbeDue || len(recipients) == 0 && heartbeat.Details != nil {
-		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+probeInterval
+		recipients, schedule.nextProbe = l.state.ListRemoteNodes(), now+timing.CrossSiteProbeInterval
 	} else if !isSilent && l.link.heartbeat.KnownSummaryVersion == heartbeat.Summary.Version {
 		// The summary grows with every timeline. A replica that lacks it gets it with the next probe.
 		heartbeat.Summary = &wire.SiteSummary{Version: heartbeat.Summary.Version}
@@ -198,10 +191,10 @@ func (l *leader) maybeSendCrossSiteHeartbeat() {
 
 func (l *leader) takeCrossSiteDetails() *wire.CrossSiteDetails {
 	now, schedule := l.env.Now(), &l.crossSiteHeartbeats
-	schedule.nextDetails, schedule.lostBatchCount = now+detailsInterval, l.monitor.shards.LostBatchCount
+	schedule.nextDetails, schedule.lostBatchCount = now+timing.CrossSiteDetailsInterval, l.monitor.shards.LostBatchCount
 	details := &wire.CrossSiteDetails{Pin: l.monitor.findShardPin(), LostSources: l.monitor.table.listLostSources()}
 	if now >= schedule.nextMembers || l.state.Version != schedule.membersVersion {
-		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+membersInterval, l.state.Version
+		details.Members, schedule.nextMembers, schedule.membersVersion = l.state.ListMembers(true), now+timing.CrossSiteMembersInterval, l.state.Version
 		details.Settings = l.listLocalSettings()
 	}
 	return details

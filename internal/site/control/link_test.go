@@ -50,7 +50,7 @@ func TestFencedPrimarySendsLessWhileTheLinkIsSilent(t *testing.T) {
 }
 
 func TestCrossSiteHeartbeatsOmitTheSummaryThatTheOtherSiteKnows(t *testing.T) {
-	const duration = 3 * probeInterval
+	const duration = 3 * timing.CrossSiteProbeInterval
 	s, successor := newFencedSite(t)
 	leader := s.getLeader()
 	s.route(100, leader.id, successor)

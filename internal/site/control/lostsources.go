@@ -3,10 +3,9 @@ package control
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
-
-const lostSourcesInterval = 50 * time.Millisecond
 
 // listLostSources returns the shards that hold lost commits. The other site's
 // count only while it is a standby of this timeline, because only then can this
@@ -37,7 +36,7 @@ func (s *mergeSupervisor) sendLostSources() {
 	if s.state.Mode.Role != wire.Role_ROLE_PRIMARY || s.env.Now() < s.nextLostSources {
 		return
 	}
-	s.nextLostSources = s.env.Now() + lostSourcesInterval
+	s.nextLostSources = s.env.Now() + timing.LostSourcesInterval
 	assignment := &wire.LostSources{Timeline: s.state.Mode.Timeline, Sources: s.monitor.listLostSources(), ControlTerm: s.term}
 	if s.monitor.isReconciliationLogComplete() {
 		assignment.Tombstones = s.state.GetTombstoneState()

@@ -10,9 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-// probeInterval paces the heartbeats to the other site's nodes outside its control group.
-const probeInterval = 300 * time.Millisecond
-
 // assignPartitionRoles settles the partial partitions between this node's live peers.
 //
 // Raft tolerates such a partition: each end keeps its leaderships with the

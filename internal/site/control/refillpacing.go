@@ -3,11 +3,9 @@ package control
 import (
 	"time"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
-
-// streamCheckInterval is the least time by which a delayed change stream is behind the primary's cross-site heartbeats.
-const streamCheckInterval = 300 * time.Millisecond
 
 // streamMonitor tells whether a standby's live change streams lack bandwidth. A link that queues each
 // connection separately hides that from the row diffs. Cross-site heartbeats have their own connection, and are small.
@@ -19,7 +17,7 @@ type streamMonitor struct {
 }
 
 func (m *streamMonitor) update(table shardTable, primaryWatermark uint64, now time.Duration) {
-	if now-m.checkedAt < streamCheckInterval {
+	if now-m.checkedAt < timing.StreamCheckInterval {
 		return
 	}
 	streamCount, delayedCount := 0, 0

@@ -8,14 +8,12 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/site/placement"
 )
 
 const (
-	rereplicationInterval = time.Second
-	// maxReturnDelay is the longest time for which a node without replicas must be healthy before it gets some.
-	maxReturnDelay = time.Minute
 	// With fewer replicas, a group that has lost one has no majority that could add another.
 	minRereplicatedCount = 3
 	// copyMarginPercent is the disk space that a copy needs, relative to its source. The rest is for compactions.
@@ -97,7 +95,7 @@ func (r *rereplicator) listUsableNodes(replicaCounts map[kv.NodeID]int, delay, n
 		if replicaCounts[id] > 0 {
 			return node.isDead && now-node.changedAt >= delay
 		}
-		return node.isDead || now-node.changedAt < min(delay, maxReturnDelay)
+		return node.isDead || now-node.changedAt < min(delay, timing.MaxNodeReturnDelay)
 	})
 }
 
@@ -144,7 +142,7 @@ func (l *leader) maybeRereplicate() {
 	if now < r.nextCheck || l.isProposingState {
 		return
 	}
-	r.nextCheck = now + rereplicationInterval
+	r.nextCheck = now + timing.RereplicationInterval
 	conditions := map[kv.NodeID]nodeCondition{}
 	for _, node := range l.localNodes {
 		conditions[node] = nodeCondition{disk: l.diskUsage}

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -72,7 +73,7 @@ func TestReplicasLeaveDeadNodeAndReturn(t *testing.T) {
 	test.expectPlan(true, time.Second, 1, 5)
 	test.finishMove(1, 0)
 	test.expectPlan(false, time.Hour, 1, 5)
-	test.expectPlan(false, maxReturnDelay-time.Second)
+	test.expectPlan(false, timing.MaxNodeReturnDelay-time.Second)
 	test.expectPlan(true, time.Second)
 	test.finishMove(1, 32)
 	test.expectPlan(false, time.Hour)

@@ -9,6 +9,7 @@ import (
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 	"github.com/jinhai-freight/plimsoll/internal/gateway"
 	"github.com/jinhai-freight/plimsoll/internal/site/failover"
@@ -21,15 +22,7 @@ const (
 	maxCommitsInFlight = 4
 	maxCommitRows      = 4000
 	maxCommitBytes     = 2 << 20
-	// A fetch times out after fetchTimeout plus twice the latency of the last batches, up to maxFetchLatency.
-	// On a slow link, the results of all shards share one queue.
-	maxFetchLatency = time.Minute
-	fetchTimeout    = 3 * time.Second
-	maxFetchBackoff = 2 * fetchTimeout
-	pollInterval    = 250 * time.Millisecond
-	retryDelay      = 50 * time.Millisecond
-	// assignmentTimeout stops a collector whose node no longer leads the control group.
-	assignmentTimeout = time.Second
+	maxFetchBackoff    = 2 * timing.LostFetchTimeout
 	// maxMergedDigestCount bounds the digests of one source. Further batches may be merged twice.
 	maxMergedDigestCount = 1024
 )
@@ -126,7 +119,7 @@ func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
 
 // Tick implements actor.Actor.
 func (c *Collector) Tick() {
-	if c.env.Now()-c.assignedAt >= assignmentTimeout {
+	if c.env.Now()-c.assignedAt >= timing.LostSourcesTimeout {
 		c.sources, c.sweeper, c.counter = nil, nil, nil
 	}
 	c.advanceSources()
@@ -168,7 +161,7 @@ func (c *Collector) advanceSources() {
 	for _, s := range c.sources {
 		if s.requestID != 0 && now >= s.nextStep+2*c.fetchLatency {
 			// Continue with the other sources.
-			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, retryDelay), maxFetchBackoff)
+			s.lateRequestID, s.backoff = cmp.Or(s.lateRequestID, s.requestID), min(max(4*s.backoff, timing.CollectorRetryDelay), maxFetchBackoff)
 			s.requestID, s.nextStep = 0, now+s.backoff
 		}
 		if s.requestID != 0 || s.sequence != 0 {
@@ -188,9 +181,9 @@ func (c *Collector) advanceSources() {
 }
 
 func (c *Collector) fetchBatch(s *source) {
-	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+fetchTimeout
+	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+timing.LostFetchTimeout
 	if s.lateRequestID == 0 {
-		s.requestTime, s.maxLatency = c.env.Now(), min(4*(fetchTimeout+c.fetchLatency), maxFetchLatency)
+		s.requestTime, s.maxLatency = c.env.Now(), min(4*(timing.LostFetchTimeout+c.fetchLatency), timing.MaxLostFetchLatency)
 	}
 	request := &wire.FetchLost{
 		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
@@ -219,7 +212,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 			c.decodeBatches(s, result.Lost)
 			return
 		}
-		s.mergedCount, s.nextStep, s.skippedDigests = s.requestedCount, c.env.Now()+pollInterval, nil
+		s.mergedCount, s.nextStep, s.skippedDigests = s.requestedCount, c.env.Now()+timing.CollectorPollInterval, nil
 		if s.barrierSequence != s.mergedSequence {
 			c.placeBarrier(s)
 		}
@@ -238,7 +231,7 @@ func (c *Collector) decodeBatches(s *source, batches []*wire.LostBatch) {
 	}, func() {
 		if err != nil {
 			c.env.Logger().Error("cannot merge a lost batch into the reconciliation log", "shard", shard, "error", err)
-			s.sequence, s.nextStep = 0, c.env.Now()+fetchTimeout
+			s.sequence, s.nextStep = 0, c.env.Now()+timing.LostFetchTimeout
 		}
 		s.rows, s.digests, s.isBusy = rows, digests, false
 		c.advanceSources()
@@ -325,7 +318,7 @@ func (c *Collector) callGateway(s *task, request *pb.Request, done func(*pb.Resp
 		// The gateway may not be called from within Reply.
 		c.env.Post(func() {
 			if s.isBusy = false; response.Error != nil {
-				s.nextStep = c.env.Now() + retryDelay
+				s.nextStep = c.env.Now() + timing.CollectorRetryDelay
 			}
 			done(response)
 			c.advanceSources()

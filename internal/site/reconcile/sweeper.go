@@ -1,19 +1,13 @@
 package reconcile
 
 import (
-	"time"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
-const (
-	// sweepInterval paces the search for a pending entry. It also precedes each task,
-	// so that both sites have reported their lost batches and the last tombstone is written.
-	sweepInterval = 2 * time.Second
-	sweepPageRows = 1000
-)
+const sweepPageRows = 1000
 
 // sweeper is the collector's position in the task that ends a tombstone state.
 // While deletions are recorded, that is to find that no entry is pending. Once
@@ -35,7 +29,7 @@ func (c *Collector) assignSweep(state wire.Timeline_TombstoneState) wire.Timelin
 	case state == wire.Timeline_NONE:
 		c.sweeper = nil
 	case s == nil || s.state != state:
-		c.sweeper = &sweeper{task: task{nextStep: c.env.Now() + sweepInterval}, state: state, remaining: KeyRange()}
+		c.sweeper = &sweeper{task: task{nextStep: c.env.Now() + timing.TombstoneSweepInterval}, state: state, remaining: KeyRange()}
 		if state == wire.Timeline_OBSOLETE {
 			c.sweeper.remaining = kv.TombstoneRange()
 		}
@@ -61,7 +55,7 @@ func (c *Collector) advanceSweep() {
 		case s.skipSettledEntries(response.Scan):
 			s.finishPage(response.Scan)
 		default:
-			s.nextStep = c.env.Now() + sweepInterval
+			s.nextStep = c.env.Now() + timing.TombstoneSweepInterval
 		}
 	})
 }

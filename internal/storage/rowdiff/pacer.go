@@ -25,8 +25,8 @@ type pathProfile struct {
 }
 
 var (
-	sameSiteProfile  = pathProfile{targetDelay: 25 * time.Millisecond, initialWindowBytes: 2 << 20, minWindowBytes: 2 << 20, minPartBytes: 512 << 10}
-	crossSiteProfile = pathProfile{targetDelay: 200 * time.Millisecond, initialWindowBytes: 64 << 10, minWindowBytes: 2 << 10, minPartBytes: 8 << 10}
+	sameSiteProfile  = pathProfile{targetDelay: timing.SameSiteDiffDelay, initialWindowBytes: 2 << 20, minWindowBytes: 2 << 20, minPartBytes: 512 << 10}
+	crossSiteProfile = pathProfile{targetDelay: timing.CrossSiteDiffDelay, initialWindowBytes: 64 << 10, minWindowBytes: 2 << 10, minPartBytes: 8 << 10}
 )
 
 // Pacers holds one actor's Pacer for each kind of path. The zero value is ready for use.

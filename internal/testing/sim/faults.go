@@ -7,8 +7,8 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/actor"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 // idleStartTime is enough for both sites to start and, without clients, become idle.
@@ -104,7 +104,7 @@ func (s *simulation) drawFaultKinds(candidates []faultKind) (kinds []faultKind) 
 // injectFaults is the usual first phase.
 func (s *simulation) injectFaults(p *process) {
 	kinds := s.drawFaultKinds(faultKinds)
-	if s.scenario.deployment.LagLimit.Duration == config.DefaultLagLimit && s.drawChance(0.3) {
+	if s.scenario.deployment.LagLimit.Duration == timing.DefaultLagLimit && s.drawChance(0.3) {
 		// The first faults and the returning clients meet idle sites.
 		s.faults.clientsPausedUntil = idleStartTime + s.drawDuration(0, 2*time.Second)
 		s.scenario.faultTime += idleStartTime

@@ -6,14 +6,14 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
-	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
 
 // runOnIdleSites runs script on several deployments that have had no request for 15 s.
 func runOnIdleSites(t *testing.T, script func(*simulation, *process)) {
 	runScriptOnSeeds(t, func(s *simulation, p *process) {
 		s.faults.clientsPausedUntil = math.MaxInt64
-		s.scenario.deployment.LagLimit.Duration = config.DefaultLagLimit
+		s.scenario.deployment.LagLimit.Duration = timing.DefaultLagLimit
 		for _, m := range s.machines {
 			if m.instance != nil {
 				m.crash(true)

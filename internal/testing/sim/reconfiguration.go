@@ -4,9 +4,9 @@ import (
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/config"
 )
 
 const finalizeInterval = 300 * time.Millisecond
@@ -19,7 +19,7 @@ type startSettings struct {
 
 // changeLagLimit gives one site or both another lag_limit and auto_suspend_delay, and restarts most of their nodes.
 func (s *simulation) changeLagLimit() bool {
-	limit, site, affectsBothSites := drawElement(s, time.Second, 2*time.Second, config.DefaultLagLimit), s.drawSite(), s.drawChance(0.5)
+	limit, site, affectsBothSites := drawElement(s, time.Second, 2*time.Second, timing.DefaultLagLimit), s.drawSite(), s.drawChance(0.5)
 	autoSuspendDelay := drawElement(s, 0, time.Second)
 	s.logger.Info("changing lag_limit", "limit", limit, "auto_suspend_delay", autoSuspendDelay, "site", site, "affects_both_sites", affectsBothSites)
 	for _, m := range s.machines {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/loadmeter"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/site/control"
 )
@@ -40,7 +41,7 @@ func (s *simulation) createDeployment() {
 	deployment := &config.Config{
 		DeploymentID: "simulation",
 		ShardCount:   drawElement(s, 2, 2, 3, 4),
-		LagLimit:     config.Duration{Duration: drawElement(s, 2*time.Second, 2*time.Second, config.DefaultLagLimit)},
+		LagLimit:     config.Duration{Duration: drawElement(s, 2*time.Second, 2*time.Second, timing.DefaultLagLimit)},
 	}
 	primaryShape := drawElement(s, siteShape{3, 3}, siteShape{3, 3}, siteShape{3, 3}, siteShape{4, 3})
 	if s.options.hasLargePrimary {

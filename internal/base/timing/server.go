@@ -1,0 +1,31 @@
+package timing
+
+import "time"
+
+// A node's connections to its clients.
+const (
+	// ClientHandshakeTimeout covers TLS, and the HTTP/2 preface or a request's HTTP/1 headers.
+	ClientHandshakeTimeout = 10 * time.Second
+	// A stream whose client accepts no message for StreamSendTimeout is closed.
+	StreamSendTimeout = 30 * time.Second
+	// TransferChunkTimeout closes a connection that moves a large message too slowly.
+	TransferChunkTimeout = 10 * time.Second
+	HTTPReadTimeout      = 2 * time.Minute
+	HTTPIdleTimeout      = 2 * time.Minute
+	// TokenRevalidationInterval bounds how long a revoked token keeps working on an open stream.
+	TokenRevalidationInterval = time.Second
+	KeepAliveInterval         = 30 * time.Second
+	KeepAliveTimeout          = 20 * time.Second
+)
+
+// Startup and shutdown.
+const (
+	StartupWriteTimeout     = 30 * time.Second
+	ShutdownHandoverTimeout = 4 * time.Second
+	ShutdownRequestTimeout  = 4 * time.Second
+	// A failed disk may block a job or the log's writer forever.
+	ShutdownCleanupTimeout = 10 * time.Second
+	// ShutdownDecisionDelay lets the decisions of the last commits reach their participants.
+	// Without it they would be resolved as in doubt, which is safe but slower.
+	ShutdownDecisionDelay = 20 * time.Millisecond
+)
