@@ -17,9 +17,11 @@ func (s scrape) collectSite(status *pb.SiteStatus) {
 	s.addGauge("site_info", "The node's site and its role.", 1, "site", status.Site, "role", strings.ToLower(status.Role.String()))
 	s.collectFindings(status)
 	s.addGauge("pending_lost_transactions", "Entries of the reconciliation log that are neither applied nor dismissed.", float64(status.PendingLostTransactionCount))
+	var history time.Duration
 	if start, isKnown := health.FindHistoryStart(status); isKnown {
-		s.addGauge("feed_history_seconds", "How far back the site's change history reaches.", time.Since(start).Seconds())
+		history = max(time.Since(start), 0)
 	}
+	s.addGauge("feed_history_seconds", "How far back the site's change history is known to reach.", history.Seconds())
 	var deadCount, slowDiskCount, leaderlessCount, underReplicatedCount float64
 	for _, node := range status.Nodes {
 		if !node.Alive {
