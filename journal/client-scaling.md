@@ -36,3 +36,22 @@ Requests are now encoded before the mutex is taken, and a backlog of unconfirmed
 |---|---|---|---|---|---|
 | 4d6bfe6 | 26.8, 19.2, 18.8 | 214, 107, 43 | 142, 133, 135 | 2.06, 2.03, 2.06 | 5.1, 5.0, 4.0 |
 | 966e300 | 13.6, 12.5, 14.5 | 35, 36, 43 | 139, 140, 139 | 1.80, 1.67, 1.63 | 4.6, 4.4, 5.0 |
+
+## The first fix was not enough
+
+On a host that took 11 to 28% of the CPUs away, three later runs of three had a p50 of 0.9 to 2.7 s, with 30 to 41 µs per commit in the generator.
+A backlog multiplies the conflicts, retries take locks, and each lock grant leaves in a message of its own. Such messages are all below 250 µs,
+so by my reading of the code, nothing was passed on when it mattered. Three changes followed, and were measured only together:
+
+- The receiver has a budget of a third of its time, and the rest goes to a queue with workers.
+- The scan of the pending calls releases the mutex every 256 calls.
+- From 8,192 pending calls on, lock owners' requests wait for the flush interval.
+
+The first command above for 14 s, with the generator stopped for 1 s at the start. All runs were verified.
+
+| Version | Commits/s | Best second | Misses | The generator's µs per commit | CPUs waiting for the host |
+|---|---|---|---|---|---|
+| Before | 159,300; 173,900; 179,800 | 190,000; 211,000; 237,000 | 7,698; 7,317; 1,931 | 30; 28; 21 | 71; 97; 14 s |
+| After | 179,200; 179,700; 179,900 | 240,000; 218,000; 252,000 | 3,661; 3,781; 463 | 25; 25; 20 | 106; 76; 3 s |
+
+A backlog still costs more per commit, through retries and a larger live heap.

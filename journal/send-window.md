@@ -31,6 +31,9 @@ All local figures are noisy, from a machine at a load average of 20 to 65. Three
 
 Two small changes have tests, but no figures of their own. Refusals no longer count as completions, and the wait for a token ends before the deadline.
 
+Later, ten otherwise idle machines each ran that cluster at scale 0.05, for 60 s with `--max-in-flight 1200` and then for 60 s at four times that result. The first gave 2,835 to 5,097 commits/s,
+and the second 95 to 153% of it, with a median of 115%. All runs verified. So goodput holds, but a closed loop understates the capacity.
+
 ## Silence is not recovery
 
 I nearly took the 3,738 for noise, but that run had five seconds at 2,050/s or less. Stalling all logs for 1.2 s reproduced it.
