@@ -59,3 +59,23 @@ batch but not its neighbour's would have left a hole. A batch is therefore one t
   reports that as a stall and the primary refuses the token, and the backup warns whenever its log is 30 s behind.
 - Reading the retention code again showed that a location with another program's `base/16384` would have been emptied. A new archive needs an empty location.
 - Times never decrease, so one jump of a node's clock would have expired every base. They are limited to a minute beyond the backup machine's clock.
+
+## On separate machines
+
+Six primary and two standby 8-core machines, 120 ms apart, with TLS and 150,000 commits/s for 48 s. The backup ran beside a load generator
+in the primary's site and wrote to its disk. Each row is one run, without the benchmark's final verification.
+
+| The backup reads from | Result |
+|---|---|
+| The standby, across the link | About a third of the peak, and no base within the run |
+| The primary | The log advanced at 55% of real time, and was 22 s behind at the end. |
+| The primary, with a compressed feed | 1.6 to 2.7 s behind from the end of its first base, on 2.6 cores and 1.4 GB |
+
+The guesses were the disk, the encoders and the nodes' limit on background work. All were wrong: one connection between these machines carries about
+55 MB/s, and the plain feed is 97 MB/s. Reading across the link was not measured again. Comparing keys for the sort is now the largest cost, at 20%.
+
+One process restored that backup's base of 1,979 MB in 7 s, and 3,440 MB of its log, at least 40 s of the peak, in 13 s. That is 140 MB/s for each node
+of both sites, and misses 200. An earlier run, which the script cut short, loaded 1,250 MB at 400 MB/s. The nodes used under 3 of their 8 cores. The primary throttled
+the restore for the standby's backlog in both runs, so the link or the two standby machines are the first limit, not the restore process.
+
+Not built: uploading several segments at once. The log's 34 MB/s go through one request at a time, which may limit a catch-up on a distant store. S3 was tested only for correctness.
