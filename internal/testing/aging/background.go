@@ -20,6 +20,9 @@ const (
 	backgroundReplicaCount = 3
 	// backgroundBurstBytes is that of a node's compactions.
 	backgroundBurstBytes = 1 << 20
+	// After a delay of up to maxCatchUpTime, the load catches up at catchUpFactor times its rate, as a node with debt does.
+	maxCatchUpTime = 5 * time.Second
+	catchUpFactor  = 1.5
 )
 
 // runBackgroundLoad ages replicas at -write-rate from SIGUSR1 until SIGUSR2, to stand in for the compactions of
@@ -31,7 +34,7 @@ func runBackgroundLoad(arguments []string) {
 	ctx, _ := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	go func() {
 		<-signals
-		load := backgroundLoad{limiter: rate.NewLimiter(rate.Limit(*writeRate*1e6), backgroundBurstBytes)}
+		load := newBackgroundLoad(*writeRate * 1e6)
 		startTime := time.Now()
 		for range backgroundReplicaCount {
 			go load.ageReplicas()
@@ -48,13 +51,21 @@ func runBackgroundLoad(arguments []string) {
 }
 
 type backgroundLoad struct {
-	limiter      *rate.Limiter
-	writtenBytes atomic.Int64
-	isStopped    atomic.Bool
+	averageLimiter, peakLimiter *rate.Limiter
+	writtenBytes                atomic.Int64
+	isStopped                   atomic.Bool
+}
+
+func newBackgroundLoad(bytesPerSecond float64) *backgroundLoad {
+	average := rate.NewLimiter(rate.Limit(bytesPerSecond), int(bytesPerSecond*maxCatchUpTime.Seconds())+backgroundBurstBytes)
+	average.ReserveN(time.Now(), average.Burst())
+	return &backgroundLoad{averageLimiter: average, peakLimiter: rate.NewLimiter(rate.Limit(catchUpFactor*bytesPerSecond), backgroundBurstBytes)}
 }
 
 func (load *backgroundLoad) waitToWrite(byteCount int) {
-	time.Sleep(load.limiter.ReserveN(time.Now(), min(byteCount, backgroundBurstBytes)).Delay())
+	for _, limiter := range []*rate.Limiter{load.averageLimiter, load.peakLimiter} {
+		time.Sleep(limiter.ReserveN(time.Now(), min(byteCount, backgroundBurstBytes)).Delay())
+	}
 	load.writtenBytes.Add(int64(byteCount))
 }
 
