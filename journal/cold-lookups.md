@@ -48,6 +48,32 @@ then saved 1.5 to 2.3 µs, in three alternating runs on cached files.
 **Counters miss the read target in shards of medium size.** A checkpoint changes a large share of their few counters, and its operands remain until the next merge. Leaders
 and their successors write the totals of cached counters, so this affects the others.
 
+## On the worker's loop
+
+In the [large run](large-run.md) a lookup took 6.7 ms on a disk that answers in 0.1. It passed a job, the queue's goroutine twice, the job again and the worker's mailbox, and each could wait for a core.
+
+| Option | Verdict |
+|---|---|
+| Each worker submits its own reads | Rejected on paper. A submission costs about 40 µs on these virtual machines, and would carry two reads instead of eight. |
+| One goroutine does all of a lookup | Not built. It removes two of the handovers, and every lookup would stall with it. |
+| **The worker searches and decodes, and busy workers drive the one queue between their batches** | Chosen. They submit with `RWF_NOWAIT`, so a stalled disk cannot block a loop. Large blocks, unopened files and errors go to a job as before. |
+
+The mean fell to 1.9 ms and the p99 from 37 to 11 ms, on other machines and with the day's other changes. In one run that changed the path every 4 s, the commits' median second had:
+
+| Path | p50 | p99 | Without the aged compactions |
+|---|---|---|---|
+| Jobs | 35.6 ms | 93 ms | 32.9 and 89 ms |
+| On the loop, with only the queue's goroutine submitting | 33.1 | 95 | 31.6 and 86 |
+| On the loop, with the workers submitting | 32.7 | 93 | 27.3 and 76 |
+
+**The CPU target is still missed.** In that run's profile a lookup took about 26 µs: 11 in `io_submit`, 4.5 to decompress and check the block, 3.5 in filters and indexes, and 1.5 to search the block.
+The earlier 23 had left out the scheduler's share, and came from other machines. Submitting every 0.8 ms would save about 6 µs by calculation, but raised the p50 by 2%, so the interval stays.
+Indexes are now searched by abbreviated keys, and blocks without rebuilding each key. Neither was timed by itself.
+
+**Counters.** A lookup that met an `Add` read every other run that had the key, though a merge had usually left a total in the first. The manifest now marks tables without `Add`s, where the round stops,
+and a block in which an `Add` was found is cached at once. A random counter then took 0.3 reads at 7 GB and 0.55 at 20 GB. That is with the large run's cache of 1/144 of the data, in which many
+counters' blocks fit, so it does not compare with the 2.7 above. Resolving `Add`s in every checkpoint was rejected: by estimate it adds a fifth to its CPU time on replicas that serve no reads.
+
 ## Wrong guesses
 
 - The queue slept on a timerfd, because Go's timers take a millisecond in an idle process. But a busy process polls for it late, and a counter paid that once per

@@ -118,3 +118,24 @@ host backs new page cache too slowly. The stalls remained.
 Of the primary nodes' time, the event loops take 51%, checkpoints 13%, the audit's scans 5%, and reads of the base 4%.
 System calls and futexes are 13% of the samples, cache misses in maps and hash indexes 8%, compression 6% and copying
 memory 7%. No function of ours is above 3%.
+
+## Compactions below checkpoints
+
+Checkpoints, compactions and full copies shared one rate and one queue. So a slow disk delayed checkpoints as much as merges, and full deltas then released all of them at once.
+Compactions and copies now have a second rate. It rises only while the first delays nothing, and its floor follows the tree's own urgency: from 28 recent runs to the stall at 48.
+
+That exposed a wrong signal. On a busy node with a healthy disk, one log write in twenty takes over 2.5 ms because its thread waits for a core, and a few of those made an interval congested.
+A replacement copied 240 MB/s for 10 s and then 60 MB/s, and its compactions sat at the minimum of 4 MB/s. A congested device slows most writes, so the pacer now requires that, or a stall that lasts.
+
+Replicas that serve no reads now write their tables past the page cache even if the data fits in memory. That was not timed by itself.
+
+`bench --rate 150000 --duration 300s` on 32 cores, verified, in bytes per commit for all four copies:
+
+| | Logs | Checkpoints | Compactions | In all | Debt that is due | Unmerged runs | p99 | Misses |
+|---|---|---|---|---|---|---|---|---|
+| Before | 1,622 | About 1,400 | About 500 | 3,507 | 118 | | Over 5 s, on a starved machine | A third |
+| Two rates, the earlier signal | 1,572 | 1,246 | 259 | 3,086 | 411 | 694 | 362 ms | 356 |
+
+The compactions' part was deferred, not saved. One copy of a checkpoint is 255 B of rows, 35 B of outcomes and 16 B of key lists. About 200 B of the rows and 18 of the 21 B of an outcome are random, and
+[no codec](partitioned-tiers.md#faster-merges) saves more than 8%. A log's copy is 361 B of entries, 9 B of sector trailers and 23 B of padding. So two writes of four copies cannot go much below 2,700 B, and the target of
+well under 3,000 B with compactions is out of reach. Checkpoints three times as far apart would save overwritten rows, but triple the replay after a restart.

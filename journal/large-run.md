@@ -100,3 +100,45 @@ generator. All misses were in the lock queue of the hottest row.
 | 38 s of a `backup` on the second generator's machine | 43, 59 ms | 138, 252 ms | 38 |
 | 20 s with a primary killed | 52, 57 ms | 141, 145 ms | 0 |
 | 70 s of its replacement | 47, 52 ms | 130, 136 ms | 66 |
+
+## Fourth step: lookups on the loop, and compactions in the node's process
+
+Runs here are at `--scale 11` with `cache = "110MB"`, not verified, and latencies are those of the median second.
+
+The aged load had been three processes, each with a scheduler of its own and a locked thread that made every yield a context switch. It now runs inside the node's
+process, where it has the core limit and the collector of real compactions. It reaches its 105 MB/s, at 0.95 cores, but reads only half as much as real merges do.
+With that and [lookups on the loop](cold-lookups.md#on-the-workers-loop), a run of 40 s had a p50 of 29.9 ms and a p99 of 78, against 23.6 and 52 at scale 1: 1.27 and 1.5 times.
+
+Two runs changed their variants every 12 s and at random every second. The standard error of the second is 1.3% for the p50 and 3.7% for the p99.
+
+| Variant | p50 | p99 |
+|---|---|---|
+| No aged load | -17%; -15% | -21%; -8% |
+| The aged load in a process of class `SCHED_IDLE`, where it reached two thirds of its rate | -7% | -7% |
+| Jobs sleep after a yield that took over 0.3 ms | +2% | -5% |
+| Jobs yield every 0.1 ms instead of 0.5 | 0% | +3% |
+| Jobs limited to 1.3 cores instead of 2 | -1% | -2% |
+| Workers only collect reads, and the queue's goroutine submits | 0% | +2% |
+| `io_submit` without telling the scheduler | +1% | -6% |
+| Reads submitted every 0.8 ms instead of 0.3 | +2% | +2% |
+
+None was kept. I had expected a lower priority to remove most of the compactions' cost, but even the idle class gained only what it left undone. So the cost is probably
+in what priorities do not reach: sibling hardware threads, and the host's handling of disk and network. The first run's larger p99 effect included a fault of the load, whose generator
+computed for 10 ms without yielding.
+
+The second run was 15% slower at the p50 and 33% at the p99 after its first 50 s. The node's own merges began then, and two machines lost 0.7 cores to their hosts. I did not separate the two.
+
+| During | p50 | p99 | Misses |
+|---|---|---|---|
+| Nothing | 36, 34 ms | 90, 86 ms | 0 |
+| 23 s of `verify` | 42, 42 ms | 113, 112 ms | 0 |
+| 28 s of a `backup` at 175 MB/s on the second generator's machine | 32, 36 ms | 99, 125 ms | 0 |
+| 15 s with a primary killed | 36, 43 ms | 101, 160 ms | 0 |
+| 70 s of its replacement | 35, 35 ms | 105, 105 ms | 0 |
+
+## Bulk loads
+
+With 4 GiB the deltas bound a sorted load at 0.74 to 0.85 million rows a second, because a commit stays in memory for 7.5 s, five of them for open snapshots. With the default of 16 GiB nothing was refused, and
+each generator held a flat 0.68 million, which is about 195 MB of rows a second on every node. The nodes were half idle and wrote 145 MB/s, so the bound was then the generators' 32 batches in flight or their connections.
+
+Ingesting tables was not built. The change feed, the standby and a rollback all read commits from the log, so a table would have to pass through it anyway. That would save the checkpoint's quarter of the CPU time, and no byte.
