@@ -1,0 +1,62 @@
+# A change feed without a second copy
+
+## The problem
+
+Nothing told another system what had changed, and undo needs the recent past to exist before anybody asks for it. So the history has to be on by default, while the
+primaries' CPU (130 µs per commit) and the disks (3,500 B per commit) were already above their targets.
+
+## Where the history lives
+
+Only the last design was built. The others are computed from the 361 B that one compressed copy of a `freight` commit takes.
+
+| Design | While nobody watches | Survives a node failure | Catch |
+|---|---|---|---|
+| Each checkpoint also writes its commits as change batches | +1,440 B (41%), and four more compressions | Yes | |
+| Only leaders do that, in both sites | +720 B (21%) | Only through the other site | Every leader change scatters the history. |
+| Only the standby keeps its batches | +360 B (10%) | No | No history without a standby, or right after a failover. |
+| **Replay the retained log** | An index of about 3 KB per checkpoint | Yes: four replicas have it | A byte of budget holds a quarter as much history, and close records use it up while idle. |
+
+The replay applies entries to the real state machine without a base, so no record is interpreted twice in the code. Three things cannot be derived from the middle of a log, and the
+checkpoint's log index records them:
+
+- **Prepares before the start.** A seek point gets its timestamp only once those are decided.
+- **Overridden votes.** "The first record wins" needs the outcomes of the previous 30 s. The losers are rare, so they are listed.
+- **Forks.** A later record can remove commits, so a replay must know where to stop. A rollback or a refill discards the index instead, and the other site serves that interval.
+
+Without a consumer, the index had no sample in 124 CPU seconds of profiles. An idle local node with 64 replicas writes 160 KB/s, so 1 GiB lasts two hours, and about 35 s at the peak.
+The default retention therefore became 5% of the disk, up to 64 GiB. Segments are recycled that much later, which was not measured again.
+128 seek points made the state too large for the state file, and cost a second file per checkpoint; 64 fit.
+
+## Tokens
+
+Timestamps and timeline IDs repeat after a restore, so a token has the sum of the incarnation IDs of all shards at its timestamp. No reply or response spans an incarnation change, so the
+sum is constant within a response, and a token for any transaction costs nothing to derive. Feeds pull, so a replica keeps nothing for a slow consumer but a cursor that it can drop.
+
+## Bugs that tests found
+
+| Found by | Bug | Fix |
+|---|---|---|
+| Simulator | A reply with many wall times and no commit filled a shard's buffer for good. | The awaited shard may always fetch. |
+| Simulator | Cursors of ended feeds used up the memory for replays. | A feed frees them, and idle ones are evicted. |
+| Review, and the continuous backup's test | A standby waited for ever for the abandoned timeline of a token. | It reports a stall, and the client asks the primary. |
+| Review | After an outage, a standby gave all commits of a batch the time of its end. | A batch spans at most 100 ms of commits. |
+| Separate machines | `status` showed 6 s of history, because the first seek points have no wall time. | Skip them. |
+
+## Speed
+
+150,000 commits/s on 6 + 2 machines, 30 s after 8 s of warm-up. One run per step, all verified.
+
+| Step | Feed's delay, p50 and p99 | Commits' p99 |
+|---|---|---|
+| First version, one consumer | 39 s, 56 s | 70 ms, against 56 without |
+| Two replies of read-ahead per shard | 27 s, 39 s | 200 ms; no run without on that binary and set-up |
+| Snappy on the client's stream | 358 ms, 623 ms | 72 ms, against 49 without |
+| The same, four consumers | 257 ms, 389 ms | 54 ms |
+
+**A wrong guess cost a round.** I blamed the read-ahead, and the commit that doubles it says so. But the feed's buffers were full in both runs, which the metrics had shown from the start.
+The peak is 97 MB/s of transactions, and `ss` showed a path of 550 Mbit/s between two machines. Compressed, the stream takes 45 MB/s and still keeps that path 88% busy. The load generator's
+commits share the path, which probably explains their p99. The read-ahead's own gain is unknown.
+
+For the same reason, encoding `watch`'s lines in parallel gained nothing measurable: 109,000 transactions/s before and 99,000 after, both uncompressed. Its CPU time is 10 to 11 µs per transaction.
+From the log, under the full load, it printed 91,000 and 81,000 a second, for about 6 µs per transaction on the replicas.
+A consumer on the far side of the 120 ms link fell 68 s behind without compression.
