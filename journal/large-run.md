@@ -139,6 +139,7 @@ The second run was 15% slower at the p50 and 33% at the p99 after its first 50 s
 ## Bulk loads
 
 With 4 GiB the deltas bound a sorted load at 0.74 to 0.85 million rows a second, because a commit stays in memory for 7.5 s, five of them for open snapshots. With the default of 16 GiB nothing was refused, and
-each generator held a flat 0.68 million, which is about 195 MB of rows a second on every node. The nodes were half idle and wrote 145 MB/s, so the bound was then the generators' 32 batches in flight or their connections.
+one generator held a flat 0.68 million and the other 0.45 to 0.6, which is about 175 MB of rows a second on every node. The nodes were half idle and wrote 145 MB/s, so the bound was then
+the generators' 32 batches in flight or their connections. The slower one's last shards took 0.14 million a second, which brought the whole load down to 0.76.
 
 Ingesting tables was not built. The change feed, the standby and a rollback all read commits from the log, so a table would have to pass through it anyway. That would save the checkpoint's quarter of the CPU time, and no byte.
