@@ -299,6 +299,24 @@ A transaction with a second shard got three changes of its own:
 
 The client also locks a row that it overwrites after one conflict instead of two.
 
+A temporary program kept six rows on different shards saturated for 5 s, beside the peak on 6 + 2 machines with one down. The old and the new client
+ran at the same time on one machine, against the same new servers, so changes 1 and 3 are in both columns. The figures are turns per second, over the six rows.
+
+| Transaction | Old client | New client | Gain from |
+|---|---|---|---|
+| One row | 60-84 | 83-121 | The relay |
+| With an `Add` on another shard, as in `settle` | 62-73 | 61-73 | |
+| Two rows in one call | 30-40 | 30-40 | |
+| The hot row, then another | 21-24 | 34-39 | Change 2 |
+
+Change 1 took the last but one from 193 to 285 in single local runs on three busy cores. On loopback the relay's gain is within the noise (703 before; 494 and 772).
+
+**A second locked shard still leaves about a third of the rate.** The snapshot must be above the previous commit, and the other shard's leader must confirm its term after
+that timestamp exists, which makes four round trips against one and a half. Letting the gateway ask that leader's followers would save one, and was not built.
+
+Unverified runs at the peak with one down then had no miss on the generator that I inspected, in about 8 minutes on several sets of machines, but for 35 in one 10 s
+phase at a median of 36 ms, with [balancing](leader-balancing.md) switched off. At 1,000,000 commits/s the hottest shipment gets 225 updates a second, and 0.04% of the transactions still miss.
+
 ## 10. Costs that grew with the backlog
 
 | Cost | Now |

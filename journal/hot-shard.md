@@ -133,3 +133,15 @@ Later a shard changed leaders and then had 88,578 transactions in doubt. The sit
 
 A cheap reproduction failed. On 6 + 2 machines at 200,000 commits/s, an exponent of 2 sends about 65,000 `Add`s a second to one account, and the old version sustained that with a lag of at most 249 ms.
 The hot worker's profile is flat: cache misses in a dozen tables, none above 6% of the workers' time.
+
+One unverified run of 70 s on 36 + 12 machines followed, with the day's other changes, so the separate gains are not known. One of the twelve generators saw this, after 15 s of warm-up:
+
+| | Median second | Worst second |
+|---|---|---|
+| p50 | 60 ms | 68 ms |
+| p99 | 153 ms | 404 ms |
+| Lag | 370 ms | 1,249 ms, and 756 in the next worst |
+| Stall | 103 ms | 191 ms |
+
+The site resolved about 50,000 transactions by queries. The warm-up had a p99 of up to 1.7 s. The lag's peaks [followed moves of leaders](leader-balancing.md#the-cost-of-a-move).
+I did not explain one feature of the stalled run, which did not recur: for its last 20 s, two shards between one pair of machines were 5 s behind.

@@ -47,3 +47,10 @@ One 32-core machine, three verified runs each, old and new alternately. The firs
 | New | 53, 50, 106 ms | 97, 111, 161 ms | 1,500, 2,000, 3,400 | 2.8, 3.2, 3.2 s |
 
 The longest stall of a whole new run was 133 to 204 ms. I did not measure the background index and the pacing separately.
+
+## Deposing the live leaders
+
+A later return, of the control leader at 150,000 commits/s on 6 + 2 machines, stalled the site for 272 ms, with a p99 of 438 ms in that second. Its kill had cost 96 ms.
+The control group's term jumped from 3 to 504,201,562 within 0.4 s of the start, so the node had skipped terms as if it had found no leader. It waits 300 ms for
+all voters' reports, but that time had passed during the replay of its log. Whoever answered first then made a majority. The wait now begins with the first report.
+The next run had no such jump, a stall of 77 ms and a p99 of 118 ms for the return, and 85 and 154 ms for the kill.
