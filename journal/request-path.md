@@ -41,6 +41,7 @@ Aligned writes lowered the p99 by a further 16 ± 7% in the seconds that had bot
 The generator's shorter interval removes measurement error, and is no gain of the product.
 
 A fetch that is 20 ms old is repeated on the control connection. If that one wins, fetches stay there for 250 ms, so a blocked data connection cannot stop them.
+Below a round trip of 1.5 ms, they always use the control connection, because the wait would be several times the fetch. That limit is reasoned, not measured.
 
 ## The bypass
 

@@ -236,7 +236,7 @@ func (f *epochFetcher) maybeStartFetch(callCount int) bool {
 	fetch.startTime, fetch.startWallTime, fetch.responses = f.env.Now(), f.env.WallTime().UnixNano(), fetch.responses[:0]
 	f.assignDueWorkers(fetch)
 	// Under load, the data connections send a packet per flush interval anyway.
-	fetch.usesDataLane = f.env.GetFlushIntervals().Batch > 0 && f.env.Now() >= f.dataLaneRetryTime
+	fetch.usesDataLane = f.env.GetFlushIntervals().FetchesShareWrites && f.env.Now() >= f.dataLaneRetryTime
 	f.sendRequest(fetch.usesDataLane)
 	return true
 }

@@ -180,7 +180,7 @@ func TestBusyGatewayFetchesOnTheDataLaneUnlessThatStalls(t *testing.T) {
 	}
 	h.submitWithoutEpoch(newBegin(nil))
 	checkLane("at light load", wire.ControlLane, false)
-	h.env.FlushIntervals.Batch = time.Millisecond
+	h.env.FlushIntervals.FetchesShareWrites = true
 	h.submitWithoutEpoch(newBegin(nil))
 	checkLane("under load", wire.DataLane, true)
 	h.env.Advance(h.gateway, timing.EpochRetransmitInterval)

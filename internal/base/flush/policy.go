@@ -40,6 +40,8 @@ type Intervals struct {
 	Write time.Duration
 	// Batch applies to the event loops. Their batches cost no packets, so it depends only on the load.
 	Batch time.Duration
+	// FetchesShareWrites makes epoch fetches wait for the writes of data. On a fast network, that would multiply their latency.
+	FetchesShareWrites bool
 }
 
 // GetRound returns the age at which an unanswered Raft entry or epoch fetch no longer holds back the next one.
@@ -70,6 +72,7 @@ func (p *Policy) Update(now time.Duration, requestCount uint64, nodeCount int) I
 	interval := time.Duration(load * float64(busyInterval)).Round(intervalStep)
 	intervals := Intervals{Write: interval, Batch: interval / 2}
 	if p.roundTrip >= slowRoundTrip {
+		intervals.FetchesShareWrites = interval > 0
 		intervals.Write = min(max(interval, (p.roundTrip/roundTripDivisor).Round(intervalStep)), MaxInterval)
 	}
 	return intervals

@@ -11,8 +11,9 @@ import (
 
 // pacing makes a node's flush.Policy safe for concurrent use.
 type pacing struct {
-	requestCount                 atomic.Uint64
-	writeInterval, batchInterval atomic.Int64
+	requestCount atomic.Uint64
+	// intervals is nil before the first update.
+	intervals atomic.Pointer[flush.Intervals]
 
 	mutex  sync.Mutex
 	policy flush.Policy
@@ -21,9 +22,7 @@ type pacing struct {
 func (p *pacing) update(now time.Duration, nodeCount int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	intervals := p.policy.Update(now, p.requestCount.Load(), nodeCount)
-	p.writeInterval.Store(int64(intervals.Write))
-	p.batchInterval.Store(int64(intervals.Batch))
+	p.intervals.Store(new(p.policy.Update(now, p.requestCount.Load(), nodeCount)))
 }
 
 // CountRequests adds to the client requests that determine the flush intervals. Any goroutine may call it.
@@ -31,7 +30,10 @@ func (r *Runtime) CountRequests(count int) { r.pacing.requestCount.Add(uint64(co
 
 // GetFlushIntervals returns the current intervals. Any goroutine may call it.
 func (r *Runtime) GetFlushIntervals() flush.Intervals {
-	return flush.Intervals{Write: time.Duration(r.pacing.writeInterval.Load()), Batch: time.Duration(r.pacing.batchInterval.Load())}
+	if intervals := r.pacing.intervals.Load(); intervals != nil {
+		return *intervals
+	}
+	return flush.Intervals{}
 }
 
 // GetFlushIntervals implements actor.Env.

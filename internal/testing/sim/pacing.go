@@ -17,9 +17,7 @@ func (l *loop) RecordRoundTrip(duration time.Duration) {
 // GetFlushIntervals counts no requests, because the simulated load is always light. Nodes with even IDs act as busy ones.
 func (l *loop) GetFlushIntervals() flush.Intervals {
 	intervals := l.instance.flushPolicy.Update(0, 0, l.instance.siteNodeCount)
-	if l.instance.machine.settings.ID%2 == 0 {
-		intervals.Batch = time.Microsecond
-	}
+	intervals.FetchesShareWrites = l.instance.machine.settings.ID%2 == 0
 	return intervals
 }
 
