@@ -52,6 +52,11 @@ sum is constant within a response, and a token for any transaction costs nothing
 | Two replies of read-ahead per shard | 27 s, 39 s | 200 ms; no run without on that binary and set-up |
 | Snappy on the client's stream | 358 ms, 623 ms | 72 ms, against 49 without |
 | The same, four consumers | 257 ms, 389 ms | 54 ms |
+| Again, on other machines | 285 ms, 688 ms | 70 ms, against 72 without |
+| Two consumers there | 276 ms, 522 ms | 66 ms |
+
+Once the consumers keep up, the delay's p99 is that of the standby's lag plus 130 to 190 ms: 60 for the confirmation's way back, up to 40 for the poll, and the fetch. The lag's
+p99 was 245 to 561 ms with consumers, and 399 and 467 ms without. The feed's functions have 3.4 to 3.9% of the nodes' CPU samples, without their share of the sockets.
 
 **A wrong guess cost a round.** I blamed the read-ahead, and the commit that doubles it says so. But the feed's buffers were full in both runs, which the metrics had shown from the start.
 The peak is 97 MB/s of transactions, and `ss` showed a path of 550 Mbit/s between two machines. Compressed, the stream takes 45 MB/s and still keeps that path 88% busy. The load generator's
