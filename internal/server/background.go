@@ -12,11 +12,13 @@ const backgroundLimitInterval = 250 * time.Millisecond
 // limitBackgroundJobs gives them the cores that requests leave, unless they are urgent. It returns when the node stops.
 func (s *server) limitBackgroundJobs() {
 	defer background.SetCoreLimit(background.Unlimited)
-	var previousBusyTime time.Duration
+	var policy background.Policy
+	var previousLoopTime, previousJobTime time.Duration
 	runPeriodically(s.runtime.Context(), backgroundLimitInterval, func() {
-		busyTime := s.runtime.GetBusyTime()
-		limit := background.ComputeCoreLimit(runtime.GOMAXPROCS(0), float64(busyTime-previousBusyTime)/float64(backgroundLimitInterval))
-		if previousBusyTime = busyTime; s.areCheckpointsUrgent() || s.engine.IsCompactionUrgent() {
+		loopTime, jobTime := s.runtime.GetBusyTime(), background.GetStats().BusyTime
+		usage := background.Usage{Interval: backgroundLimitInterval, LoopTime: loopTime - previousLoopTime, JobTime: jobTime - previousJobTime}
+		limit := policy.UpdateCoreLimit(runtime.GOMAXPROCS(0), usage)
+		if previousLoopTime, previousJobTime = loopTime, jobTime; s.areCheckpointsUrgent() || s.engine.IsCompactionUrgent() {
 			limit = background.Unlimited
 		}
 		background.SetCoreLimit(limit)

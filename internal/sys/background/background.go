@@ -36,13 +36,6 @@ var longStepSlots = make(chan struct{}, max(runtime.GOMAXPROCS(0)/4, 1))
 // SetCoreLimit limits all jobs of the process together to coreCount cores. The initial limit is Unlimited.
 func SetCoreLimit(coreCount float64) { processLimiter.setCoreLimit(coreCount) }
 
-// ComputeCoreLimit returns the limit for a process of coreCount cores whose event loops use loopCoreCount of them.
-func ComputeCoreLimit(coreCount int, loopCoreCount float64) float64 {
-	// Sockets, codecs and the kernel take about as much as the loops, and as much again must be idle to keep waits short.
-	const foregroundFactor, minShare = 3, 0.25
-	return max(float64(coreCount)-foregroundFactor*loopCoreCount, minShare*float64(coreCount))
-}
-
 // Stats describes the jobs of the process.
 type Stats struct {
 	CoreLimit float64
