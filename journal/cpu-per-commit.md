@@ -71,6 +71,35 @@ of other cold lines. Visiting cold state less often did more than overlapping so
 The price of postponed applying is that a follower's state is up to 40 ms or 64 KiB behind its log. A new leader applies that first. Membership changes
 are never postponed, since elections depend on them.
 
+## A second pass
+
+With [followers' entries off the workers](thread-preemption.md) and the indexing below, one unverified run of 55 s at 300,000 commits/s had a p50 of 34 ms and a p99 of
+106 ms in its median second, at 90 µs per commit. At 150,000 with one down, a commit took 121 µs. **The aim of 80 µs is still missed.** The gain in latency came from less waiting.
+
+**Indexing in batches.** Applying decoded and hashed each key four times: once for each of three prefetching passes, and once to index it. Now `Store.Apply` only
+appends, and the index takes 32 mutations at a time when a read needs them or 32 KiB have collected. `BenchmarkApply`, three alternating runs on a loaded machine, ns per commit:
+
+| | Before | After |
+|---|---|---|
+| A leader, which reads after every entry | 3,565, 3,131, 3,190 | 2,102, 1,420, 1,732 |
+| A successor | 2,770, 2,718, 2,920 | 1,687, 1,911, 1,717 |
+
+In profiles at 300,000 commits/s, applying without the leader's release of locks fell from 15.9% of a primary to 9.7%. Those are different runs, and the second had
+13% of checkpoints where the first had 13% of page faults.
+
+**The build.** Three runs of 20 s at 150,000 commits/s, in which each of six primaries ran each variant once. The figures are the sums of their cores.
+
+| Variant | User | User and kernel | Result |
+|---|---|---|---|
+| Plain | 15.60 | 20.61 | |
+| Profile-guided optimization, from 730 s of the primaries' samples | 15.38 | 20.79 | Dropped. It also adds 4 CPU-minutes to a clean build. |
+| `MADV_COLLAPSE` on every mapping outside the heap | 15.16 | 20.45 | Dropped again |
+
+I expected 5% from the first. Inlining does little for code that waits for memory.
+
+**Light load.** At 3,000 commits/s a primary uses 1.2 to 1.6 cores. In a local profile at 1,000, 36% was system calls and 16% Go's scheduler, and all of the loops 23%.
+That is the price of sending and syncing each request at once, so ticks and reports were left alone.
+
 ## Not built
 
 | Idea | Why |
@@ -80,3 +109,6 @@ are never postponed, since elections depend on them.
 | Direct log writes | The log has them already. The page-cache writes in the profile were tables. |
 | Leaner prepare and decision records | A decision has 25 B. The cost is in the lookups that it causes. |
 | One replica checkpoints and ships its tables | Up to 7 µs less the transfer, and the largest item left. Replicas would no longer check each other's tables. |
+| Followers apply on goroutines of their own | 6% of a primary at 300,000 commits/s, in pauses of about 0.5 ms. It would save no CPU, and add threads where their wake-ups are the problem. |
+| Change batches built off the loop | 1.6 to 2.7%, in pauses of about 0.4 ms. The same holds. |
+| Deltas and outcomes outside the Go heap | They have no pointers, and all marking takes 1.1%. Responses refer to their values, so reuse would need reference counts. |
