@@ -26,34 +26,26 @@ type Appender struct {
 	tails map[kv.ShardID]*logTail
 }
 
-// NewAppender returns an Appender that calls sendMessages and deliverRelay on any goroutine.
+// NewAppender returns an Appender that calls sendMessages and deliverRelay on the log's goroutine.
 func NewAppender(log wal.Log, sendMessages func([]actor.Envelope), deliverRelay func(*wire.Relay)) *Appender {
 	return &Appender{log: log, sendMessages: sendMessages, deliverRelay: deliverRelay, tails: map[kv.ShardID]*logTail{}}
 }
 
 // HandleMessages handles those of the messages from one node that need only a tail, and sets them to nil.
 func (a *Appender) HandleMessages(from kv.NodeID, messages []wire.Message) {
-	if slices.ContainsFunc(messages, isForTail) {
-		a.sendMessages(a.startWrite(from, messages))
+	if !slices.ContainsFunc(messages, isForTail) {
+		return
 	}
-}
-
-// startWrite returns the messages that need not wait for the write.
-func (a *Appender) startWrite(from kv.NodeID, messages []wire.Message) []actor.Envelope {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	var write tailWrite
 	for index, message := range messages {
-		switch request := message.(type) {
-		case *wire.Raft:
-			if tail := a.tails[kv.ShardID(request.Shard)]; tail != nil && kv.NodeOfReplica(request.From) == from && tail.isContinuedBy(request) {
-				write.addEntries(tail, request)
-				messages[index] = nil
-			}
-		case *wire.ForwardVotes:
-			if tail := a.tails[kv.ShardID(request.Shard)]; tail != nil && kv.NodeOfReplica(request.From) == from && tail.hasEntry(request) {
-				write.addVotes(tail, request)
-			}
+		request, isRaft := message.(*wire.Raft)
+		if !isRaft || kv.NodeOfReplica(request.From) != from {
+			continue
+		}
+		if tail := a.tails[kv.ShardID(request.Shard)]; tail != nil && tail.isContinuedBy(request) {
+			write.addEntries(tail, request)
 			messages[index] = nil
 		}
 	}
@@ -65,13 +57,11 @@ func (a *Appender) startWrite(from kv.NodeID, messages []wire.Message) []actor.E
 			}
 		})
 	}
-	return write.immediate
 }
 
 func isForTail(message wire.Message) bool {
 	request, isRaft := message.(*wire.Raft)
-	_, hasVotes := message.(*wire.ForwardVotes)
-	return hasVotes || isRelay(message) || isRaft && raftpb.MessageType(request.Type) == raftpb.MsgApp
+	return isRelay(message) || isRaft && raftpb.MessageType(request.Type) == raftpb.MsgApp
 }
 
 // tailWrite is the work that one call of HandleMessages causes.
@@ -79,7 +69,7 @@ type tailWrite struct {
 	batch wal.Batch
 	ends  []tailEnd
 	// afterSync is sent once batch and all earlier ones are durable.
-	immediate, afterSync []actor.Envelope
+	afterSync []actor.Envelope
 }
 
 type tailEnd struct {
@@ -95,16 +85,6 @@ func (w *tailWrite) addEntries(tail *logTail, request *wire.Raft) {
 	w.afterSync = append(w.afterSync, actor.Envelope{To: kv.NodeOfReplica(request.From), Message: &wire.Raft{
 		Shard: request.Shard, Type: uint32(raftpb.MsgAppResp), From: request.To, To: request.From, Term: request.Term, Index: tail.lastIndex,
 	}})
-}
-
-func (w *tailWrite) addVotes(tail *logTail, request *wire.ForwardVotes) {
-	envelopes := &w.afterSync
-	if request.Index <= tail.durableIndex.Load() {
-		envelopes = &w.immediate
-	}
-	for index := range min(len(request.Votes), len(request.Coordinators)) {
-		*envelopes = append(*envelopes, actor.Envelope{To: kv.NodeID(request.Coordinators[index]), Message: request.Votes[index]})
-	}
 }
 
 func (w *tailWrite) complete(sendMessages func([]actor.Envelope)) {

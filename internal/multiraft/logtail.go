@@ -72,8 +72,3 @@ func (t *logTail) takeEntries(index uint64) *raftpb.Message {
 	t.entries = slices.Delete(t.entries, 0, len(taken))
 	return message
 }
-
-// hasEntry reports whether the log has queued the entry of request.
-func (t *logTail) hasEntry(request *wire.ForwardVotes) bool {
-	return request.From == t.leaderID && request.To == t.replicaID && request.Term == t.state.Term && request.Index <= t.lastIndex
-}

@@ -60,7 +60,6 @@ func (r *Replica) startWrite(request *raftpb.Message) {
 		r.completeAfterPendingWrites(nil, request.Responses)
 		return
 	}
-	r.shared.batch.afterSync = r.Supervisor.forwarding.moveRequests(r.shared.batch.afterSync, r.last)
 	write := pendingWrite{entries: request.Entries, responses: request.Responses, changesVote: changesVote}
 	if changesVote {
 		write.startedAt = r.env.Now()

@@ -23,7 +23,6 @@ type Supervisor struct {
 	// recheckIndex is at or above the last entry for which RecheckFollowers was called.
 	recheckIndex uint64
 	holds        logHolds
-	forwarding   forwardingQueue
 }
 
 // leaderState is reset whenever the replica wins an election.

@@ -4,9 +4,6 @@ import (
 	"slices"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/stagetime"
-	"github.com/jinhai-freight/plimsoll/internal/base/version"
-	"github.com/jinhai-freight/plimsoll/internal/base/wire"
-	"github.com/jinhai-freight/plimsoll/internal/shard/shardstate"
 )
 
 // Records collect while an entry is in flight, so entries grow with the load. A further entry starts
@@ -37,21 +34,6 @@ func (l *primaryLeader) finishProposal() {
 	for _, t := range l.unproposed {
 		l.env.RecordStage(stagetime.Proposal, t.stageStart)
 		t.stageStart = l.proposalTime
-		l.maybeForwardVote(t)
 	}
 	l.unproposed = slices.Delete(l.unproposed, 0, len(l.unproposed))
-}
-
-// maybeForwardVote follows the proposal of t's yes vote. A coordinator on another node gets it sooner from a follower (C9).
-func (l *primaryLeader) maybeForwardVote(t *transaction) {
-	if t.isCrossShard() && t.coordinator != l.site.self && l.isVoteCertain(t) && l.site.Allows(version.V2) {
-		status := shardstate.Status{State: wire.TxnState_TXN_STATE_PREPARED, Timestamp: t.vote, Fingerprint: t.fingerprint}
-		l.raft.Supervisor.ForwardVote(t.coordinator, l.transactions.newVote(t.id, t.fingerprint, status))
-	}
-}
-
-// isVoteCertain reports whether t's yes vote holds if its record is committed.
-// A GC threshold record ahead in the log is all that can override it (C4).
-func (l *primaryLeader) isVoteCertain(t *transaction) bool {
-	return t.id.Epoch().Timestamp() > max(l.gcThreshold, l.state.GCThreshold())
 }

@@ -154,7 +154,8 @@ func (l *primaryLeader) voteYes(t *transaction, vote kv.Timestamp) {
 		return
 	}
 	l.appendRecords().AddCommit(commit)
-	if l.isVoteCertain(t) {
+	// A GC threshold record ahead in the log is all that can override this vote (C4).
+	if t.id.Epoch().Timestamp() > max(l.gcThreshold, l.state.GCThreshold()) {
 		l.publishPendingWrites(t, vote)
 	}
 }

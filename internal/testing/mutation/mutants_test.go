@@ -436,26 +436,6 @@ var mutants = []mutant{
 		replacement: ``,
 	},
 	{
-		name: "C9 a vote is forwarded before the follower's sync", test: "TestVoteIsForwardedOnceAMajorityHasSynced",
-		original:    `request.Index <= tail.durableIndex.Load()`,
-		replacement: `request.Index <= tail.lastIndex`,
-	},
-	{
-		name: "C9 a vote is forwarded without its entry", test: "TestVoteIsNotForwardedWithoutItsEntry",
-		original:    `&& tail.hasEntry(request)`,
-		replacement: ``,
-	},
-	{
-		name: "C9 a vote behind the GC threshold is forwarded", test: "TestVoteBehindGCThresholdIsNotForwarded",
-		original:    `&& l.isVoteCertain(t)`,
-		replacement: ``,
-	},
-	{
-		name: "C9 a minority forwards a vote", test: "TestForwarderCompletesAMajority",
-		original:    `voter == m.self || voter == follower.id`,
-		replacement: `voter != 0`,
-	},
-	{
 		name: "P10 a follower votes without its delegated entries", test: "TestVoteCountsDelegatedEntries",
 		original:    `r.absorbBeforeMessage(message)`,
 		replacement: `if message.Term == r.Term() { r.absorbBeforeMessage(message) }`,
