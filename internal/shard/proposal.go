@@ -7,7 +7,7 @@ import (
 )
 
 // Records collect while an entry is in flight, so entries grow with the load. A further entry starts
-// after the flush policy's round interval, or earlier if it has pipelineEntryBytes or is urgent.
+// after the flush policy's proposal interval, or earlier if it has pipelineEntryBytes or is urgent.
 const (
 	pipelineEntryBytes = 256 << 10
 	maxPipelineDepth   = 8
@@ -19,7 +19,7 @@ func (l *leader) isProposalDue() bool {
 	}
 	depth := l.raft.UnappliedCount()
 	// Other records do not justify an entry of their own, because no client waits for them.
-	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetRound()
+	hasOverdueVotes := l.hasUnproposedVotes && l.env.Now()-l.proposalTime >= l.env.GetFlushIntervals().GetProposal()
 	return depth == 0 || depth < maxPipelineDepth && (hasOverdueVotes || l.isEntryUrgent || l.entry.Len() >= pipelineEntryBytes)
 }
 

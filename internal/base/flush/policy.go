@@ -24,6 +24,8 @@ const (
 	intervalPerNode = 100 * time.Microsecond
 	// intervalStep keeps the interval, and so the times of aligned flushes, from changing with every sample.
 	intervalStep = minBusyInterval / 4
+	// syncsPerProposal relates GetProposal to GetLogSync. See journal/thread-preemption.md.
+	syncsPerProposal = 3
 	// rateWindow is the time constant of the request rate's moving average.
 	rateWindow = 100 * time.Millisecond
 
@@ -44,8 +46,16 @@ type Intervals struct {
 	FetchesShareWrites bool
 }
 
-// GetRound returns the age at which an unanswered Raft entry or epoch fetch no longer holds back the next one.
+// GetRound returns the age at which an unanswered epoch fetch no longer holds back the next one.
 func (intervals Intervals) GetRound() time.Duration { return max(intervals.Write*3/2, slowRoundTrip) }
+
+// GetProposal is GetRound for a shard's Raft entries. Each costs CPU on three nodes, so a busy node waits longer.
+func (intervals Intervals) GetProposal() time.Duration {
+	return max(intervals.GetRound(), syncsPerProposal*intervals.GetLogSync())
+}
+
+// GetLogSync applies to the write-ahead log. It depends only on the load.
+func (intervals Intervals) GetLogSync() time.Duration { return min(2*intervals.Batch, minBusyInterval) }
 
 // Policy derives a node's Intervals from its measurements. It has no clock. The zero value is ready for use.
 type Policy struct {

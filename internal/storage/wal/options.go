@@ -38,6 +38,8 @@ type Options struct {
 	OnFailure func(error)
 	// OnWrite is called on the writer goroutine after each synced write. It must not block.
 	OnWrite func(duration time.Duration, byteCount int)
+	// GetSyncInterval returns the minimum time between the starts of two writes; default zero.
+	GetSyncInterval func() time.Duration
 	// Logger receives warnings about disk space; by default they are discarded.
 	Logger *slog.Logger
 }
@@ -52,6 +54,9 @@ func (o *Options) applyDefaults(totalBytes uint64) error {
 	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
 	if o.OnWrite == nil {
 		o.OnWrite = func(time.Duration, int) {}
+	}
+	if o.GetSyncInterval == nil {
+		o.GetSyncInterval = func() time.Duration { return 0 }
 	}
 	if o.OnFailure == nil {
 		o.OnFailure = func(error) {}
