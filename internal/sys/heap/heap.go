@@ -26,7 +26,7 @@ import (
 const (
 	adjustInterval = 100 * time.Millisecond
 	// collectionInterval is the time between collections that the budget is spent on.
-	collectionInterval = 2 * time.Second
+	collectionInterval = 4 * time.Second
 	minGarbageBytes    = 32 << 20
 	// The target size changes by at most these amounts per adjustInterval, unless live data needs more.
 	maxGrowthBytes = 8 << 20

@@ -11,7 +11,7 @@ func TestTargetFollowsAllocationRateWithinBudget(t *testing.T) {
 		liveMiB, mibPerInterval, lowMiB, highMiB int64
 	}{
 		{"idle", 10, 0, 42, 42},
-		{"busy", 1000, 20, 1390, 1400},
+		{"busy", 1000, 20, 1790, 1800},
 		{"at the budget", 1000, 200, 3584, 3584},
 		{"live data over the budget", 8000, 20, 10_000, 10_000},
 		{"idle again", 10, 0, 42, 42},
