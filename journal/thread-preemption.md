@@ -56,3 +56,29 @@ The Raft library gets those entries every 40 ms, as one message, and all of them
 | Delegated, a time slice of 0.5 ms | 23.4, 58 | 28.9, 77 | 3.80, 3.90 |
 | Delegated, loops not paced | 23.5, 49 | 31.3, 77 | 3.84, 3.91 |
 | Delegated, a niceness of 10 | 24.1, 51 | 31.8, 79 | 3.75, 3.91 |
+
+## Eight factors at once
+
+Differences of 10% need more samples than a rotation gives. So every period of 3 s drew each factor at random, and a linear fit over about 80 periods gave
+each one's effect on the logarithm. The heap was made resident beforehand and collected only in the dropped seconds, so that collections and page faults could be added as factors.
+The highest tenth of the periods was capped. One machine of set A lost 1.5 cores to its host. Figures are in percent, for sets A, B and C.
+
+| Factor | p99 (± 7, 4, 3) | p50 (± 3, 2, 1) | CPU (± 0.7) | Kept |
+|---|---|---|---|---|
+| **A shard's entries 3 ms apart, not 1.5 to 3** | -1, -10, -11 | -2, -3, -1 | -1.0, -2.8, -2.3 | On a busy node |
+| **Log syncs 1.2 ms apart, not back to back** | +3, -10, +1 | -2, -3, +1 | -1.8, -1.5, -1.2 | As 1 ms on a busy node |
+| **Background jobs limited to twice their mean use** | -11 (a fixed 0.8 cores), -1, -4 | -6, -1, -3 | -0.3, -0.1, -0.8 | Yes |
+| A collection every 2 s, against none | -9, +9, +10 | -2, +2, 0 | +0.4, +0.3, +1.1 | Now every 4 s |
+| The same, at the same moment on all nodes | -10, -1, +8 | -7, 0, -1 | +0.5, -0.3, +1.3 | No: the gain is not shown |
+| 13 faults of a huge page per second | +1, 0, +1 | +4, +1, +2 | +1.4, +1.5, +1.3 | |
+| The loops' batches 1 ms apart, not 0.5 | -5, 0, +1 | +2, +2, +4 | -1.9, -1.9, -2.6 | No |
+| `GOMAXPROCS` of 10 on 8 cores | -6, -2, -3 | +1, -2, -2 | +1.0, +1.4, +0.3 | No |
+| [Forwarded votes](forwarded-votes.md) | -2, +10, +1 | -1, +1, -1 | +1.1, +2.3, +1.5 | No |
+
+Fewer entries were meant to save CPU at the price of latency. That they lower the p99 was a surprise. Eight entries in flight now cover 24 ms
+of replication in place of 12, so a slow follower may fill the pipeline less often. That was not checked.
+
+At 300,000 commits/s, one call that makes a huge page resident took up to 33 ms, and three of the ten longest batches in that trace waited behind the node's own threads during such calls.
+I therefore expected the heap's growth to matter at the peak too, and it does not. So the heap may grow by another 2 s of garbage, within its budget.
+
+The worst seconds of one run of 150 s had a p99 of 100 to 480 ms. No mailbox, batch, send queue or sync took 50 ms in it, while replications did, so those were probably stalls of the network.

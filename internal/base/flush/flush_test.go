@@ -63,12 +63,12 @@ func TestSpacerDelaysOnlyAFlushThatFollowsAnother(t *testing.T) {
 
 func TestOnlyLoadDelaysLogSyncs(t *testing.T) {
 	for name, test := range map[string]struct {
-		intervals         Intervals
+		intervals         flush.Intervals
 		logSync, proposal time.Duration
 	}{
-		"light load on a slow network": {Intervals{Write: time.Millisecond}, 0, 1500 * time.Microsecond},
-		"a busy node":                  {Intervals{Write: time.Millisecond, Batch: time.Millisecond / 2}, time.Millisecond, 3 * time.Millisecond},
-		"a busy node of a large site":  {Intervals{Write: 4 * time.Millisecond, Batch: 2 * time.Millisecond}, time.Millisecond, 6 * time.Millisecond},
+		"light load on a slow network": {flush.Intervals{Write: time.Millisecond}, 0, 1500 * time.Microsecond},
+		"a busy node":                  {flush.Intervals{Write: time.Millisecond, Batch: time.Millisecond / 2}, time.Millisecond, 3 * time.Millisecond},
+		"a busy node of a large site":  {flush.Intervals{Write: 4 * time.Millisecond, Batch: 2 * time.Millisecond}, time.Millisecond, 6 * time.Millisecond},
 	} {
 		if logSync, proposal := test.intervals.GetLogSync(), test.intervals.GetProposal(); logSync != test.logSync || proposal != test.proposal {
 			t.Errorf("%s: syncs are %v apart and proposals %v, expected %v and %v", name, logSync, proposal, test.logSync, test.proposal)
