@@ -70,9 +70,13 @@ in the primary's site and wrote to its disk. Each row is one run, without the be
 | The standby, across the link | About a third of the peak, and no base within the run |
 | The primary | The log advanced at 55% of real time, and was 22 s behind at the end. |
 | The primary, with a compressed feed | 1.6 to 2.7 s behind from the end of its first base, on 2.6 cores and 1.4 GB |
+| The standby, compressed, with the process on a standby node's machine instead | 11.4 s behind when its base ended after 35 s, and 16.5 s after 47 s |
 
 The guesses were the disk, the encoders and the nodes' limit on background work. All were wrong: one connection between these machines carries about
 55 MB/s, and the plain feed is 97 MB/s. Reading across the link was not measured again. Comparing keys for the sort is now the largest cost, at 20%.
+
+The last row misses the target with the default source. That machine had 1.9 idle cores. In 12 s during the base, the process waited 6.8 s for the feed and 2.2 s for its
+own encoders, and the serving node's feed buffers held 39 MB. That points at the one connection between the two standby machines, but is not proven.
 
 One process restored that backup's base of 1,979 MB in 7 s, and 3,440 MB of its log, at least 40 s of the peak, in 13 s. That is 140 MB/s for each node
 of both sites, and misses 200. An earlier run, which the script cut short, loaded 1,250 MB at 400 MB/s. The nodes used under 3 of their 8 cores. The primary throttled
