@@ -43,7 +43,7 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 		return buffered, nil // Pebble spreads the writeback itself.
 	}
 	options, isDirect := vfs.SyncingFileOptions{BytesPerSync: syncIntervalBytes}, false
-	if !fs.isWorthCaching(name) {
+	if !fs.isWorthCaching(name, category) {
 		paced.file, isDirect = diskread.NewDirectWriter(file)
 	}
 	if isDirect {
@@ -53,10 +53,14 @@ func (fs *bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 }
 
 // isWorthCaching reports whether lookups would find the file at path in the page cache.
-func (fs *bufferedFS) isWorthCaching(path string) bool {
+func (fs *bufferedFS) isWorthCaching(path string, category vfs.DiskWriteCategory) bool {
+	if fs.engine.environment.Reader.UsesQueue() {
+		return false
+	}
 	directory := fs.PathDir(path)
-	return !fs.engine.environment.Reader.UsesQueue() &&
-		!slices.ContainsFunc(fs.engine.listOpenBases(), func(b *base) bool { return b.directory == directory && b.servesNoReads.Load() })
+	servesNoReads := slices.ContainsFunc(fs.engine.listOpenBases(), func(b *base) bool { return b.directory == directory && b.servesNoReads.Load() })
+	// A replica may lead as soon as its full copy is installed.
+	return !servesNoReads || category == tiers.ImageWrites
 }
 
 func (fs *bufferedFS) Unwrap() vfs.FS { return fs.FS }
