@@ -136,6 +136,12 @@ The second run was 15% slower at the p50 and 33% at the p99 after its first 50 s
 | 15 s with a primary killed | 36, 43 ms | 101, 160 ms | 0 |
 | 70 s of its replacement | 35, 35 ms | 105, 105 ms | 0 |
 
+A second run, with the [corrected pacer](disk-priority.md#compactions-below-checkpoints), had a p99 of 90 ms, then 99 during a `verify` that finished in 32 s, 125 during the `backup` and 124 during the replacement.
+That copied 150 MB/s for 15 s and then 75 to 95, where the first run had copied 240 for 10 s and then 60. Both average about 100 MB/s, which is under half of what the machine received at its best.
+
+**That replacement caused 7 misses.** For 4 s the gateways of the new node and of one source throttled a shard, while that source sent it the logs of two copied shards. One connection carries about 55 MB/s here,
+so my reading is that the catch-up queued ahead of the prepares. It is not confirmed or fixed.
+
 ## Bulk loads
 
 With 4 GiB the deltas bound a sorted load at 0.74 to 0.85 million rows a second, because a commit stays in memory for 7.5 s, five of them for open snapshots. With the default of 16 GiB nothing was refused, and
