@@ -290,7 +290,7 @@ func (r *reader) scan(ctx context.Context, keyRange Range) iter.Seq2[Row, error]
 			return
 		}
 		shard := r.client.findShardOfRange(keyRange)
-		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}}
+		request := &pb.ScanRequest{Range: keyRange.toProto(), ReadPoint: &pb.ReadPoint{}, BindToLeader: r.mayBind}
 		for pageRowCount, rowCount := firstPageRowCount, 0; ; pageRowCount = min(pageRowCount*pageGrowthFactor, maxPageRowCount) {
 			request.Limit = uint32(pageRowCount)
 			if rowCount < keyRange.Limit {

@@ -1076,8 +1076,10 @@ type ScanRequest struct {
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The maximum row count. Zero means 1,000. A page also ends before its
 	// response would exceed 4 MiB, but has at least one row.
-	Limit         uint32     `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
-	ReadPoint     *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	Limit     uint32     `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	ReadPoint *ReadPoint `protobuf:"bytes,3,opt,name=read_point,json=readPoint,proto3" json:"read_point,omitempty"`
+	// As in GetRequest, if the range is on one shard.
+	BindToLeader  bool `protobuf:"varint,20,opt,name=bind_to_leader,json=bindToLeader,proto3" json:"bind_to_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1131,6 +1133,13 @@ func (x *ScanRequest) GetReadPoint() *ReadPoint {
 		return x.ReadPoint
 	}
 	return nil
+}
+
+func (x *ScanRequest) GetBindToLeader() bool {
+	if x != nil {
+		return x.BindToLeader
+	}
+	return false
 }
 
 type Row struct {
@@ -2639,12 +2648,13 @@ const file_api_plimsollv1_kv_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x19\n" +
 	"\x05shard\x18\x03 \x01(\rH\x00R\x05shard\x88\x01\x01B\b\n" +
-	"\x06_shard\"\x87\x01\n" +
+	"\x06_shard\"\xad\x01\n" +
 	"\vScanRequest\x12+\n" +
 	"\x05range\x18\x01 \x01(\v2\x15.plimsoll.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x125\n" +
 	"\n" +
-	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\"G\n" +
+	"read_point\x18\x03 \x01(\v2\x16.plimsoll.v1.ReadPointR\treadPoint\x12$\n" +
+	"\x0ebind_to_leader\x18\x14 \x01(\bR\fbindToLeader\"G\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +

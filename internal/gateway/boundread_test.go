@@ -71,6 +71,19 @@ func TestReadAtBoundPointWaitsForLeaderCheck(t *testing.T) {
 	}
 }
 
+func TestBoundScanContinuesOnlyAtItsLeader(t *testing.T) {
+	h := newHarness(t)
+	result := h.submit(&pb.Request{Scan: &pb.ScanRequest{Range: &pb.KeyRange{Shard: new(uint32(0))}, BindToLeader: true}})
+	notice, read := takeMessages[*wire.ReadNotice](h, 1)[0].Message, takeMessages[*wire.Read](h, 1)[0].Message
+	requireEqual(t, "FetchSequence", read.FetchSequence, notice.FetchSequence)
+	expected := [2]uint64{read.Timestamp + 1, testLeaderToken}
+	h.deliver(2, &wire.ReadResult{RequestId: read.RequestId, Rows: []*pb.Row{{Key: []byte("a")}}, NextKey: []byte("b"), Timestamp: expected[0], LeaderToken: expected[1]})
+	refill := takeMessages[*wire.Read](h, 1)[0].Message
+	requireEqual(t, "timestamp and token of the refill", [2]uint64{refill.Timestamp, refill.LeaderToken}, expected)
+	h.deliver(2, &wire.ReadResult{RequestId: refill.RequestId})
+	requireEqual(t, "those of the response", [2]uint64{result.Scan.ReadPoint.Timestamp, result.Scan.ReadPoint.Binding.GetLeaderToken()}, expected)
+}
+
 func TestBindingOfUnknownShardIsRefused(t *testing.T) {
 	h := newHarness(t)
 	point := &pb.ReadPoint{Timestamp: 1, Timeline: testTimeline, Binding: &pb.LeaderBinding{Shard: testShardCount}}

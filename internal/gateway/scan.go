@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -44,6 +45,9 @@ type scanOperation struct {
 	rowLimit int
 	// cursors is parallel to Call.requests.
 	cursors []scanCursor
+	// isBound lets the leader of the only shard raise the timestamp, and return binding (T5).
+	isBound bool
+	binding *pb.LeaderBinding
 
 	rows      []*pb.Row
 	byteCount int
@@ -146,11 +150,17 @@ func (p planner) planScan(call *Call, request *pb.ScanRequest) *pb.Error {
 		bounds:   scanned.bounds,
 		rowLimit: int(min(cmp.Or(request.Limit, defaultPageRowCount), maxPageRowCount)),
 		cursors:  make([]scanCursor, len(call.requests)),
+		isBound:  request.BindToLeader && len(call.requests) == 1 && request.ReadPoint.GetTimestamp() == 0 && !request.ReadPoint.GetStandby(),
 	}
 	return nil
 }
 
-func (*scanOperation) start(s *services, call *Call) { s.timestamps.acquireTimestamp(call) }
+func (scan *scanOperation) start(s *services, call *Call) {
+	if scan.isBound = scan.isBound && s.site.Allows(version.V2); scan.isBound {
+		s.boundReadShards = s.boundReadShards.addShard(call.requests[0].shard)
+	}
+	s.timestamps.acquireTimestamp(call)
+}
 
 func (scan *scanOperation) resume(s *services, call *Call) {
 	s.requests.startBindingCheck(call)
@@ -160,7 +170,11 @@ func (scan *scanOperation) resume(s *services, call *Call) {
 	byteShare := s.calls.reads.reserveFirstRound(&call.reservation, len(scan.cursors), rowShare, min(maxRoundBytes/len(scan.cursors), maxPageBytes))
 	for index := range scan.cursors {
 		scan.cursors[index].request = &call.requests[index]
-		s.requests.startRead(&call.requests[index], &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)})
+		read := &wire.Read{Range: scan.bounds, RowLimit: uint32(rowShare), ByteLimit: uint32(byteShare)}
+		if scan.isBound {
+			read.FetchSequence = s.epochs.getSequence(call.fetch)
+		}
+		s.requests.startRead(&call.requests[index], read)
 	}
 }
 
@@ -168,6 +182,10 @@ func (scan *scanOperation) handleResult(s *services, request *shardRequest, resu
 	if len(result.Rows) == 0 && len(result.NextKey) > 0 && result.NextBytes == 0 {
 		s.calls.finishCall(request.call, newError(pb.Error_UNAVAILABLE, "shard %d returned an empty page that is not the last", request.shard))
 		return
+	}
+	if result.LeaderToken != 0 {
+		request.call.timestamp, scan.binding = kv.Timestamp(result.Timestamp), &pb.LeaderBinding{Shard: result.Shard, LeaderToken: result.LeaderToken}
+		s.epochs.newest = max(s.epochs.newest, request.call.timestamp.Epoch())
 	}
 	cursor := &scan.cursors[request.index]
 	cursor.rows, cursor.nextKey, cursor.nextBytes = appendResults(cursor.rows, result.Rows), result.NextKey, int(result.NextBytes)
@@ -196,7 +214,9 @@ func (scan *scanOperation) continuePage(s *services, call *Call) {
 		case next.reads != nil:
 			scan.startRound(s, call, next)
 		default:
-			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: s.newReadPoint(call)}
+			point := s.newReadPoint(call)
+			point.Binding = cmp.Or(scan.binding, point.Binding)
+			call.response.Scan = &pb.ScanResponse{Rows: scan.rows, NextKey: scan.nextKey, ReadPoint: point}
 			s.calls.finishRead(call, false)
 		}
 	}
@@ -218,6 +238,7 @@ func (scan *scanOperation) startRound(s *services, call *Call, round scanRound) 
 	s.calls.continueRead(call, scan.receivedBytes+round.byteCount, func() {
 		for index, read := range round.reads {
 			if read != nil {
+				read.LeaderToken = scan.binding.GetLeaderToken()
 				s.requests.startRead(&call.requests[index], read)
 			}
 		}

@@ -46,6 +46,11 @@ var mutants = []mutant{
 		replacement: `count > 0`,
 	},
 	{
+		name: "T5 a bound scan names no leader", test: "TestBoundScanContinuesOnlyAtItsLeader",
+		original:    `cmp.Or(scan.binding, point.Binding)`,
+		replacement: `cmp.Or(point.Binding)`,
+	},
+	{
 		name: "C8 one copy proves a relayed read", test: "TestRelayedReadNeedsSyncedEntryOnMajority",
 		original:    `2*copyCount > len(response.Voters)`,
 		replacement: `copyCount > 0`,

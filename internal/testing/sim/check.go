@@ -190,22 +190,51 @@ func (s *simulation) checkCommit(m *model, t *transaction) {
 // most its read point's, and not below any call that had finished before it (T5).
 func (s *simulation) checkBoundRead(m *model, c *call, line *timeline) {
 	s.counts["bound read"]++
-	response, earliest := c.response.Get, c.getProgress(line).completed
+	_, point := c.getReadPoints()
+	keys, values := c.listReadValues(m)
+	earliest := c.getProgress(line).completed
 	candidates := []kv.Timestamp{earliest}
-	for _, key := range c.request.Get.Keys {
+	for _, key := range keys {
 		for _, v := range m.versions[string(key)] {
-			if v.timestamp > earliest && v.timestamp <= kv.Timestamp(response.ReadPoint.Timestamp) {
+			if v.timestamp > earliest && v.timestamp <= kv.Timestamp(point.Timestamp) {
 				candidates = append(candidates, v.timestamp)
 			}
 		}
 	}
 	if !slices.ContainsFunc(candidates, func(at kv.Timestamp) bool {
-		return slices.EqualFunc(c.request.Get.Keys, response.Values, func(key []byte, actual *pb.Value) bool {
+		return slices.EqualFunc(keys, values, func(key []byte, actual *pb.Value) bool {
 			return isSameValue(actual, m.getValue(key, at))
 		})
 	}) {
-		s.fail("P4 read", "node %d answered {%v} with {%v}, which is the state at none of %v", c.machine.settings.ID, c.request, response, candidates)
+		s.fail("P4 read", "node %d answered {%v} with {%v}, which is the state at none of %v", c.machine.settings.ID, c.request, c.response, candidates)
 	}
+}
+
+// listReadValues returns what c has read. A scan has also read the absence of the other keys that its range has ever had.
+func (c *call) listReadValues(m *model) (keys [][]byte, values []*pb.Value) {
+	if c.request.Get != nil {
+		return c.request.Get.Keys, c.response.Get.Values
+	}
+	if kv.IsSystemKey(c.request.Scan.Range.Start) {
+		return nil, nil
+	}
+	for _, row := range c.response.Scan.Rows {
+		keys, values = append(keys, row.Key), append(values, &pb.Value{Found: true, Value: row.Value, Version: row.Version})
+	}
+	for _, key := range m.listKeys(c.getScannedRange()) {
+		if !slices.ContainsFunc(c.response.Scan.Rows, func(row *pb.Row) bool { return string(row.Key) == key }) {
+			keys, values = append(keys, []byte(key)), append(values, &pb.Value{})
+		}
+	}
+	return keys, values
+}
+
+func (c *call) getScannedRange() kv.Range {
+	scanned := kv.Range{Start: c.request.Scan.Range.Start, End: c.request.Scan.Range.End}
+	if nextKey := c.response.Scan.NextKey; len(nextKey) > 0 {
+		scanned.End = nextKey
+	}
+	return scanned
 }
 
 func isSameValue(a, b *pb.Value) bool {
@@ -227,10 +256,7 @@ func (s *simulation) checkRead(m *model, c *call, point *pb.ReadPoint) {
 		}
 		return
 	}
-	covered := kv.Range{Start: c.request.Scan.Range.Start, End: c.request.Scan.Range.End}
-	if nextKey := c.response.Scan.NextKey; len(nextKey) > 0 {
-		covered.End = nextKey
-	}
+	covered := c.getScannedRange()
 	if kv.IsSystemKey(covered.Start) {
 		return
 	}
@@ -253,7 +279,7 @@ func getRow(rows []*pb.Row, index int) *pb.Row {
 // checkFailedCondition requires a moment since t's call, or since its direct read, at which its condition did not hold.
 func (s *simulation) checkFailedCondition(m *model, t *transaction) {
 	first := t.first
-	if read := s.history.boundReads[t.request.ReadPoint]; read != nil && read.request.Get.Direct {
+	if read := s.history.boundReads[t.request.ReadPoint]; read != nil && read.request.Get.GetDirect() {
 		first = read
 	}
 	key, begin := t.abortReason.Error.Key, first.getProgress(t.timeline).completed

@@ -174,7 +174,7 @@ func (c *client) getKeys(point *pb.ReadPoint, keys ...[]byte) *pb.GetResponse {
 // scanRange returns the rows of all pages and their read point, which is nil after an error.
 func (c *client) scanRange(point *pb.ReadPoint, keys kv.Range, pageRowCount uint32) (rows []*pb.Row, _ *pb.ReadPoint) {
 	for {
-		request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: pageRowCount, ReadPoint: point}
+		request := &pb.ScanRequest{Range: &pb.KeyRange{Start: keys.Start, End: keys.End}, Limit: pageRowCount, ReadPoint: point, BindToLeader: c.sim.drawChance(0.7)}
 		page := c.callAt(point, &pb.Request{Scan: request}).GetScan()
 		if page == nil {
 			return nil, nil
