@@ -56,3 +56,8 @@ Two runs of it, and one to five of the tiers:
 | Restart: open, and first row | 12-14 ms, 13-17 ms | 4 ms, 7 ms. Before a partition's indexes loaded in parallel, 14-46 ms. |
 
 So a burst of scans is still twice as slow for its first seconds, and rare scans keep reading every run.
+
+## Bound scans
+
+`freight-scan` at 40,000 commits/s on one machine had a p50 of 14.8 ms in three runs, against 14.1, 10.6 and 10.7 with 4d6bfe6. Its transactions begin with a scan, so they
+paid for the flush intervals and gained nothing from direct reads. A first scan of one shard is now [bound](bound-reads.md), like a `Get`.
