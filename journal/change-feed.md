@@ -54,6 +54,8 @@ sum is constant within a response, and a token for any transaction costs nothing
 | The same, four consumers | 257 ms, 389 ms | 54 ms |
 | Again, on other machines | 285 ms, 688 ms | 70 ms, against 72 without |
 | Two consumers there | 276 ms, 522 ms | 66 ms |
+| A third time with four | 259 ms, 528 ms | 109 ms, against 82 without |
+| One consumer there | 272 ms, 399 ms | 62 ms |
 
 Once the consumers keep up, the delay's p99 is that of the standby's lag plus 130 to 190 ms: 60 for the confirmation's way back, up to 40 for the poll, and the fetch. The lag's
 p99 was 245 to 561 ms with consumers, and 399 and 467 ms without. The feed's functions have 3.4 to 3.9% of the nodes' CPU samples, without their share of the sockets.
