@@ -314,8 +314,8 @@ Change 1 took the last but one from 193 to 285 in single local runs on three bus
 **A second locked shard still leaves about a third of the rate.** The snapshot must be above the previous commit, and the other shard's leader must confirm its term after
 that timestamp exists, which makes four round trips against one and a half. Letting the gateway ask that leader's followers would save one, and was not built.
 
-In about 8 minutes of unverified runs at the peak with one down, on several sets of machines, the one generator of two that I inspected then had 35 misses. All were in one
-phase of 10 s with a median of 36 ms, and with [balancing](leader-balancing.md) switched off. At 1,000,000 commits/s the hottest shipment gets 225 updates a second, and 0.04% of the transactions still miss.
+Seven unverified runs at the peak with one down, 12 minutes in all, then had 67 misses. All were in one phase of 10 s with a
+median of 36 ms, while [balancing](leader-balancing.md) was switched off. At 1,000,000 commits/s the hottest shipment gets 225 updates a second, and 0.04% of the transactions still miss.
 
 ## 10. Costs that grew with the backlog
 

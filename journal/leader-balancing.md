@@ -20,18 +20,21 @@ A node sheds about one leadership in 1.6 s to followers whose wait is shorter by
 
 ## Result
 
-A temporary build switched balancing on and off every 30 s, in one unverified run at 150,000 commits/s on 6 + 2 machines with one down. It still averaged over 2 s.
+A temporary build switched balancing on and off every 30 s, in two unverified runs at 150,000 commits/s on 6 + 2 machines with one down. The first still averaged over 2 s.
 Each figure is the median second of a period's last 15 s, in ms.
 
-| | p50 | p99 |
-|---|---|---|
-| Off | 28.7, 29.6, 29.3 | 67, 65, 71 |
-| On | 28.4, 24.7, 26.5, 28.2 | 56, 58, 65, 65 |
+| Run | | p50 | p99 |
+|---|---|---|---|
+| 1 | Off | 28.7, 29.6, 29.3 | 67, 65, 71 |
+| | On | 28.4, 24.7, 26.5, 28.2 | 56, 58, 65, 65 |
+| 2 | Off | 26.5, 26.8, 31.7, 25.6 | 52, 54, 70, 56 |
+| | On | 25.7, 26.6, 27.9, 23.2 | 49, 60, 68, 48 |
 
-That is about a tenth. The slow machine remains a follower, and with one node down it is some shards' only one.
+That is about a tenth in the first run, and within the noise in the second. The slow machine remains a follower, and with one node down it is some shards' only one.
 
 ## The cost of a move
 
 Two of the four periods with balancing had a lag of 460 and 544 ms, against at most 217 without. On 48 machines, with about three moves a second, `ss` showed why: a new leader's
 stream starts on an idle connection, which had been limited by its receive window for 784 ms. Packing the shards onto fewer connections would keep them warm, but a lossy link needs many.
 So for its first 1.5 s, a connection's batches are also sent on one that is already in use and not catching up.
+The second run had that change, and a lag of at most 245 ms with balancing and 219 without. It was not tried on 48 machines.
