@@ -85,3 +85,19 @@ All effects are differences of logarithms, so -57 is 44% fewer packets.
 
 Switched in the same way for 31 s, a generator at 75,000 commits/s needed **1.44 times** the CPU through `Update` (the limit is 1.2), at the same latency.
 On five shared cores at 20,000 commits/s, the ratio was 1.21 and 1.23. There, the difference was the goroutine per transaction: its stack, its two wake-ups and its exit.
+
+## Result
+
+f7b3f28, before a rebase, on 6 + 2 machines with two generators of one `Client` each, in single runs. This set of machines was slower than those above. Times are in ms.
+
+| Run | Commits/s | Misses | p50 | p99 | Lag p99 | Floor's p50, p99 |
+|---|---|---|---|---|---|---|
+| 150,000 for 60 s, one primary down, verified | 150,019 | 0 | 29 | 67 | 358 | 17, 30 |
+| 300,000 for 30 s, with profiling, verified | 300,088 | 5,220 | 70 | 221 | 446 | |
+| 24,000 in flight per generator for 30 s | 363,000 | | | | | |
+| 1,300,000 offered for 60 s | 332,000 | | | | | |
+
+**The p99 targets of 50 and 150 ms are missed**, and the primaries spend 123 µs per commit in the first row. At 3.6 times the capacity, goodput is 92% of it.
+
+A third random comparison, at 300,000 commits/s, was too noisy to show any effect on latency. One generator's median second had a p99 of 148 ms. The other lost 0.75 cores to its host on
+average, fell 2 s behind, and caught up. At 150,000 commits/s a generator and its tunnels fill 5 of 8 cores, so that rate needs more than two of them.
