@@ -27,8 +27,8 @@ func (r *repeatableCommit) Reply(response *pb.Response) {
 	operation, isValid := r.commit.operation.(*commitOperation)
 	switch failure := response.Error; {
 	case failure == nil || failure.Code == pb.Error_OUTCOME_UNKNOWN:
-	case !isValid:
-		// Validation depends only on the request, so no other call has passed it.
+	case !isValid || len(operation.transaction.participants) == 0:
+		// Both depend only on the request, so no other call has written anything.
 		response.Error = markAborted(failure)
 	case failure.Aborted && r.isIDOfCurrentTimeline(&operation.transaction):
 	case failure.NodeOverloaded:

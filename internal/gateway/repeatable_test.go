@@ -86,3 +86,15 @@ func TestRepeatableCommitNeedsTransactionID(t *testing.T) {
 	h.requireError(result, pb.Error_INVALID_ARGUMENT, "needs transaction_id")
 	requireEqual(t, "aborted", result.Error.Aborted, true)
 }
+
+func TestRepeatableCommitWithoutKeysGetsFinalAnswerAfterSwitchover(t *testing.T) {
+	const parent = 50
+	h := newHarness(t, func(_ *Config, site *wire.SiteState) {
+		site.Timelines = []*wire.Timeline{{Id: parent}, {Id: testTimeline, Lossless: true}}
+	})
+	_, request := h.newRepeatableCommit()
+	request.Commit.Mutations, request.Commit.ReadPoint.Timeline = nil, parent
+	result := h.submit(request)
+	h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "has been succeeded")
+	requireEqual(t, "aborted", result.Error.Aborted, true)
+}
