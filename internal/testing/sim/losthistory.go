@@ -149,9 +149,10 @@ func (s *simulation) orderRecovery(machines []*machine, request *pb.ReformGroups
 // then keeps the history of either site, amid other faults, and possibly before the sites have met.
 func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 	p.sleep(2 * time.Second)
-	resumeStream := s.maybeStopLastStream(p)
+	isStoppedCopy := strings.HasSuffix(kind.name, stoppedCopySuffix)
+	resumeStream := s.maybeStopLastStream(p, isStoppedCopy)
 	machines := s.listMachines(east)
-	backups := s.copyDisks(p, machines, strings.HasSuffix(kind.name, stoppedCopySuffix))
+	backups := s.copyDisks(p, machines, isStoppedCopy)
 	hasThirdNode := strings.HasPrefix(kind.name, majorityKindName)
 	wipesNode := hasThirdNode && s.drawChance(0.4)
 	if wipesNode {
@@ -193,13 +194,13 @@ func (s *simulation) loseHistory(p *process, kind historyLossKind) {
 }
 
 // maybeStopLastStream may leave one standby shard with a prefix of both histories.
-// Empty batches pass, because no shard ships after a restart until all have answered the history challenge.
-func (s *simulation) maybeStopLastStream(p *process) (resume func()) {
+// A restart of the site needs passesEmptyBatches, because no shard then ships until all have answered the history challenge.
+func (s *simulation) maybeStopLastStream(p *process, passesEmptyBatches bool) (resume func()) {
 	isStopped := s.drawChance(0.4)
 	defer p.sleep(pollInterval)
 	return s.network.addRule(&networkRule{lossChance: 1, matches: func(_, _ *machine, message wire.Message) bool {
 		batch, isBatch := message.(*wire.ChangeBatch)
-		return isStopped && isBatch && batch.UpTo > batch.After && int(batch.Shard) == s.scenario.deployment.ShardCount-1
+		return isStopped && isBatch && (batch.UpTo > batch.After || !passesEmptyBatches) && int(batch.Shard) == s.scenario.deployment.ShardCount-1
 	}})
 }
 
