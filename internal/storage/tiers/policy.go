@@ -134,6 +134,12 @@ func (version *Version) getUpperBudget(bottomBytes int64) int64 {
 	return max(bottomBytes*upperPercent/100, version.tree.environment.ScaleSize(minUpperBudgetBytes))
 }
 
+// getUrgentExcessBytes returns the excess at which merges stop yielding the disk. In a large Tree it keeps the upper runs below a fifth of the bottoms.
+func (version *Version) getUrgentExcessBytes(bottomBytes int64) int64 {
+	budgetBytes := version.getUpperBudget(bottomBytes)
+	return min(budgetBytes, max(budgetBytes/4, version.tree.environment.ScaleSize(2*maxOpenEpochBytes)))
+}
+
 func (l *layout) computeAverageRowBytes() float64 {
 	var byteCount, entryCount float64
 	for _, p := range l.partitions {
@@ -164,7 +170,7 @@ func (version *Version) computeStats() Stats {
 	stats.IsStalled = stats.DebtBytes > 0 && (maxRecentRunCount >= stallRunCount || stats.MaxRunCount >= maxRunCount)
 	stats.IsBehind = stats.IsStalled || stats.DebtBytes > 0 && maxRecentRunCount >= behindRunCount
 	excessBytes := version.getExcessBytes(stats.BottomBytes)
-	if stats.Urgency = float64(excessBytes) / float64(version.getUpperBudget(stats.BottomBytes)); stats.DebtBytes > 0 {
+	if stats.Urgency = float64(excessBytes) / float64(version.getUrgentExcessBytes(stats.BottomBytes)); stats.DebtBytes > 0 {
 		stats.Urgency = max(stats.Urgency, 1-float64(min(stallRunCount-maxRecentRunCount, maxRunCount-stats.MaxRunCount))/urgentRunMargin)
 	}
 	// A partition's upper runs are twice the average when it is merged.

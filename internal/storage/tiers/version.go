@@ -35,7 +35,7 @@ type Stats struct {
 	DebtBytes int64
 	// IsBehind asks for merges at full speed. IsStalled asks that no batch be added before they have run.
 	IsBehind, IsStalled bool
-	// Urgency grows from 0 to 1 as the Tree approaches a stall, or twice its budget for upper runs.
+	// Urgency grows from 0 to 1 as the Tree approaches a stall, or its upper runs exceed their budget.
 	Urgency float64
 }
 
