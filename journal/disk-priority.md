@@ -135,7 +135,13 @@ Replicas that serve no reads now write their tables past the page cache even if 
 |---|---|---|---|---|---|---|---|---|
 | Before | 1,622 | About 1,400 | About 500 | 3,507 | 118 | | Over 5 s, on a starved machine | A third |
 | Two rates, the earlier signal | 1,572 | 1,246 | 259 | 3,086 | 411 | 694 | 362 ms | 356 |
+| The corrected signal, and direct writes | 1,609 | 1,247 | 420 | 3,285 | 190 | 535 | 101 ms | 0 |
 
-The compactions' part was deferred, not saved. One copy of a checkpoint is 255 B of rows, 35 B of outcomes and 16 B of key lists. About 200 B of the rows and 18 of the 21 B of an outcome are random, and
+Each is a single run, with the day's other changes. In the last, the mean time of a write rose from 0.2 to 0.7-1.0 ms in five phases. Their worst second had a p99 of 454 ms, and none
+became seconds of refusals. The rate at which debt stays flat was not measured. By calculation, four aged copies write 8,400 B per commit, so this disk's 450 MB/s would carry 54,000 a second.
+
+On separate machines in the large run, the pacer still held a node's own merges at 4 to 10 MB/s for a minute. At full size they would then run at their floor, so that now rises to full speed before the upper runs reach 19% of the bottoms.
+
+The compactions' smaller part is deferred, not saved. One copy of a checkpoint is 255 B of rows, 35 B of outcomes and 16 B of key lists. About 200 B of the rows and 18 of the 21 B of an outcome are random, and
 [no codec](partitioned-tiers.md#faster-merges) saves more than 8%. A log's copy is 361 B of entries, 9 B of sector trailers and 23 B of padding. So two writes of four copies cannot go much below 2,700 B, and the target of
 well under 3,000 B with compactions is out of reach. Checkpoints three times as far apart would save overwritten rows, but triple the replay after a restart.

@@ -108,6 +108,8 @@ Runs here are at `--scale 11` with `cache = "110MB"`, not verified, and latencie
 The aged load had been three processes, each with a scheduler of its own and a locked thread that made every yield a context switch. It now runs inside the node's
 process, where it has the core limit and the collector of real compactions. It reaches its 105 MB/s, at 0.95 cores, but reads only half as much as real merges do.
 With that and [lookups on the loop](cold-lookups.md#on-the-workers-loop), a run of 40 s had a p50 of 29.9 ms and a p99 of 78, against 23.6 and 52 at scale 1: 1.27 and 1.5 times.
+**A later run of 110 s had 36.6 and 90 ms against 21.9 and 47: 1.7 and 1.9 times.** Its lookups took 2.3 ms, but a quorum took 11.2 ms instead of 6.6 and an epoch fetch 12.1 instead of 6.9. So what remains
+is that every round trip between the machines slows down while they read and write 400 MB/s. That run's aged load had smaller replicas, and its machines lost up to 0.8 cores to their hosts.
 
 Two runs changed their variants every 12 s and at random every second. The standard error of the second is 1.3% for the p50 and 3.7% for the p99.
 
