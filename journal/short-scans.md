@@ -61,3 +61,5 @@ So a burst of scans is still twice as slow for its first seconds, and rare scans
 
 `freight-scan` at 40,000 commits/s on one machine had a p50 of 14.8 ms in three runs, against 14.1, 10.6 and 10.7 with 4d6bfe6. Its transactions begin with a scan, so they
 paid for the flush intervals and gained nothing from direct reads. A first scan of one shard is now [bound](bound-reads.md), like a `Get`.
+Epoch fetches also stopped waiting for the data's writes on a fast network, and the two were not timed separately. Three more pairs, on a busy host, had p50s of
+32.1, 17.8 and 21.9 ms with 4d6bfe6, and 21.0, 18.8 and 18.9 now. No quiet host has confirmed that the loss is gone.
