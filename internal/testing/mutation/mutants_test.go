@@ -37,8 +37,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P2 a repeatable commit is reported as aborted without a resolution", test: "TestRepeatableCommitOfEarlierTimelineGetsFinalAnswer",
-		original:    `case !isValid: // Validation depends`,
-		replacement: "case !isValid || true: // Validation depends",
+		original:    `len(operation.transaction.participants) == 0`,
+		replacement: `true`,
 	},
 	{
 		name: "T6 a direct read needs no confirmation", test: "TestDirectReadNeedsNewerReportWithoutHigherTerm",
