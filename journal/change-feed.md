@@ -60,7 +60,7 @@ sum is constant within a response, and a token for any transaction costs nothing
 Once the consumers keep up, the delay's p99 is that of the standby's lag plus 130 to 190 ms: 60 for the confirmation's way back, up to 40 for the poll, and the fetch. The lag's
 p99 was 245 to 561 ms with consumers, and 399 and 467 ms without. The feed's functions have 3.4 to 3.9% of the nodes' CPU samples, without their share of the sockets.
 
-**A wrong guess cost a round.** I blamed the read-ahead, and the commit that doubles it says so. But the feed's buffers were full in both runs, which the metrics had shown from the start.
+**A wrong guess cost a series of runs.** I blamed the read-ahead, and the commit that doubles it says so. But the feed's buffers were full in both runs, which the metrics had shown from the start.
 The peak is 97 MB/s of transactions, and `ss` showed a path of 550 Mbit/s between two machines. Compressed, the stream takes 45 MB/s and still keeps that path 88% busy. The load generator's
 commits share the path, which probably explains their p99. The read-ahead's own gain is unknown.
 

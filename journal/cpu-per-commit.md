@@ -2,7 +2,7 @@
 
 At 150,000 commits/s on 6 + 2 machines, the primaries of `4d6bfe6` spent 148 µs per commit. The aim was 80 µs, for
 300,000 commits/s. **It was missed.** The changes below take 8 to 9 µs from the functions that they touch, and no run has yet
-shown that in a node's total. With [all of this round's changes](flush-policy.md#result), the primaries spend 127-137 µs at 150,000 commits/s
+shown that in a node's total. With [all changes up to the flush policy](flush-policy.md#result), the primaries spend 127-137 µs at 150,000 commits/s
 with one down, against 120-129 µs for `4d6bfe6` on the same machines, and 91-92 µs at 300,000.
 
 ## Where the time goes

@@ -128,7 +128,7 @@ A locked goroutine needs two thread switches for each wake-up, which costs more 
 
 ## Result
 
-Everything of this round together, against 4d6bfe6: 150,000 commits/s for 5 minutes with one primary down, verified, with checked
+All changes up to this one together, against 4d6bfe6: 150,000 commits/s for 5 minutes with one primary down, verified, with checked
 histories. Each set of machines ran 435268f and then 4d6bfe6.
 
 | | Set 1 | Set 2 | Set 3 |

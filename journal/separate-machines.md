@@ -46,10 +46,10 @@ explain the flat result:
 Even 10,000 commits/s have a median of 17 ms and a p99 of 43 ms there. So the tail needs fewer round trips, less CPU or a real
 network, and no constant fixes it. The profile is flat: system calls are 12%, and no function of ours is above 2%.
 
-With one primary down, the last round's 90 s run had a p99 of 80 ms, and this round's two runs of 5 minutes had 172
+With one primary down, an earlier 90 s run had a p99 of 80 ms, and the two later runs of 5 minutes had 172
 and 179. They include compactions, and reads now cost a round trip more, but the machines also differ.
 
-A later comparison ran that round's `18a44bf` and `0d0db98` alternately on one set of machines, all up. The figures
+A later comparison ran the earlier `18a44bf` and `0d0db98` alternately on one set of machines, all up. The figures
 are medians of about 23 per-second values:
 
 | Version | p50 | p99 |
