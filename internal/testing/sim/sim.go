@@ -1,5 +1,5 @@
 // Package sim runs the production actors of both sites under seeded faults, in
-// virtual time, and checks the promises P1-P10.
+// virtual time, and checks the promises P1-P11.
 //
 // A run has three phases: clients work while faults are injected; all faults are
 // healed and the sites must converge; the recorded history is replayed against a
