@@ -82,3 +82,17 @@ At 300,000 commits/s, one call that makes a huge page resident took up to 33 ms,
 I therefore expected the heap's growth to matter at the peak too, and it does not. So the heap may grow by another 2 s of garbage, within its budget.
 
 The worst seconds of one run of 150 s had a p99 of 100 to 480 ms. No mailbox, batch, send queue or sync took 50 ms in it, while replications did, so those were probably stalls of the network.
+
+## The kept factors together
+
+Runs of 30 s with one primary down, not verified, in the order after, before, before, after. Both builds have `SCHED_BATCH` and delegation, and only the earlier one forwards votes.
+
+| | Set 1, before | After | Set 2, before | After |
+|---|---|---|---|---|
+| Median second's p50 | 26.9, 26.0 | 23.0, 21.4 | 21.9, 23.0 | 22.7, 24.7 |
+| Median second's p99 | 53.5, 49.7 | 41.5, 38.1 | 42.2, 46.6 | 44.5, 48.6 |
+| The primaries' µs per commit | 126, 125 | 120, 115 | 120, 126 | 121, 123 |
+| Cores that their hosts took | 1.8, 1.7 | 0.8, 0.8 | 1.0, 0.9 | 1.3, 1.3 |
+| Resident GiB per primary | 3.4, 3.4 | 4.1, 4.1 | 3.5, 3.5 | 4.1, 4.1 |
+
+The latency followed the hosts in both sets, so these runs neither confirm nor refute the gain that the factors predict.
