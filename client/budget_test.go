@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
@@ -99,7 +101,7 @@ func TestThrottledCommitWaitsForRetryToken(t *testing.T) {
 	_, db := startScriptedClient(t, failCommits(1, &pb.Error{Code: pb.Error_THROTTLED}))
 	setRetryTokenCount(db, -4*retryTokensPerTick)
 	result, err := commitPut(newTestContext(t), db, []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 2)
 }
 
@@ -162,7 +164,7 @@ func TestRetriesOfFullLockQueueHaveTheirOwnBound(t *testing.T) {
 	// No tick refills this debt within the test's timeout.
 	setRetryTokenCount(db, -1<<40)
 	db.pool.lockRetryCount.Store(maxLockRetryCount - 1)
-	requireNoError(t, updateAfterRefusals(3))
+	require.NoError(t, updateAfterRefusals(3))
 
 	db.pool.lockRetryCount.Add(1)
 	requireEqual(t, "Key", requireErrorKind(t, updateAfterRefusals(1), ErrThrottled).Key, key)

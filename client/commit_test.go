@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -16,7 +18,7 @@ func TestCommitGoesToShardLeaderWithEpochAndTimeline(t *testing.T) {
 	cluster, db := startScriptedClient(t, nil)
 	for shard := range 2 {
 		result, err := commitPut(newTestContext(t), db, findKeyOfShard(shard))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		request := cluster.listRequests(isCommit)[shard]
 		requireEqual(t, "node ID", request.node.topology.NodeId, uint32(shard+1))
 		id, _ := kv.DecodeTxnID(request.Commit.TransactionId)
@@ -37,7 +39,7 @@ func TestRetryHasNewIDAndSamePriority(t *testing.T) {
 				return failTwice(node, request)
 			})
 			result, err := commitPut(newTestContext(t), db, []byte("key"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "AttemptCount", result.AttemptCount, 3)
 			ids := make(map[string]bool)
 			for _, request := range cluster.listRequests(isCommit) {
@@ -96,7 +98,7 @@ func TestLostReplyIsResolvedAndNeverResent(t *testing.T) {
 				newErrorResponse(pb.Error_UNAVAILABLE), newErrorResponse(pb.Error_OUTCOME_UNKNOWN), newErrorResponse(pb.Error_THROTTLED),
 				&pb.Response{Resolve: &pb.ResolveResponse{Committed: true, CommitTimestamp: 77}}))
 			result, err := commitPut(newTestContext(t), db, findKeyOfShard(0))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "CommitTimestamp", result.CommitTimestamp, 77)
 			commits := cluster.listRequests(isCommit)
 			requireEqual(t, "commit count", len(commits), 1)
@@ -110,7 +112,7 @@ func TestLostReplyIsResolvedAndNeverResent(t *testing.T) {
 func TestAbortedAttemptIsRetried(t *testing.T) {
 	cluster, db := startScriptedClient(t, loseFirstCommit(lossModes["broken stream"], &pb.Response{Resolve: &pb.ResolveResponse{}}))
 	result, err := commitPut(newTestContext(t), db, []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 2)
 	commits := cluster.listRequests(isCommit)
 	if bytes.Equal(commits[0].Commit.TransactionId, commits[1].Commit.TransactionId) {
@@ -165,7 +167,7 @@ func TestMissingEpochIsFetchedWithBegin(t *testing.T) {
 	cluster := startFakeCluster(t)
 	cluster.modify(func() { cluster.nodes[0].epoch = 0 })
 	result, err := commitPut(newTestContext(t), cluster.openClient(t, Config{}), findKeyOfShard(0))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	id, _ := kv.DecodeTxnID(result.TransactionID[:])
 	requireEqual(t, "ID epoch", id.Epoch(), kv.Timestamp(fakeReadTimestamp).Epoch())
 }
@@ -215,7 +217,7 @@ func TestOneShotCopiesArgumentsAndResets(t *testing.T) {
 	transaction.Put(buffer, buffer)
 	copy(buffer, "bad")
 	_, err := db.Commit(newTestContext(t), &transaction)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request := cluster.listRequests(isCommit)[0].Commit
 	requireEqual(t, "condition count", len(request.Conditions), 0)
 	requireEqual(t, "mutations", request.Mutations, []*pb.Mutation{{Kind: pb.Mutation_PUT, Key: []byte("new"), Value: []byte("new")}})

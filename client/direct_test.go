@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
@@ -45,7 +47,7 @@ func TestDirectReadNeedsNewerReportWithoutHigherTerm(t *testing.T) {
 		// A report can miss confirmationTimeoutTicks on a busy machine, but no read may be accepted wrongly.
 		waitUntil(t, "a read is confirmed", func() bool {
 			value, err := db.Get(newTestContext(t), findKeyOfShard(0))
-			if requireNoError(t, err); value.Found && !test.isDirect {
+			if require.NoError(t, err); value.Found && !test.isDirect {
 				t.Fatalf("the direct read was accepted with %s", test.name)
 			}
 			return value.Found == test.isDirect
@@ -65,7 +67,7 @@ func TestCommitSentToAllLeadersSurvivesSilentLeader(t *testing.T) {
 		return nil
 	})
 	result, err := db.UpdateWithResult(newTestContext(t), updateBothShards)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "CommitTimestamp", result.CommitTimestamp, 9)
 	requireEqual(t, "count of Commit requests", len(cluster.listRequests(isCommit)), 2)
 	requireEqual(t, "node of the first Resolve request", cluster.listRequests(isResolve)[0].node.address, cluster.nodes[0].address)

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
@@ -80,7 +81,7 @@ func startFakeCluster(t testing.TB, options ...grpc.ServerOption) *fakeCluster {
 	var members []*pb.NodeAddress
 	for id := uint32(1); id <= 3; id++ {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		node := &fakeNode{cluster: cluster, address: listener.Addr().String(), version: 1, epoch: fakeEpoch}
 		node.topology = &pb.GetTopologyResponse{
 			DeploymentId: "fake", NodeId: id, Role: pb.SiteRole_PRIMARY, Timelines: []uint64{firstTimeline}, ShardLeaders: []uint32{1, 2},
@@ -106,7 +107,7 @@ func (cluster *fakeCluster) openClient(t testing.TB, config Config) *Client {
 	t.Helper()
 	config.Endpoints = []string{cluster.nodes[0].address}
 	db, err := Open(newTestContext(t), config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = db.Close() })
 	waitUntil(t, "all nodes are connected", func() bool {
 		routes := db.pool.routes.Load()
@@ -269,13 +270,6 @@ func newTestContext(t testing.TB) context.Context {
 }
 
 var waitUntil = poll.Poller{Timeout: testTimeout, Interval: time.Millisecond}.WaitUntil
-
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
 
 func requireErrorKind(t testing.TB, err, kind error) *Error {
 	t.Helper()

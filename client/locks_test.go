@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
@@ -53,7 +55,7 @@ func TestRowThatChangedDuringWaitRerunsFunctionWithAllLocksInOneRequest(t *testi
 		}
 		return nil
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 2)
 	requireEqual(t, "requests", cluster.describeGets(), []string{"b 0", "a+b 77", "c+b+a 77", "b+a+c 77"})
 	commit := cluster.listRequests(isCommit)[0].Commit
@@ -67,7 +69,7 @@ func TestGetManyForUpdateLocksMoreKeysThanItRefreshes(t *testing.T) {
 	for index := range maxRefreshedKeyCount + 1 {
 		keys = append(keys, fmt.Append(nil, index))
 	}
-	requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
+	require.NoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
 		_, err := txn.GetManyForUpdate(keys)
 		return err
 	}))
@@ -91,7 +93,7 @@ func TestFullLockQueueIsRetriedWithItsPriorityUnlessDeadlineIsNear(t *testing.T)
 			return err
 		})
 	}
-	requireNoError(t, lockKey(newTestContext(t), "busy"))
+	require.NoError(t, lockKey(newTestContext(t), "busy"))
 	requireEqual(t, "requests", cluster.describeGets()[:2], []string{"busy 0", "busy 77"})
 
 	ctx, cancel := context.WithTimeout(t.Context(), 2*timing.MaxLockWait)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
@@ -56,7 +58,7 @@ func TestCommitCarriesBindingOfItsRead(t *testing.T) {
 	runOnBothPaths(t, func(t *testing.T, run func(*Client, func(Value, *OneShot) error) (Result, error)) {
 		cluster, db := startPendingCluster(t, false, nil)
 		_, err := run(db, buildCopy)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "read count", len(cluster.listRequests(isGet)), 1)
 		requireEqual(t, "LeaderToken", cluster.listRequests(isCommit)[0].Commit.ReadPoint.Binding.GetLeaderToken(), fakeLeaderToken)
 	})
@@ -90,7 +92,7 @@ func TestNoResultComesFromPendingWrite(t *testing.T) {
 
 func TestSecondReadCarriesBindingOfFirst(t *testing.T) {
 	cluster, db := startPendingCluster(t, false, nil)
-	requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
+	require.NoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
 		_, firstErr := txn.Get([]byte("key"))
 		_, secondErr := txn.Get([]byte("second"))
 		return errors.Join(firstErr, secondErr)
@@ -108,7 +110,7 @@ func TestLockingReadChecksEarlierReadsInSameRequest(t *testing.T) {
 			txn.Put([]byte("second"), nil)
 			return errors.Join(firstErr, secondErr)
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "AttemptCount", result.AttemptCount, expectedAttemptCount)
 		second := cluster.listRequests(isGet)[1].Get
 		requireEqual(t, "keys", second.Keys, [][]byte{[]byte("second"), []byte("key")})

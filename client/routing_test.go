@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -59,7 +60,7 @@ func TestSilentNodeIsAvoidedUntilItAnswers(t *testing.T) {
 	cluster.modify(func() { cluster.nodes[0].silent = true })
 	for range 3 {
 		_, err := db.Get(newTestContext(t), findKeyOfShard(0))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	requireEqual(t, "request count", len(cluster.listRequests(isGet)), 4)
 	cluster.modify(func() { cluster.nodes[0].silent = false })
@@ -107,7 +108,7 @@ func TestPromotionIsFollowedAndAncestorIsNeverUsedAgain(t *testing.T) {
 	cluster.modify(func() { cluster.nodes[2].setRole(pb.SiteRole_PRIMARY, firstTimeline, secondTimeline) })
 	waitForPrimaryTimeline(t, db, secondTimeline)
 	result, err := commitPut(newTestContext(t), db, []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "timeline", result.Timeline, secondTimeline)
 	requireEqual(t, "node ID", cluster.listRequests(isCommit)[0].node.topology.NodeId, 3)
 
@@ -134,7 +135,7 @@ func TestCommitWaitsThroughSwitchover(t *testing.T) {
 		return nil
 	})
 	_, err := commitPut(newTestContext(t), db, []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	commits := cluster.listRequests(isCommit)
 	requireEqual(t, "timeline of the last attempt", commits[len(commits)-1].Commit.ReadPoint.Timeline, secondTimeline)
 }
@@ -142,7 +143,7 @@ func TestCommitWaitsThroughSwitchover(t *testing.T) {
 func TestStandbyReadsAreMonotonicWithinATimeline(t *testing.T) {
 	cluster, db := startScriptedClient(t, nil)
 	readMinimum := func() uint64 {
-		requireNoError(t, db.ViewStandby(newTestContext(t), func(txn *Txn) error {
+		require.NoError(t, db.ViewStandby(newTestContext(t), func(txn *Txn) error {
 			_, err := txn.Get([]byte("key"))
 			return err
 		}))
@@ -182,7 +183,7 @@ func TestConcurrentCallsGetTheirOwnResponses(t *testing.T) {
 			return nil
 		})
 	}
-	requireNoError(t, callers.Wait())
+	require.NoError(t, callers.Wait())
 }
 
 func TestCancellationEndsCallsUnderLoad(t *testing.T) {
@@ -222,7 +223,7 @@ func TestOnlyABusyConnectionFollowsTheFlushIntervalOfItsNode(t *testing.T) {
 			conn.pending.add(&call{id: uint64(id)})
 		}
 		conn.flushNanoseconds.Store(uint32(test.reported))
-		requireNoError(t, conn.enqueue(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}}, nil).asError())
+		require.NoError(t, conn.enqueue(&pb.Request{Get: &pb.GetRequest{LockOwner: test.lockOwner}}, nil).asError())
 		requireEqual(t, fmt.Sprintf("interval for %+v", test), conn.getFlushInterval(), test.expected)
 	}
 }

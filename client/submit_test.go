@@ -5,6 +5,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 )
 
@@ -42,7 +44,7 @@ func TestSubmitCommitsAtReadPoint(t *testing.T) {
 		cluster, db := startScriptedClient(t, failCommits(conflictCount, &pb.Error{Code: pb.Error_CONFLICT}))
 		cluster.modify(func() { cluster.rows = map[string]string{"source": "data"} })
 		result, err := submitAndWait(newTestContext(t), db, []byte("source"), buildCopy)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		ids := make(map[string]bool)
 		var last *pb.CommitRequest
 		for _, request := range cluster.listRequests(isCommit) {
@@ -69,7 +71,7 @@ func TestSubmitResolvesLostReplyWithWholeRequest(t *testing.T) {
 				t.Parallel()
 				cluster, db := startScriptedClient(t, loseFirstCommit(lose, &pb.Response{Resolve: &pb.ResolveResponse{Committed: true, CommitTimestamp: 77}}))
 				result, err := submitAndWait(newTestContext(t), db, key, buildCopy)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				requireEqual(t, "CommitTimestamp", result.CommitTimestamp, 77)
 				commits := cluster.listRequests(isCommit)
 				requireEqual(t, "commit count", len(commits), 1)
@@ -82,7 +84,7 @@ func TestSubmitResolvesLostReplyWithWholeRequest(t *testing.T) {
 func TestSubmitRetriesAbortedAttemptOnly(t *testing.T) {
 	cluster, db := startScriptedClient(t, loseFirstCommit(lossModes["broken stream"], &pb.Response{Resolve: &pb.ResolveResponse{}}))
 	result, err := submitAndWait(newTestContext(t), db, nil, buildCopy)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 2)
 	requireEqual(t, "commit count", len(cluster.listRequests(isCommit)), 2)
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -21,7 +22,7 @@ func TestReadsObserveOwnWrites(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		model := rapid.MapOf(keys, integers).Draw(r, "stored rows")
 		cluster.modify(func() { cluster.rows = maps.Clone(model) })
-		requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
+		require.NoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
 			r.Repeat(map[string]func(*rapid.T){
 				"put": func(r *rapid.T) {
 					key, value := keys.Draw(r, "key"), integers.Draw(r, "value")
@@ -83,7 +84,7 @@ func compareScan(r *rapid.T, txn *Txn, model map[string]string, start string, li
 func TestCommitValidatesWhatWasRead(t *testing.T) {
 	cluster, db := startScriptedClient(t, nil)
 	cluster.modify(func() { cluster.rows = map[string]string{"a": "1", "b": "2", "c": "3", "d": "4", "e": "5"} })
-	requireNoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
+	require.NoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
 		txn.Put([]byte("overwritten"), nil)
 		txn.Add([]byte("counter"), 1)
 		_, err := txn.GetMany([][]byte{[]byte("x"), []byte("overwritten"), []byte("counter"), []byte("x")})
@@ -117,7 +118,7 @@ func TestPartialGetResponseIsContinuedAtSameReadPoint(t *testing.T) {
 		return &pb.Response{Get: &pb.GetResponse{Values: values, ReadPoint: &pb.ReadPoint{Timestamp: 5}}}
 	})
 	values, err := db.GetMany(newTestContext(t), [][]byte{[]byte("a"), []byte("b")})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "values", values, []Value{{Data: []byte("a"), Found: true}, {Data: []byte("b"), Found: true}})
 	requireEqual(t, "timestamp of the second request", cluster.listRequests(isGet)[1].Get.ReadPoint.Timestamp, 5)
 }
@@ -136,7 +137,7 @@ func requireEscalation(t *testing.T, writtenKey string, conflictCount int) {
 		txn.Put([]byte(writtenKey), nil)
 		return errors.Join(firstErr, secondErr)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "AttemptCount", result.AttemptCount, 4)
 	escalatedCommits := cluster.listRequests(isCommit)[conflictCount:]
 	lockingReads := cluster.listRequests(func(request *pb.Request) bool {
@@ -154,7 +155,7 @@ func TestLocksAreReleasedWithoutCommit(t *testing.T) {
 		cluster, db := startScriptedClient(t, nil)
 		err := db.Update(newTestContext(t), func(txn *Txn) error {
 			_, err := txn.GetForUpdate([]byte("hot"))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return functionErr
 		})
 		requireEqual(t, "error", err, functionErr)
@@ -213,15 +214,15 @@ func TestSnapshotIsRenewedAndReleased(t *testing.T) {
 		return cluster.listRequests(func(request *pb.Request) bool { return request.PinSnapshot != nil })
 	}
 	snapshot, err := db.OpenSnapshot(newTestContext(t), SnapshotOptions{TTL: time.Second})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	pinned := &pb.ReadPoint{Timestamp: fakeReadTimestamp, Timeline: firstTimeline, Pinned: true, PinId: fakePinID}
 	_, err = snapshot.Get(newTestContext(t), []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireEqual(t, "read point", cluster.listRequests(isGet)[0].Get.ReadPoint, pinned)
 	waitUntil(t, "the pin is renewed", func() bool { return len(listPins()) >= 2 })
 	requireEqual(t, "renewal", listPins()[1].PinSnapshot, &pb.PinSnapshotRequest{ReadPoint: pinned, TtlMs: 1000})
 
-	requireNoError(t, snapshot.Close())
+	require.NoError(t, snapshot.Close())
 	if !slices.ContainsFunc(listPins(), func(pin receivedRequest) bool { return pin.PinSnapshot.TtlMs == 0 }) {
 		t.Fatal("Close did not release the pin")
 	}

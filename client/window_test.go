@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 )
@@ -41,7 +43,7 @@ func (f *windowFixture) advance(duration time.Duration) {
 	for range duration / timing.ClientTickInterval {
 		var sent pb.BatchRequest
 		if buffer := f.conn.batch.take(); buffer != nil {
-			requireNoError(f.t, sent.UnmarshalVT(buffer))
+			require.NoError(f.t, sent.UnmarshalVT(buffer))
 		}
 		time.Sleep(timing.ClientTickInterval)
 		var responses []*pb.Response

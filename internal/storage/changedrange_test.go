@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 	"github.com/jinhai-freight/plimsoll/internal/storage/membase"
@@ -27,7 +29,7 @@ func applyAmidScans(t testing.TB, commitCount int) (*storage.Store, map[int]kv.T
 		if newest[prefix] = max(newest[prefix], timestamp); index%100 == 70 && index < commitCount-300 {
 			scan, _ := store.NewScan(formatChangedRange(0)[0], timestamp, 1, storage.LimitBytes(1<<20))
 			_, _, err := scan.Run()
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	return store, newest

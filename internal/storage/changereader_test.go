@@ -3,6 +3,7 @@ package storage_test
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -43,7 +44,7 @@ func readChanges(t testContext, reader *storage.ChangeReader, pageBytes int) (ro
 	deletedKeys = map[string]bool{}
 	for hasMore := true; hasMore; {
 		changes, more, err := reader.ReadPage(pageBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, change := range changes {
 			if row, exists := change.ApplyTo(nil); exists {
 				rows = append(rows, row)

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
 )
@@ -76,12 +78,12 @@ func TestJobsRunConcurrentlyWithWrites(t *testing.T) {
 				transfer()
 			}
 			jobs.Wait()
-			requireNoError(t, checkpointError)
-			requireNoError(t, scanError)
+			require.NoError(t, checkpointError)
+			require.NoError(t, scanError)
 			store.FinishCheckpoint(checkpoint)
 		}
 		rows, _, err := pinned.Scan(kv.Range{}, 0, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkTransferRows(t, rows, pinned.Timestamp())
 		runCheckpoint(t, store, now)
 		requireEqual(t, "DeltaBytes after a complete checkpoint", store.DeltaBytes(), 0)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -23,15 +24,15 @@ func stageDiff(t testContext, source *storage.Snapshot, importer *storage.Import
 	defer export.Close()
 	for step := 0; !importer.IsComplete(); step++ {
 		request, err := importer.NextRequest()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		response, err := export.Serve(request)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if step%2 == 1 {
 			repeated, err := export.Serve(request)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			requireEqual(t, "repeated response is equal", bytes.Equal(repeated, response), true)
 		}
-		requireNoError(t, importer.Accept(response))
+		require.NoError(t, importer.Accept(response))
 		byteCount += len(request) + len(response)
 		clear(response) // The import must not retain it.
 	}
@@ -40,7 +41,7 @@ func stageDiff(t testContext, source *storage.Snapshot, importer *storage.Import
 
 func installDiff(t testContext, target *storage.Store, importer *storage.Import) {
 	t.Helper()
-	requireNoError(t, importer.Install(importer.Meta()))
+	require.NoError(t, importer.Install(importer.Meta()))
 	target.FinishImport(importer)
 }
 
@@ -49,7 +50,7 @@ func readMeta(t testContext, store *storage.Store) []storage.Meta {
 	frozen := store.Freeze()
 	defer frozen.Close()
 	meta, err := frozen.ReadMeta()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return meta
 }
 
@@ -203,9 +204,9 @@ func TestImportRejectsInvalidResponses(t *testing.T) {
 		} {
 			importer := target.NewImport(0)
 			_, err := importer.NextRequest()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			first, _ := (&diffpb.Response{FormatVersion: 1, Timestamp: 1}).MarshalVT()
-			requireNoError(t, importer.Accept(first))
+			require.NoError(t, importer.Accept(first))
 			second, _ := response.MarshalVT()
 			if err := importer.Accept(second); err == nil || !strings.Contains(err.Error(), expectedText) {
 				t.Errorf("Accept returned %v, expected an error with %q", err, expectedText)

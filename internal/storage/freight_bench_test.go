@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -153,7 +155,7 @@ func (shard *freightShard) checkpoint(at kv.Timestamp) {
 		start := time.Now()
 		checkpoint := store.BeginCheckpoint(at, []storage.Meta{{Key: "state", Value: make([]byte, 200)}})
 		shard.longestPause = max(shard.longestPause, time.Since(start))
-		requireNoError(shard.b, checkpoint.Run())
+		require.NoError(shard.b, checkpoint.Run())
 		start = time.Now()
 		store.FinishCheckpoint(checkpoint)
 		shard.longestPause = max(shard.longestPause, time.Since(start))
@@ -191,7 +193,7 @@ func (shard *freightShard) run() {
 
 func getCPUTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
-	requireNoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
@@ -206,15 +208,15 @@ func waitForCompactions(engine *diskbase.Engine) {
 // includes the load generator, garbage collection and compactions. Use -benchtime 1x.
 func BenchmarkFreight(b *testing.B) {
 	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate(), CacheBytes: int64(*freightBlockCache**freightCopyCount) << 20})
-	requireNoError(b, err)
-	defer func() { requireNoError(b, engine.Close()) }()
+	require.NoError(b, err)
+	defer func() { require.NoError(b, engine.Close()) }()
 	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), shipmentCount: *freightScale * freightShipmentCount}
 	for copyIndex := range *freightCopyCount {
 		// These shard numbers span the range of compaction thresholds.
 		base, err := engine.OpenBase(kv.ShardID(2 * copyIndex))
-		requireNoError(b, err)
+		require.NoError(b, err)
 		store, _, err := storage.Open(base, storage.Options{RowCacheBytes: *freightRowCache << 20})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		shard.stores = append(shard.stores, store)
 	}
 	shard.loadInitialRows()
@@ -249,8 +251,8 @@ func measureTakeover(follower *storage.Store, shard *freightShard) time.Duration
 // most sorted runs that it has between compactions, and 15 s of commits in its delta.
 func BenchmarkFreightReads(b *testing.B) {
 	engine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate()})
-	requireNoError(b, err)
-	defer func() { requireNoError(b, engine.Close()) }()
+	require.NoError(b, err)
+	defer func() { require.NoError(b, engine.Close()) }()
 	store, _ := openStore(b, engine, *freightRowCache<<20)
 	shard := &freightShard{b: b, random: rand.New(rand.NewPCG(1, 0)), stores: []*storage.Store{store}, shipmentCount: freightShipmentCount}
 	shard.loadInitialRows()
@@ -266,7 +268,7 @@ func BenchmarkFreightReads(b *testing.B) {
 	runScan := func(prefix []byte) {
 		scan, _ := store.NewScan(kv.PrefixRange(prefix), shard.timestamp, 0, nil)
 		_, _, err := scan.Run()
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 	b.Run("CommitAndShortScan", func(b *testing.B) {
 		for b.Loop() {
@@ -281,8 +283,8 @@ func BenchmarkFreightReads(b *testing.B) {
 	})
 	b.Run("RowDiff", func(b *testing.B) {
 		targetEngine, err := diskbase.Open(b.TempDir(), diskbase.Options{Gate: newFreightGate()})
-		requireNoError(b, err)
-		defer func() { requireNoError(b, targetEngine.Close()) }()
+		require.NoError(b, err)
+		defer func() { require.NoError(b, targetEngine.Close()) }()
 		target, _ := openStore(b, targetEngine, 0)
 		runCheckpoint(b, target, since)
 		source := store.Freeze()
@@ -292,9 +294,9 @@ func BenchmarkFreightReads(b *testing.B) {
 			importer, export := target.NewImport(since), source.NewExport()
 			for !importer.IsComplete() {
 				request, err := importer.NextRequest()
-				requireNoError(b, err)
+				require.NoError(b, err)
 				response, err := export.Serve(request)
-				requireNoError(b, errors.Join(err, importer.Accept(response)))
+				require.NoError(b, errors.Join(err, importer.Accept(response)))
 			}
 			progress = importer.GetProgress()
 			importer.Abort()

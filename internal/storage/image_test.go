@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -23,8 +24,8 @@ func openPartitionedStore(t *testing.T, fs vfs.FS, deployment version.Deployment
 	engine, err := diskbase.Open("/data", diskbase.Options{
 		FS: fs, SizeDivisor: 1 << 12, Gate: version.NewGate(deployment), OnFailure: func(err error) { t.Errorf("engine failure: %v", err) },
 	})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, engine.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	store, _ := openStore(t, engine, 0)
 	return store
 }
@@ -55,10 +56,10 @@ func copyImage(t *testing.T, source *storage.Snapshot, target *storage.Store, in
 	t.Cleanup(importer.Abort)
 	for importer.ResponseBytes, importer.MinImageBytes = 777, 1; !importer.IsComplete(); {
 		request, err := importer.NextRequest()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		encoded, err := export.Serve(request)
 		var response diffpb.Response
-		if requireNoError(t, errors.Join(err, response.UnmarshalVT(encoded))); !inspect(&response) {
+		if require.NoError(t, errors.Join(err, response.UnmarshalVT(encoded))); !inspect(&response) {
 			break
 		}
 		encoded, err = response.MarshalVT()
@@ -78,7 +79,7 @@ func TestFullCopyUsesImageOnlyBetweenTiers(t *testing.T) {
 				usesImage = usesImage || len(response.Image) > 0
 				return true
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			installDiff(t, target, importer)
 			requireEqual(t, "rows", scanAll(t, target, kv.MaxTimestamp), expected)
 			requireEqual(t, "usesImage", usesImage, min(sourceVersion, targetVersion) == version.V2)
@@ -96,7 +97,7 @@ func TestImageCopyResumesAfterPowerLoss(t *testing.T) {
 			imageBytes, receivedBytes = max(imageBytes, response.ImageBytes), receivedBytes+int64(len(response.Image))
 			return receivedBytes*100 <= imageBytes*percent
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		target := openPartitionedStore(t, disk.CrashClone(vfs.CrashCloneCfg{}), version.V2)
 		requireEqual(t, "visible row count", len(scanAll(t, target, kv.MaxTimestamp)), 0)
 		importer := target.NewImport(0)

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -149,7 +150,7 @@ func (model *storeModel) stepCheckpoint(t *rapid.T) {
 		model.checkpoint = model.store.BeginCheckpoint(at, []storage.Meta{update})
 		requireEqual(t, "CheckpointTimestamp", model.store.CheckpointTimestamp(), at)
 	case !model.checkpointHasRun:
-		requireNoError(t, model.checkpoint.Run())
+		require.NoError(t, model.checkpoint.Run())
 		model.checkpointHasRun = true
 	default:
 		model.store.FinishCheckpoint(model.checkpoint)
@@ -225,7 +226,7 @@ func (model *storeModel) beginLoad(t *rapid.T) {
 	}
 	load := model.store.NewLoad(keys)
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
-		requireNoError(t, load.Run())
+		require.NoError(t, load.Run())
 		model.pendingJobs = append(model.pendingJobs, func(*rapid.T) {
 			model.store.FinishLoad(load)
 			model.lastLoad = load
@@ -258,7 +259,7 @@ func (model *storeModel) beginScan(t *rapid.T) {
 	scan, _ := model.store.NewScan(r, at, rowLimit, storage.LimitBytes(byteLimit))
 	model.pendingJobs = append(model.pendingJobs, func(t *rapid.T) {
 		rows, nextKey, err := scan.Run()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		requireEqual(t, "Scan rows", rows, all[:expectedCount])
 		var expectedNextKey []byte
 		if expectedCount < len(all) {
@@ -282,7 +283,7 @@ func (model *storeModel) beginPin(t *rapid.T) {
 		defer snapshot.Close()
 		for _, key := range modelKeys {
 			row, exists, err := snapshot.Get([]byte(key))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			expected, expectedExists := expectedRows[key]
 			requireEqual(t, "Snapshot.Get exists", exists, expectedExists)
 			requireEqual(t, "Snapshot.Get row", row, expected)
@@ -330,7 +331,7 @@ func (model *storeModel) reopen(t *rapid.T) {
 		model.stepCheckpoint(t)
 	}
 	checkpointTimestamp := model.store.CheckpointTimestamp()
-	requireNoError(t, model.store.Close())
+	require.NoError(t, model.store.Close())
 	var meta, expectedMeta []storage.Meta
 	model.store, meta = openStore(t, model.engine, model.cacheBytes)
 	model.lastLoad = nil

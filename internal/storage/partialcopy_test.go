@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -17,10 +18,10 @@ func startCopy(t testContext, source, target *storage.Store, responseBytes uint3
 	importer.ResponseBytes, importer.MinPieceBytes = responseBytes, 1
 	for ; requestCount > 0 && !importer.IsComplete(); requestCount-- {
 		request, err := importer.NextRequest()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		response, err := export.Serve(request)
-		requireNoError(t, err)
-		requireNoError(t, importer.Accept(response))
+		require.NoError(t, err)
+		require.NoError(t, importer.Accept(response))
 	}
 	return importer
 }
@@ -33,7 +34,7 @@ func TestFullCopyResumesAfterRestart(t *testing.T) {
 		target, _ := openStore(t, engine, 0)
 		fillReplicas(t, rowCount, source)
 		startCopy(t, source, target, responseBytes, rowCount*rowBytes/responseBytes).Abort()
-		requireNoError(t, target.Close())
+		require.NoError(t, target.Close())
 
 		source.Apply(newCommit(2, newDelete("row/0000001"), newPut("row/0000100", "changed")))
 		runCheckpoint(t, source, 2)
@@ -61,7 +62,7 @@ func TestPartialCopyIsNeverVisible(t *testing.T) {
 				source, _ := drawSource()
 				startCopy(t, source, target, 1000, rapid.IntRange(3, 10).Draw(t, "requestCount")).Abort()
 				if rapid.Bool().Draw(t, "restarts") {
-					requireNoError(t, target.Close())
+					require.NoError(t, target.Close())
 					target, meta = openStore(t, engine, 0)
 				}
 				if rapid.Bool().Draw(t, "checkpoints") {

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"pgregory.net/rapid"
 
@@ -92,8 +93,8 @@ func TestLargestKeyAndValue(t *testing.T) {
 func TestFiltersAnswerAbsentKeysWithoutLoads(t *testing.T) {
 	const roundCount, insertCount = 30, 500
 	engine, err := diskbase.Open("/data", diskbase.Options{FS: vfs.NewMem()})
-	requireNoError(t, err)
-	defer func() { requireNoError(t, engine.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, engine.Close()) }()
 	store, _ := openStore(t, engine, 1<<20)
 	loadCount := 0
 	for round := range roundCount {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage"
@@ -18,9 +19,9 @@ import (
 
 // testContext is the part of testing.TB that rapid.T has too.
 type testContext interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
-	Errorf(format string, arguments ...any)
 	Cleanup(func())
 }
 
@@ -48,18 +49,11 @@ func runOnBothEngines(t *testing.T, test func(t *testing.T, newEngine engineFact
 				options.DiffBudgetBytes = 100
 			}
 			engine, err := diskbase.Open("/data", options)
-			requireNoError(t, err)
-			t.Cleanup(func() { requireNoError(t, engine.Close()) })
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, engine.Close()) })
 			return engine
 		})
 	})
-}
-
-func requireNoError(t testContext, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 // requireEqual compares the printed forms, so nil and empty slices are equal.
@@ -73,23 +67,23 @@ func requireEqual[Value any](t testContext, subject string, actual, expected Val
 func openStore(t testContext, engine storage.Engine, rowCacheBytes int) (*storage.Store, []storage.Meta) {
 	t.Helper()
 	base, err := engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, meta, err := storage.Open(base, storage.Options{RowCacheBytes: rowCacheBytes})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store, meta
 }
 
 func runCheckpoint(t testContext, store *storage.Store, at kv.Timestamp, meta ...storage.Meta) {
 	t.Helper()
 	checkpoint := store.BeginCheckpoint(at, meta)
-	requireNoError(t, checkpoint.Run())
+	require.NoError(t, checkpoint.Run())
 	store.FinishCheckpoint(checkpoint)
 }
 
 func runLoad(t testContext, store *storage.Store, keys ...[]byte) *storage.Load {
 	t.Helper()
 	load := store.NewLoad(keys)
-	requireNoError(t, load.Run())
+	require.NoError(t, load.Run())
 	store.FinishLoad(load)
 	return load
 }
@@ -99,7 +93,7 @@ func scanAll(t testContext, store *storage.Store, at kv.Timestamp) []kv.Row {
 	scan, ok := store.NewScan(kv.Range{}, at, 0, nil)
 	requireEqual(t, "NewScan ok", ok, true)
 	rows, _, err := scan.Run()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rows
 }
 
@@ -165,7 +159,7 @@ func digestPages(t testContext, snapshot *storage.Snapshot, pageBytes int) (dige
 	for isFirst := true; isFirst || page.NextKey != nil; isFirst = false {
 		var err error
 		page, err = snapshot.DigestPage(page.NextKey, page.Digest, pageBytes)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		rowCount += page.RowCount
 	}
 	return string(page.Digest), rowCount

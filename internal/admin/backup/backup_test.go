@@ -7,9 +7,10 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
@@ -27,24 +28,10 @@ const version1Directory = "testdata/version1"
 
 var version1Rows = map[string]string{"account/{1}": "-500", "shipment/{42}": "booked", "empty": "", "\x00\xff": "\xfe\x00"}
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorContaining(t *testing.T, err error, expected string) {
-	t.Helper()
-	if err == nil || !strings.Contains(err.Error(), expected) {
-		t.Fatalf("got error %v, expected one that contains %q", err, expected)
-	}
-}
-
 func openLocation(t *testing.T, location string) objectstore.Store {
 	t.Helper()
 	store, err := objectstore.Open(location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return store
 }
 
@@ -61,9 +48,9 @@ func startEmptyCluster(t *testing.T) *localcluster.Cluster {
 func openStore(t *testing.T, cluster *localcluster.Cluster) workload.Store {
 	t.Helper()
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := workload.OpenClientStore(t.Context(), clientConfig, 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = store.Close() })
 	return store
 }
@@ -71,7 +58,7 @@ func openStore(t *testing.T, cluster *localcluster.Cluster) workload.Store {
 func openTarget(t *testing.T, cluster *localcluster.Cluster) job.Target {
 	t.Helper()
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return job.Target{DB: localclustertest.OpenClient(t, cluster), Config: clientConfig}
 }
 
@@ -85,8 +72,8 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 	source := localclustertest.Start(t, localcluster.Options{})
 	store := &replaceableStore{openStore(t, source)}
 	session, err := bench.NewSession(store, bench.Options{Workload: workload.Config{Name: "freight", Scale: 0.002, Seed: 1, Namespace: "backup"}})
-	requireNoError(t, err)
-	requireNoError(t, session.Load(t.Context()))
+	require.NoError(t, err)
+	require.NoError(t, session.Load(t.Context()))
 
 	db := localclustertest.OpenClient(t, source)
 	run := session.Start(t.Context(), bench.Stage{Rate: 500})
@@ -95,7 +82,7 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 		time.Sleep(time.Second)
 		directory := t.TempDir()
 		summaries[directory], err = Create(t.Context(), db, openLocation(t, directory), client.SnapshotOptions{Standby: standby}, new(bulk.Progress))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	time.Sleep(time.Second)
 	run.Stop()
@@ -104,11 +91,11 @@ func TestBackupUnderLoadRestoresAnExactPrefix(t *testing.T) {
 	for directory, summary := range summaries {
 		target := startEmptyCluster(t)
 		_, err := Restore(t.Context(), openTarget(t, target), openLocation(t, directory), RestoreOptions{}, new(bulk.Progress))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		store.Store = openStore(t, target)
 		fork := workload.CommitPoint{Timeline: summary.Timeline, Timestamp: summary.Timestamp}
 		verdict, err := session.Verify(t.Context(), workload.VerifyOptions{SkipStandby: true, IsRestored: true, Forks: []workload.CommitPoint{fork}})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if verdict.ViolationCount > 0 || len(verdict.LostCommits) == 0 {
 			t.Errorf("got violations %q and %d commits after the backup, expected none and some", verdict.Violations, len(verdict.LostCommits))
 		}
@@ -124,29 +111,29 @@ func TestRestoreNeedsAnEmptyDeploymentOrItsOwnMarker(t *testing.T) {
 		_, err := Restore(ctx, target, openLocation(t, directory), RestoreOptions{}, new(bulk.Progress))
 		return err
 	}
-	requireNoError(t, db.Put(t.Context(), []byte("existing"), nil))
-	requireErrorContaining(t, restore(t.Context(), version1Directory), "not empty")
-	requireNoError(t, db.Delete(t.Context(), []byte("existing")))
+	require.NoError(t, db.Put(t.Context(), []byte("existing"), nil))
+	require.ErrorContains(t, restore(t.Context(), version1Directory), "not empty")
+	require.NoError(t, db.Delete(t.Context(), []byte("existing")))
 
 	damaged := copyVersion1(t)
-	requireNoError(t, os.Truncate(filepath.Join(damaged, "shard-0001.zst"), 5))
-	requireErrorContaining(t, restore(t.Context(), damaged), "is damaged")
+	require.NoError(t, os.Truncate(filepath.Join(damaged, "shard-0001.zst"), 5))
+	require.ErrorContains(t, restore(t.Context(), damaged), "is damaged")
 	requireRows(t, db, nil)
 
-	requireNoError(t, db.Put(t.Context(), restoreMarkerKey, []byte("another backup")))
-	requireErrorContaining(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
+	require.NoError(t, db.Put(t.Context(), restoreMarkerKey, []byte("another backup")))
+	require.ErrorContains(t, restore(t.Context(), version1Directory), "unfinished restore of another backup")
 	_, err := Create(t.Context(), db, openLocation(t, t.TempDir()), client.SnapshotOptions{}, new(bulk.Progress))
-	requireErrorContaining(t, err, "unfinished restore")
+	require.ErrorContains(t, err, "unfinished restore")
 
 	// This is the state after an interruption.
 	state, err := findState(t.Context(), openLocation(t, version1Directory), changelog.Point{}, "")
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(state.describe())), db.Put(t.Context(), []byte("empty"), nil)))
-	requireNoError(t, restore(t.Context(), version1Directory))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(db.Put(t.Context(), restoreMarkerKey, []byte(state.describe())), db.Put(t.Context(), []byte("empty"), nil)))
+	require.NoError(t, restore(t.Context(), version1Directory))
 	requireRows(t, db, version1Rows)
 
 	_, err = Create(t.Context(), db, openLocation(t, damaged), client.SnapshotOptions{}, new(bulk.Progress))
-	requireErrorContaining(t, err, "not empty")
+	require.ErrorContains(t, err, "not empty")
 }
 
 // The archive has a base in format version 3, and a log with every kind of mutation. It must stay readable.
@@ -154,12 +141,12 @@ func TestFrozenContinuousBackupRestores(t *testing.T) {
 	t.Parallel()
 	target := openTarget(t, startEmptyCluster(t))
 	incomplete := t.TempDir()
-	requireNoError(t, errors.Join(os.CopyFS(incomplete, os.DirFS("testdata/continuous1")), os.Remove(incomplete+"/log/000000000002")))
+	require.NoError(t, errors.Join(os.CopyFS(incomplete, os.DirFS("testdata/continuous1")), os.Remove(incomplete+"/log/000000000002")))
 	_, err := Restore(t.Context(), target, openLocation(t, incomplete), RestoreOptions{}, new(bulk.Progress))
-	requireErrorContaining(t, err, "000000000002")
+	require.ErrorContains(t, err, "000000000002")
 	requireRows(t, target.DB, nil)
 	_, err = Restore(t.Context(), target, openLocation(t, "testdata/continuous1"), RestoreOptions{}, new(bulk.Progress))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireRows(t, target.DB, version1Rows)
 }
 
@@ -167,7 +154,7 @@ func requireRows(t *testing.T, db *client.Client, expected map[string]string) {
 	t.Helper()
 	actual := make(map[string]string)
 	for row, err := range db.Scan(t.Context(), client.Range{}) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual[string(row.Key)] = string(row.Value)
 	}
 	if !maps.Equal(actual, expected) {
@@ -178,7 +165,7 @@ func requireRows(t *testing.T, db *client.Client, expected map[string]string) {
 func copyVersion1(t *testing.T) string {
 	t.Helper()
 	directory := t.TempDir()
-	requireNoError(t, os.CopyFS(directory, os.DirFS(version1Directory)))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(version1Directory)))
 	return directory
 }
 
@@ -186,7 +173,7 @@ func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 	directory := copyVersion1(t)
 	path := filepath.Join(directory, "shard-0000.zst")
 	original, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	variants := [][]byte{append(slices.Clone(original), 0)}
 	for index := range original {
 		flipped := slices.Clone(original)
@@ -194,8 +181,8 @@ func TestVerifyDetectsEveryChangedByteAndTruncation(t *testing.T) {
 		variants = append(variants, flipped, original[:index])
 	}
 	for _, variant := range variants {
-		requireNoError(t, os.WriteFile(path, variant, 0o600))
-		requireErrorContaining(t, verifyLocation(t, directory), "shard-0000.zst is damaged")
+		require.NoError(t, os.WriteFile(path, variant, 0o600))
+		require.ErrorContains(t, verifyLocation(t, directory), "shard-0000.zst is damaged")
 	}
 }
 
@@ -206,8 +193,8 @@ func TestInvalidManifestIsRefused(t *testing.T) {
 		`{"format_version": 1,`:                   "is damaged",
 	} {
 		directory := t.TempDir()
-		requireNoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(contents), 0o600))
-		requireErrorContaining(t, verifyLocation(t, directory), expectedMessage)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, manifestName), []byte(contents), 0o600))
+		require.ErrorContains(t, verifyLocation(t, directory), expectedMessage)
 	}
-	requireErrorContaining(t, verifyLocation(t, t.TempDir()), "not a complete backup")
+	require.ErrorContains(t, verifyLocation(t, t.TempDir()), "not a complete backup")
 }

@@ -9,21 +9,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/testing/s3test"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func requireNames(t *testing.T, store Store, after string, expected ...string) {
 	t.Helper()
 	var names []string
 	for entry, err := range store.List(t.Context(), after) {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		names = append(names, entry.Name)
 	}
 	if !slices.Equal(names, expected) {
@@ -37,14 +32,14 @@ func TestBucket(t *testing.T) { checkStore(t, s3test.StartServer(t)+"/nested/pre
 
 func checkStore(t *testing.T, location string) {
 	root, err := Open(location)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	ctx, store, large := t.Context(), root.Join("log"), bytes.Repeat([]byte("01234567"), streamChunkBytes/4)
 	requireNames(t, root, "")
-	requireNoError(t, errors.Join(store.Create(ctx, "b", []byte("second")), store.Create(ctx, "a", []byte("first")), store.Create(ctx, "c", large)))
+	require.NoError(t, errors.Join(store.Create(ctx, "b", []byte("second")), store.Create(ctx, "a", []byte("first")), store.Create(ctx, "c", large)))
 	if err := store.Create(ctx, "a", []byte("other")); !errors.Is(err, fs.ErrExist) {
 		t.Errorf("a second Create returned %v, expected fs.ErrExist", err)
 	}
-	requireNoError(t, store.Create(ctx, "a", []byte("first")))
+	require.NoError(t, store.Create(ctx, "a", []byte("first")))
 	requireNames(t, root, "", "log")
 	requireNames(t, store, "a", "b", "c")
 	for offset, expected := range map[int64]string{0: "fir", 3: "st", 5: "", 9: ""} {
@@ -55,7 +50,7 @@ func checkStore(t *testing.T, location string) {
 	if data, err := io.ReadAll(NewReader(ctx, store, "c")); err != nil || !bytes.Equal(data, large) {
 		t.Errorf("NewReader returned %d bytes and %v, expected the %d that were written", len(data), err, len(large))
 	}
-	requireNoError(t, errors.Join(store.Delete(ctx, "a"), store.Delete(ctx, "a")))
+	require.NoError(t, errors.Join(store.Delete(ctx, "a"), store.Delete(ctx, "a")))
 	if _, err := store.Read(ctx, "a", 0, 1); !errors.Is(err, fs.ErrNotExist) {
 		t.Errorf("Read of a deleted object returned %v, expected fs.ErrNotExist", err)
 	}

@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 )
@@ -18,13 +20,6 @@ type deployment struct {
 	Directory
 	config    *config.Config
 	authority *Authority
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func expectError(t *testing.T, err error, expected string) {
@@ -41,16 +36,16 @@ func newDeployment(t *testing.T, id string) deployment {
 		Security:     config.Security{TLSDirectory: t.TempDir()},
 		Nodes:        []config.Node{{ID: 1, ClientAddress: "one.example:7400"}, {ID: 2}},
 	}
-	requireNoError(t, CreateCertificates(cfg))
+	require.NoError(t, CreateCertificates(cfg))
 	authority, err := LoadAuthority(cfg)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return deployment{Directory(cfg.Security.TLSDirectory), cfg, authority}
 }
 
 func (d deployment) loadNode(t *testing.T, node kv.NodeID) *Credentials {
 	t.Helper()
 	credentials, err := LoadCredentials(d.config, node)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return credentials
 }
 
@@ -58,7 +53,7 @@ func (d deployment) loadNode(t *testing.T, node kv.NodeID) *Credentials {
 func (d deployment) loadClient(t *testing.T, keyPairPath string) *tls.Config {
 	t.Helper()
 	clientConfig, err := LoadClientConfig(d.CABundlePath(), keyPairPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientConfig.ServerName = "one.example"
 	return clientConfig
 }
@@ -93,7 +88,7 @@ func TestPeersAuthenticateEachOther(t *testing.T) {
 	d := newDeployment(t, "Freight_1")
 	first, second := d.loadNode(t, 1), d.loadNode(t, 2)
 	state, err := performHandshake(first.PeerServerConfig(), second.PeerDialConfig(1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if node, err := first.IdentifyPeer(state); node != 2 || err != nil {
 		t.Errorf("identified node %d, %v; expected node 2", node, err)
 	}
@@ -118,12 +113,12 @@ func TestPeerListenerAdmitsOnlyItsOwnNodes(t *testing.T) {
 func TestClientCertificateGrantsItsRole(t *testing.T) {
 	d := newDeployment(t, "a")
 	node := d.loadNode(t, 1)
-	requireNoError(t, d.authority.IssueClientCertificate("billing", RoleWrite, time.Hour))
+	require.NoError(t, d.authority.IssueClientCertificate("billing", RoleWrite, time.Hour))
 	state, err := performHandshake(node.ClientServerConfig(), d.loadClient(t, d.ClientPath("billing")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	identity, err := node.Authenticate(&state, "")
-	requireNoError(t, err)
-	requireNoError(t, errors.Join(identity.Authorize(RoleRead), identity.Authorize(RoleWrite)))
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(identity.Authorize(RoleRead), identity.Authorize(RoleWrite)))
 	expectError(t, identity.Authorize(RoleAdmin), `"billing" has role write`)
 	expectError(t, d.authority.IssueClientCertificate("../billing", RoleRead, time.Hour), "client name")
 }
@@ -134,12 +129,12 @@ func TestClientListenerRejectsInvalidCertificates(t *testing.T) {
 	_, err := performHandshake(node.ClientServerConfig(), d.loadClient(t, sameID.ClientPath(AdminClientName)))
 	expectError(t, err, "unknown authority")
 
-	requireNoError(t, d.authority.IssueClientCertificate("expired", RoleAdmin, -time.Hour))
+	require.NoError(t, d.authority.IssueClientCertificate("expired", RoleAdmin, -time.Hour))
 	_, err = performHandshake(node.ClientServerConfig(), d.loadClient(t, d.ClientPath("expired")))
 	expectError(t, err, "has expired")
 
 	state, err := performHandshake(node.ClientServerConfig(), d.loadClient(t, ""))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = node.Authenticate(&state, "")
 	expectError(t, err, "is required")
 }
@@ -148,12 +143,12 @@ func TestTokensTakeEffectWithoutReloading(t *testing.T) {
 	d := newDeployment(t, "a")
 	node := d.loadNode(t, 1)
 	secret, err := d.CreateToken("dashboard", RoleRead)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if identity, err := node.Authenticate(nil, "bearer "+secret); err != nil || identity != (Identity{Name: "dashboard", Role: RoleRead}) {
 		t.Errorf("authenticated %+v, %v", identity, err)
 	}
 	stored, err := os.ReadFile(d.TokensPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if strings.Contains(string(stored), secret) {
 		t.Error("the token is stored in clear")
 	}
@@ -162,7 +157,7 @@ func TestTokensTakeEffectWithoutReloading(t *testing.T) {
 	_, err = d.CreateToken("dashboard", RoleAdmin)
 	expectError(t, err, "already exists")
 
-	requireNoError(t, d.RevokeToken("dashboard"))
+	require.NoError(t, d.RevokeToken("dashboard"))
 	_, err = node.Authenticate(nil, "Bearer "+secret)
 	expectError(t, err, "unknown or revoked")
 }
@@ -171,12 +166,12 @@ func TestAuthorityRotationNeverInterruptsPeers(t *testing.T) {
 	d := newDeployment(t, "a")
 	first, second := d.loadNode(t, 1), d.loadNode(t, 2)
 	previousKeyPair, err := readKeyPair(d.NodePath(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	applyStep := func(err error) {
 		t.Helper()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = performHandshake(first.PeerServerConfig(), second.PeerDialConfig(1))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	applyStep(d.authority.Rotate())
 	applyStep(d.authority.IssueNodeCertificate(d.config.Nodes[0], time.Hour))
@@ -194,11 +189,11 @@ func TestInvalidReplacementKeepsThePreviousCertificate(t *testing.T) {
 	d := newDeployment(t, "a")
 	first, second := d.loadNode(t, 1), d.loadNode(t, 2)
 	otherNode, err := os.ReadFile(d.NodePath(2))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, content := range [][]byte{otherNode[:100], otherNode} {
-		requireNoError(t, os.WriteFile(d.NodePath(1), content, 0o600))
+		require.NoError(t, os.WriteFile(d.NodePath(1), content, 0o600))
 		_, err := performHandshake(first.PeerServerConfig(), second.PeerDialConfig(1))
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	_, err = LoadCredentials(d.config, 1)
 	expectError(t, err, `is the certificate of "node-2"`)
@@ -208,7 +203,7 @@ func TestKeysArePrivateAndNeverOverwrittenByCreation(t *testing.T) {
 	d := newDeployment(t, "a")
 	for _, path := range []string{d.AuthorityPath(), d.NodePath(1), d.ClientPath(AdminClientName)} {
 		info, err := os.Stat(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Mode().Perm() != 0o600 {
 			t.Errorf("%s has mode %v", path, info.Mode())
 		}
@@ -218,7 +213,7 @@ func TestKeysArePrivateAndNeverOverwrittenByCreation(t *testing.T) {
 
 func TestNewerTokenFormatIsRefused(t *testing.T) {
 	d := newDeployment(t, "a")
-	requireNoError(t, os.WriteFile(d.TokensPath(), []byte(`{"format_version": 2}`), 0o600))
+	require.NoError(t, os.WriteFile(d.TokensPath(), []byte(`{"format_version": 2}`), 0o600))
 	_, err := d.CreateToken("dashboard", RoleRead)
 	expectError(t, err, "format_version 2")
 }
@@ -226,16 +221,16 @@ func TestNewerTokenFormatIsRefused(t *testing.T) {
 func TestClientThatTrustsOnlyThePreviousAuthoritySurvivesRotation(t *testing.T) {
 	d := newDeployment(t, "a")
 	node, client := d.loadNode(t, 1), d.loadClient(t, "")
-	requireNoError(t, errors.Join(d.authority.Rotate(), d.authority.RenewAll(d.config.Nodes, time.Hour), d.authority.RetirePrevious()))
+	require.NoError(t, errors.Join(d.authority.Rotate(), d.authority.RenewAll(d.config.Nodes, time.Hour), d.authority.RetirePrevious()))
 	_, err := performHandshake(node.ClientServerConfig(), client)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestCertificateExpiryCoversTheWholeChain(t *testing.T) {
 	d := newDeployment(t, "a")
 	node := d.loadNode(t, 1)
 	for _, validity := range []time.Duration{-time.Hour, time.Hour, 2 * authorityValidity} {
-		requireNoError(t, d.authority.IssueNodeCertificate(d.config.Nodes[0], validity))
+		require.NoError(t, d.authority.IssueNodeCertificate(d.config.Nodes[0], validity))
 		if remaining := time.Until(node.CertificateExpiry()).Round(time.Hour); remaining != min(validity, authorityValidity) {
 			t.Errorf("a certificate for %v expires in %v, and its authority in %v", validity, remaining, authorityValidity)
 		}

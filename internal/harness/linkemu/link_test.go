@@ -12,6 +12,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -26,18 +28,11 @@ type testLink struct {
 	target  net.Listener
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startLink(t testing.TB, forward, reverse Settings) testLink {
 	target, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	link := testLink{Proxy{target.Addr().String(), NewDirection(), NewDirection()}, listener.Addr().String(), target}
 	link.Forward.Set(forward)
 	link.Reverse.Set(reverse)
@@ -46,7 +41,7 @@ func startLink(t testing.TB, forward, reverse Settings) testLink {
 	go func() { served <- link.Serve(ctx, listener) }()
 	t.Cleanup(func() {
 		cancel()
-		requireNoError(t, <-served)
+		require.NoError(t, <-served)
 		target.Close()
 	})
 	return link
@@ -54,7 +49,7 @@ func startLink(t testing.TB, forward, reverse Settings) testLink {
 
 func (l testLink) dial(t testing.TB) net.Conn {
 	connection, err := net.Dial("tcp", l.address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return connection
 }
@@ -62,7 +57,7 @@ func (l testLink) dial(t testing.TB) net.Conn {
 func (l testLink) connect(t testing.TB) (dialer, target net.Conn) {
 	dialer = l.dial(t)
 	target, err := l.target.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { target.Close() })
 	return dialer, target
 }
@@ -74,7 +69,7 @@ func sendAndClose(connection net.Conn, data []byte) {
 
 func expectData(t *testing.T, connection net.Conn, expected []byte) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(connection, actual); err != nil || !bytes.Equal(actual, expected) {
 		t.Fatalf("did not receive the expected %d bytes; error %v", len(expected), err)
@@ -83,7 +78,7 @@ func expectData(t *testing.T, connection net.Conn, expected []byte) {
 
 func expectReadError(t *testing.T, connection net.Conn, timeout time.Duration, expected error) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(timeout)))
 	if byteCount, err := connection.Read(make([]byte, 1)); !errors.Is(err, expected) {
 		t.Fatalf("read %d bytes with error %v, expected %v", byteCount, err, expected)
 	}
@@ -139,7 +134,7 @@ func TestOneWayCutWithholdsDataAndCloseUntilHealed(t *testing.T) {
 	dialer, target := link.connect(t)
 	link.Forward.Set(Settings{IsCut: true})
 	_, err := target.Write([]byte("reverse"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	expectData(t, dialer, []byte("reverse"))
 	sendAndClose(dialer, []byte("forward"))
 	expectReadError(t, target, silenceDuration, os.ErrDeadlineExceeded)
@@ -164,7 +159,7 @@ func TestCutBlocksTheSenderAtTheBufferLimit(t *testing.T) {
 	link.Forward.Set(Settings{IsCut: true})
 	block := make([]byte, slabBytes)
 	for range 8 * maxSlabCount { // Far more than the pipe and the kernel's socket buffers hold.
-		requireNoError(t, dialer.SetWriteDeadline(time.Now().Add(silenceDuration)))
+		require.NoError(t, dialer.SetWriteDeadline(time.Now().Add(silenceDuration)))
 		if _, err := dialer.Write(block); errors.Is(err, os.ErrDeadlineExceeded) {
 			return
 		}
@@ -209,6 +204,6 @@ func BenchmarkDelayedStream(b *testing.B) {
 	b.SetBytes(int64(len(message)))
 	for b.Loop() {
 		_, err := dialer.Write(message)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	}
 }

@@ -10,22 +10,17 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-)
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
+	"github.com/stretchr/testify/require"
+)
 
 // newTestProcess returns a handle to the process "test" in directory, as a separate program would get it.
 func newTestProcess(t *testing.T, directory string) *process {
 	for _, name := range []string{"run", "logs"} {
-		requireNoError(t, os.MkdirAll(filepath.Join(directory, name), 0o755))
+		require.NoError(t, os.MkdirAll(filepath.Join(directory, name), 0o755))
 	}
 	p := (&Cluster{directory: directory}).newProcess("test")
-	t.Cleanup(func() { requireNoError(t, p.kill()) })
+	t.Cleanup(func() { require.NoError(t, p.kill()) })
 	return p
 }
 
@@ -33,12 +28,12 @@ func TestAnotherProgramCanFindAndKillAProcess(t *testing.T) {
 	directory := t.TempDir()
 	parent, other := newTestProcess(t, directory), newTestProcess(t, directory)
 	command := exec.Command("sleep", "600")
-	requireNoError(t, parent.start(command, false))
-	requireNoError(t, other.start(exec.Command("sleep", "600"), false))
+	require.NoError(t, parent.start(command, false))
+	require.NoError(t, other.start(exec.Command("sleep", "600"), false))
 	if pid := other.getPID(); pid != command.Process.Pid {
 		t.Fatalf("found PID %d, expected the first child, %d", pid, command.Process.Pid)
 	}
-	requireNoError(t, other.kill())
+	require.NoError(t, other.kill())
 	<-parent.reaped
 	if parent.getPID() != 0 || parent.getCrashes() != nil || parent.hasExitedUnexpectedly() {
 		t.Errorf("after a requested kill: PID %d, crashes %v", parent.getPID(), parent.getCrashes())
@@ -48,14 +43,14 @@ func TestAnotherProgramCanFindAndKillAProcess(t *testing.T) {
 func TestReusedPIDIsNeverSignalled(t *testing.T) {
 	p := newTestProcess(t, t.TempDir())
 	unrelated := exec.Command("sleep", "600")
-	requireNoError(t, unrelated.Start())
-	requireNoError(t, os.WriteFile(p.pidPath, fmt.Appendln(nil, unrelated.Process.Pid), 0o644))
+	require.NoError(t, unrelated.Start())
+	require.NoError(t, os.WriteFile(p.pidPath, fmt.Appendln(nil, unrelated.Process.Pid), 0o644))
 
 	if err := p.signal(syscall.SIGKILL); !errors.Is(err, errNotRunning) {
 		t.Errorf("got error %v, expected %v", err, errNotRunning)
 	}
-	requireNoError(t, p.kill())
-	requireNoError(t, unrelated.Process.Signal(syscall.SIGTERM))
+	require.NoError(t, p.kill())
+	require.NoError(t, unrelated.Process.Signal(syscall.SIGTERM))
 	if err := unrelated.Wait(); err == nil || !strings.Contains(err.Error(), "terminated") {
 		t.Errorf("the unrelated process ended with %v, expected the test's own SIGTERM", err)
 	}
@@ -67,7 +62,7 @@ func TestCrashIsReportedWithItsLog(t *testing.T) {
 		"kill -KILL $$": "signal: killed",
 	} {
 		p := newTestProcess(t, t.TempDir())
-		requireNoError(t, p.start(exec.Command("sh", "-c", script), false))
+		require.NoError(t, p.start(exec.Command("sh", "-c", script), false))
 		<-p.reaped
 		if err := p.getCrashes(); err == nil || !strings.Contains(err.Error(), expected) || !p.hasExitedUnexpectedly() {
 			t.Errorf("%q: got crashes %v, expected %q", script, err, expected)
@@ -80,7 +75,7 @@ func TestUsageAccumulatesAcrossRestarts(t *testing.T) {
 	var previous Usage
 	for _, iterationCount := range []int{50_000, 10_000} {
 		script := fmt.Sprintf("i=0; while [ $i -lt %d ]; do i=$((i+1)); done", iterationCount)
-		requireNoError(t, p.start(exec.Command("sh", "-c", script), false))
+		require.NoError(t, p.start(exec.Command("sh", "-c", script), false))
 		<-p.reaped
 		usage := p.getUsage()
 		if usage.CPUTime <= previous.CPUTime {
@@ -115,17 +110,17 @@ func TestConcurrentClustersGetDisjointPorts(t *testing.T) {
 func TestCreateLeavesExistingFilesAlone(t *testing.T) {
 	directory := t.TempDir()
 	path := filepath.Join(directory, "data")
-	requireNoError(t, os.WriteFile(path, nil, 0o644))
+	require.NoError(t, os.WriteFile(path, nil, 0o644))
 	if _, err := Create(t.Context(), Options{Directory: directory}); err == nil || !strings.Contains(err.Error(), "already exists") {
 		t.Errorf("got error %v", err)
 	}
 	_, err := os.Stat(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
 	directory := t.TempDir()
-	requireNoError(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"format_version": 2}`), 0o644))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, stateFileName), []byte(`{"format_version": 2}`), 0o644))
 	if _, err := Open(directory, ""); err == nil || !strings.Contains(err.Error(), "format_version 2") {
 		t.Errorf("got error %v, expected one that names the format version", err)
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -32,7 +33,7 @@ func putRows(t *testing.T, b storage.Base, indexes []int) {
 		_, _ = random.Read(value) // Never fails.
 		changes = append(changes, newRowPut(index, value))
 	}
-	requireNoError(t, commitChanges(b, 1, changes))
+	require.NoError(t, commitChanges(b, 1, changes))
 }
 
 // loadModelRows writes all rows in key order, and returns their size.
@@ -78,7 +79,7 @@ func TestMassDeletionFreesTheDisk(t *testing.T) {
 	for index := range modelRowCount {
 		changes = append(changes, storage.Change{Kind: kv.Delete, Key: newRowPut(index, nil).Key})
 	}
-	requireNoError(t, commitChanges(b, 2, changes))
+	require.NoError(t, commitChanges(b, 2, changes))
 	waitUntilCompacted(t, engine)
 	if actual := engine.GetStats().TableBytes; actual > liveBytes/5 {
 		t.Errorf("the tables take %d bytes, expected at most a fifth of %d", actual, liveBytes)
@@ -109,7 +110,7 @@ func TestMigrationDoesNotDoubleTheDiskSpace(t *testing.T) {
 	}
 	initialBytes, expected, held := sumTableFiles(options.FS), describeBase(t, b), openView(t, b)
 	options.Gate.Raise(version.V2)
-	requireNoError(t, commitChanges(b, 1, nil))
+	require.NoError(t, commitChanges(b, 1, nil))
 	waitUntilCompacted(t, engine)
 	if actual := sumTableFiles(options.FS); actual <= initialBytes || actual > initialBytes*120/100 {
 		t.Errorf("with an open view the tables take %d bytes, expected up to 20%% more than %d", actual, initialBytes)
@@ -125,13 +126,13 @@ func TestOpenBatchDelaysTheSwitchOfFormat(t *testing.T) {
 	gate := version.NewGate(version.V1)
 	_, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: gate})
 	last, err := b.NewBatch(true)
-	requireNoError(t, err)
-	requireNoError(t, last.Append(newRowPut(0, []byte("last"))))
+	require.NoError(t, err)
+	require.NoError(t, last.Append(newRowPut(0, []byte("last"))))
 	gate.Raise(version.V2)
-	requireNoError(t, commitChanges(b, 1, []storage.Change{newRowPut(0, []byte("first"))}))
-	requireNoError(t, last.Commit(2, nil))
+	require.NoError(t, commitChanges(b, 1, []storage.Change{newRowPut(0, []byte("first"))}))
+	require.NoError(t, last.Commit(2, nil))
 	var actual string
-	requireNoError(t, openView(t, b).GetRecent(newRowPut(0, nil).Key, func(row kv.Row) { actual = string(row.Value) }))
+	require.NoError(t, openView(t, b).GetRecent(newRowPut(0, nil).Key, func(row kv.Row) { actual = string(row.Value) }))
 	if actual != "last" {
 		t.Errorf("the value is %q, expected that of the last commit", actual)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -17,15 +18,15 @@ import (
 
 func flipByte(t *testing.T, fs vfs.FS, path string) {
 	data, err := readFile(fs, path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data[len(data)/2] ^= 1
-	requireNoError(t, writeFile(fs, path, data))
+	require.NoError(t, writeFile(fs, path, data))
 }
 
 func TestOpenRejectsDamagedBase(t *testing.T) {
 	const statePath = testShardDirectory + "/" + stateName
 	findFile := func(fs vfs.FS, extension string) string { return listFiles(t, fs, testShardDirectory, extension)[0] }
-	removeState := func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.Remove(statePath)) }
+	removeState := func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.Remove(statePath)) }
 	for _, test := range []struct {
 		expectedText string
 		version      version.Deployment
@@ -34,18 +35,18 @@ func TestOpenRejectsDamagedBase(t *testing.T) {
 		{"STATE is corrupt", version.V2, func(t *testing.T, fs vfs.FS) { flipByte(t, fs, statePath) }},
 		{".meta is corrupt", version.V2, func(t *testing.T, fs vfs.FS) { flipByte(t, fs, findFile(fs, metaExtension)) }},
 		{"expects batch 0", version.V1, removeState},
-		{"expects batch 1", version.V1, func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.RemoveAll(testShardDirectory+"/"+rowsName)) }},
+		{"expects batch 1", version.V1, func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll(testShardDirectory+"/"+rowsName)) }},
 		{"STATE: file does not exist", version.V2, removeState},
-		{".table is missing", version.V2, func(t *testing.T, fs vfs.FS) { requireNoError(t, fs.Remove(findFile(fs, tiers.TableExtension))) }},
+		{".table is missing", version.V2, func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.Remove(findFile(fs, tiers.TableExtension))) }},
 		{"format version 3", version.V2, func(t *testing.T, fs vfs.FS) {
 			data, err := (&state{FormatVersion: formatVersion + 1}).encode()
-			requireNoError(t, errors.Join(err, writeFile(fs, statePath, data)))
+			require.NoError(t, errors.Join(err, writeFile(fs, statePath, data)))
 		}},
 	} {
 		t.Run(test.expectedText, func(t *testing.T) {
 			fs := vfs.NewMem()
 			engine, b := openTestBase(t, Options{FS: fs, Gate: version.NewGate(test.version)})
-			requireNoError(t, errors.Join(commitStep(b, 1), b.Close()))
+			require.NoError(t, errors.Join(commitStep(b, 1), b.Close()))
 			test.damage(t, fs)
 			b, err := engine.OpenBase(0)
 			if err == nil {
@@ -59,18 +60,18 @@ func TestOpenRejectsDamagedBase(t *testing.T) {
 func TestDamagedKeyListIsNeverUsed(t *testing.T) {
 	fs := vfs.NewMem()
 	engine, b := openTestBase(t, Options{FS: fs})
-	requireNoError(t, errors.Join(commitStep(b, 1), commitStep(b, 2)))
+	require.NoError(t, errors.Join(commitStep(b, 1), commitStep(b, 2)))
 	path := slices.Min(listFiles(t, fs, testShardDirectory, keyListExtension))
 	flipByte(t, fs, path)
 	lists, err := openView(t, b).OpenKeyLists(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := readKeyList(lists[0]); !errors.Is(err, storage.ErrNoKeyHistory) {
 		t.Fatalf("reading a corrupt list returned %v, expected ErrNoKeyHistory", err)
 	}
 
-	requireNoError(t, errors.Join(b.Close(), fs.Remove(path)))
+	require.NoError(t, errors.Join(b.Close(), fs.Remove(path)))
 	b, err = engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := openView(t, b).OpenKeyLists(0); !errors.Is(err, storage.ErrNoKeyHistory) {
 		t.Fatalf("OpenKeyLists with a missing list returned %v, expected ErrNoKeyHistory", err)
 	}
@@ -84,13 +85,13 @@ func TestSideFilesAreBounded(t *testing.T) {
 	for index := range 3000 {
 		changes = append(changes, newRowPut(index, nil))
 	}
-	requireNoError(t, commitChanges(b, 1, changes, newLargeMeta("blob", 1)))
+	require.NoError(t, commitChanges(b, 1, changes, newLargeMeta("blob", 1)))
 	first := openView(t, b)
 	for step := 2; step <= stepCount; step++ {
-		requireNoError(t, commitChanges(b, kv.Timestamp(step), changes, newLargeMeta("blob", byte(step))))
+		require.NoError(t, commitChanges(b, kv.Timestamp(step), changes, newLargeMeta("blob", byte(step))))
 	}
 	lists, err := openView(t, b).OpenKeyLists(stepCount - 2)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if keys, err := readKeyList(lists[0]); len(lists) != 2 || len(keys) != len(changes) || err != nil {
 		t.Fatalf("%d lists, the first with %d keys and error %v; expected 2 lists of %d keys", len(lists), len(keys), err, len(changes))
 	}
@@ -110,7 +111,7 @@ func TestCheckpointWithoutRowsWritesNoTable(t *testing.T) {
 	fs := vfs.NewMem()
 	_, b := openTestBase(t, Options{FS: fs})
 	for step := range 3 * compactionRunCount {
-		requireNoError(t, commitChanges(b, kv.Timestamp(step), nil, newLargeMeta("blob", byte(step))))
+		require.NoError(t, commitChanges(b, kv.Timestamp(step), nil, newLargeMeta("blob", byte(step))))
 	}
 	if tables := listFiles(t, fs, testShardDirectory, tiers.TableExtension); len(tables) > 0 {
 		t.Fatalf("checkpoints without rows wrote %v", tables)
@@ -132,12 +133,12 @@ func TestQueueTombstonesLevelOff(t *testing.T) {
 			_, _ = random.Read(value)
 			changes = append(changes, newRowPut(step*rowsPerStep+index, bytes.Clone(value)))
 		}
-		requireNoError(t, commitChanges(b, kv.Timestamp(step), changes))
+		require.NoError(t, commitChanges(b, kv.Timestamp(step), changes))
 		waitUntilCompacted(t, engine)
 
 		opened := openView(t, b)
 		var head []byte
-		requireNoError(t, opened.Scan(kv.Range{}, func(row kv.Row) bool {
+		require.NoError(t, opened.Scan(kv.Range{}, func(row kv.Row) bool {
 			head = bytes.Clone(row.Key)
 			return false
 		}))
@@ -161,14 +162,14 @@ func TestViewsAndBatchesFailAfterClose(t *testing.T) { runInBothFormats(t, check
 
 func checkUseAfterClose(t *testing.T, gate *version.Gate) {
 	engine, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: gate})
-	requireNoError(t, commitStep(b, 1))
+	require.NoError(t, commitStep(b, 1))
 	_, err := engine.OpenBase(0)
 	requireErrorText(t, err, "already in use")
 	opened := openView(t, b)
 	keys := [][]byte{[]byte("counter")}
-	requireNoError(t, opened.Get(keys, func(int, kv.Row) {}))
+	require.NoError(t, opened.Get(keys, func(int, kv.Row) {}))
 	staged, err := b.NewBatch(true)
-	requireNoError(t, errors.Join(err, staged.Append(newRowPut(7, nil)), b.Close()))
+	require.NoError(t, errors.Join(err, staged.Append(newRowPut(7, nil)), b.Close()))
 	for _, err := range []error{opened.Get(keys, nil), opened.Scan(kv.Range{}, nil), staged.Commit(2, nil)} {
 		if !errors.Is(err, storage.ErrClosed) {
 			t.Errorf("error is %v, expected ErrClosed", err)
@@ -186,8 +187,8 @@ func TestKeyHistoryGrowsWithTheData(t *testing.T) {
 		_, _ = random.Read(value) // Never fails.
 		changes = append(changes, newRowPut(index, value))
 	}
-	requireNoError(t, commitChanges(b, 1, changes))
-	requireNoError(t, commitChanges(b, 2, changes))
+	require.NoError(t, commitChanges(b, 1, changes))
+	require.NoError(t, commitChanges(b, 2, changes))
 	if lists, err := openView(t, b).OpenKeyLists(1); len(lists) != 1 || err != nil {
 		t.Fatalf("%d lists and error %v, expected the last list, which is below 5%% of the tables", len(lists), err)
 	}

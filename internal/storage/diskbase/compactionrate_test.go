@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -33,13 +34,13 @@ func TestCompactionRateFollowsDebt(t *testing.T) {
 		engine := openTestEngine(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
 		for shard := range kv.ShardID(2) {
 			b, err := engine.OpenBase(shard)
-			requireNoError(t, errors.Join(err, commitStep(b, 1)))
+			require.NoError(t, errors.Join(err, commitStep(b, 1)))
 			b.(*base).levels.Load().metrics.Store(summarizeMetrics(&metrics, 0))
 		}
 		engine.bases[1].closing.Store(test.isClosing)
 		if actual := engine.computeCompactionRate(); actual != test.expected {
 			t.Errorf("%s: rate is %v, expected %v", test.name, actual, test.expected)
 		}
-		requireNoError(t, engine.Close())
+		require.NoError(t, engine.Close())
 	}
 }

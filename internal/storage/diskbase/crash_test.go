@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -63,10 +64,10 @@ func commitStep(b storage.Base, step int) error {
 // describeSteps returns the expected description after each of 0 to stepCount steps.
 func describeSteps(t *testing.T, stepCount int) []string {
 	reference, err := membase.NewEngine().OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	descriptions := []string{describeBase(t, reference)}
 	for step := 1; step <= stepCount; step++ {
-		requireNoError(t, commitStep(reference, step))
+		require.NoError(t, commitStep(reference, step))
 		descriptions = append(descriptions, describeBase(t, reference))
 	}
 	return descriptions
@@ -76,9 +77,9 @@ func describeSteps(t *testing.T, stepCount int) []string {
 // no leftover files, and that a further commit works.
 func checkRecovery(t *testing.T, fs vfs.FS, gate *version.Gate, acknowledgedStep int, expected []string) {
 	engine := openTestEngine(t, Options{FS: fs, Gate: gate, SizeDivisor: tinySizeDivisor})
-	defer func() { requireNoError(t, engine.Close()) }()
+	defer func() { require.NoError(t, engine.Close()) }()
 	b, err := engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	step, actual := acknowledgedStep, describeBase(t, b)
 	if actual != expected[step] {
 		step++
@@ -93,7 +94,7 @@ func checkRecovery(t *testing.T, fs vfs.FS, gate *version.Gate, acknowledgedStep
 	waitUntil(t, "only the tables of the state are left", func() bool {
 		return len(listFiles(t, fs, testShardDirectory, tiers.TableExtension)) == len(b.(*base).state.Load().Tiers.Tables)
 	})
-	requireNoError(t, commitStep(b, step+1))
+	require.NoError(t, commitStep(b, step+1))
 	if actual := describeBase(t, b); actual != expected[step+1] {
 		t.Fatalf("after recovery and step %d, the base is\n%s\nexpected\n%s", step+1, actual, expected[step+1])
 	}
@@ -136,13 +137,13 @@ func checkCrashes(t *testing.T, firstTiersStep int) {
 		if step == firstTiersStep {
 			gate.Raise(version.V2)
 		}
-		requireNoError(t, commitStep(b, step))
+		require.NoError(t, commitStep(b, step))
 		mutex.Lock()
 		acknowledgedStep = step
 		mutex.Unlock()
 	}
 	waitUntilCompacted(t, engine)
-	requireNoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
+	require.NoError(t, commitChanges(b, stepCount, nil)) // This refreshes the statistics.
 	if runCount := engine.GetStats().MaxReadAmplification; runCount > compactionRunCount {
 		t.Fatalf("the base has %d sorted runs, expected a compaction", runCount)
 	}
@@ -174,14 +175,14 @@ func checkFailedCommits(t *testing.T, gate *version.Gate) {
 			return nil
 		}))})
 		b, err := engine.OpenBase(0)
-		requireNoError(t, err)
-		requireNoError(t, commitStep(b, 1))
+		require.NoError(t, err)
+		require.NoError(t, commitStep(b, 1))
 		remainingCount.Store(failingIndex)
 		err = commitStep(b, 2)
 		wasInjected := remainingCount.Swap(0) <= 0
-		requireNoError(t, engine.Close())
+		require.NoError(t, engine.Close())
 		if !wasInjected {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			return
 		}
 		requireErrorText(t, err, "injected error")
@@ -192,9 +193,9 @@ func checkFailedCommits(t *testing.T, gate *version.Gate) {
 func TestDestroyBaseIsDurable(t *testing.T) {
 	disk := vfs.NewCrashableMem()
 	engine, b := openTestBase(t, Options{FS: disk})
-	requireNoError(t, commitStep(b, 1))
-	requireNoError(t, engine.DestroyBase(0))
-	requireNoError(t, engine.DestroyBase(1))
+	require.NoError(t, commitStep(b, 1))
+	require.NoError(t, engine.DestroyBase(0))
+	require.NoError(t, engine.DestroyBase(1))
 	crashed := disk.CrashClone(vfs.CrashCloneCfg{})
 	_, recovered := openTestBase(t, Options{FS: crashed})
 	if actual, expected := describeBase(t, recovered), describeSteps(t, 0)[0]; actual != expected {

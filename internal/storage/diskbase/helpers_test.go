@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -17,13 +18,6 @@ import (
 )
 
 const testShardDirectory = "/data/shard-0000"
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
-}
 
 func requireErrorText(t *testing.T, err error, expectedText string) {
 	t.Helper()
@@ -44,7 +38,7 @@ func openTestEngine(t *testing.T, options Options) *Engine {
 	options.CacheBytes, options.Logger = 1<<20, slog.New(slog.DiscardHandler)
 	options.OnFailure = func(err error) { t.Errorf("engine failure: %v", err) }
 	engine, err := Open("/data", options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return engine
 }
 
@@ -52,9 +46,9 @@ func openTestEngine(t *testing.T, options Options) *Engine {
 func openTestBase(t *testing.T, options Options) (*Engine, storage.Base) {
 	t.Helper()
 	engine := openTestEngine(t, options)
-	t.Cleanup(func() { requireNoError(t, engine.Close()) })
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	b, err := engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return engine, b
 }
 
@@ -84,7 +78,7 @@ func newRowPut(index int, value []byte) storage.Change {
 func openView(t *testing.T, b storage.Base) storage.View {
 	t.Helper()
 	opened, err := b.NewView()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return opened
 }
 
@@ -96,19 +90,19 @@ func describeBase(t *testing.T, b storage.Base) string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "timestamp %d\n", opened.Timestamp())
 	meta, err := opened.ReadMeta()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, entry := range meta {
 		fmt.Fprintf(&text, "meta %s: checksum %x\n", entry.Key, computeChecksum(entry.Value))
 	}
-	requireNoError(t, opened.Scan(kv.Range{}, func(row kv.Row) bool {
+	require.NoError(t, opened.Scan(kv.Range{}, func(row kv.Row) bool {
 		fmt.Fprintf(&text, "row %s@%d: %d bytes, %.12q\n", row.Key, row.Version, len(row.Value), row.Value)
 		return true
 	}))
 	lists, err := opened.OpenKeyLists(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, list := range lists {
 		keys, err := readKeyList(list)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		fmt.Fprintf(&text, "changed %v\n", keys)
 	}
 	return text.String()
@@ -127,7 +121,7 @@ func readKeyList(list storage.KeyList) (keys []string, err error) {
 func listFiles(t *testing.T, fs vfs.FS, directory, extension string) (paths []string) {
 	t.Helper()
 	names, err := fs.List(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for _, name := range names {
 		if hasExtension(name, extension) {
 			paths = append(paths, fs.PathJoin(directory, name))

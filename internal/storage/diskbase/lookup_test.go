@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -17,11 +18,11 @@ import (
 // openDirectBase returns a base with one row, whose reads bypass the page cache.
 func openDirectBase(t *testing.T) (*Engine, storage.Base) {
 	engine, err := Open(t.TempDir(), Options{PageCacheBytes: 1, CacheBytes: 1, OnFailure: func(err error) { t.Errorf("engine failure: %v", err) }})
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, engine.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	b, err := engine.OpenBase(0)
-	requireNoError(t, err)
-	requireNoError(t, commitChanges(b, 1, []storage.Change{newRowPut(0, nil)}))
+	require.NoError(t, err)
+	require.NoError(t, commitChanges(b, 1, []storage.Change{newRowPut(0, nil)}))
 	if !engine.GetStats().BypassesPageCache {
 		t.Skip("asynchronous I/O is unavailable")
 	}
@@ -45,7 +46,7 @@ func TestLookupAgreesWithGet(t *testing.T) {
 	engine, b := openDirectBase(t)
 	g, maxStepCount := historyGenerator{Rand: rand.New(rand.NewPCG(1, 0)), keyCount: 2000}, 0
 	for timestamp := kv.Timestamp(2); timestamp < 40; timestamp++ {
-		requireNoError(t, commitChanges(b, timestamp, g.drawChanges()))
+		require.NoError(t, commitChanges(b, timestamp, g.drawChanges()))
 		v := openView(t, b)
 		for range 10 {
 			var actual, expected []string
@@ -54,7 +55,7 @@ func TestLookupAgreesWithGet(t *testing.T) {
 			}
 			keys := g.drawKeys(10)
 			status, stepCount := runLookup(engine, v, keys, appendTo(&actual))
-			requireNoError(t, v.Get(keys, appendTo(&expected)))
+			require.NoError(t, v.Get(keys, appendTo(&expected)))
 			if status == storage.LookupWouldBlock {
 				expected, stepCount = nil, 0
 			}
@@ -78,11 +79,11 @@ func TestPendingLookupDoesNotBlockClose(t *testing.T) {
 		indexes := slices.Sorted(slices.Values(rand.Perm(1000)))
 		putRows(t, b, indexes)
 		v := openView(t, b)
-		requireNoError(t, v.Get([][]byte{newRowPut(0, nil).Key}, visit))
+		require.NoError(t, v.Get([][]byte{newRowPut(0, nil).Key}, visit))
 		running, _ = v.(storage.AsyncView).NewLookup([][]byte{newRowPut(999, nil).Key})
 		return running.RunStep(func() {}, visit) == storage.LookupPending
 	})
-	requireNoError(t, b.Close())
+	require.NoError(t, b.Close())
 	if status := running.RunStep(func() {}, visit); status != storage.LookupWouldBlock {
 		t.Errorf("the status after Close is %d, expected LookupWouldBlock", status)
 	}
@@ -92,7 +93,7 @@ func TestPendingLookupDoesNotBlockClose(t *testing.T) {
 func TestMergeWithDirectReadsKeepsAllRows(t *testing.T) {
 	engine, b := openDirectBase(t)
 	reference, err := membase.NewEngine().OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for range 15 {
 		indexes := slices.Compact(slices.Sorted(slices.Values(append(rand.Perm(30_000)[:6000], 0))))
 		putRows(t, b, indexes)
@@ -119,7 +120,7 @@ func TestShortScansMergeUpperRuns(t *testing.T) {
 		initialReadCount := engine.GetStats().CacheHits + engine.GetStats().CacheMisses
 		for range scanCount {
 			visitedCount := 0
-			requireNoError(t, v.Scan(kv.Range{Start: newRowPut(random.IntN(rowCount/2), nil).Key}, func(kv.Row) bool {
+			require.NoError(t, v.Scan(kv.Range{Start: newRowPut(random.IntN(rowCount/2), nil).Key}, func(kv.Row) bool {
 				visitedCount++
 				return visitedCount < rowLimit
 			}))
@@ -144,9 +145,9 @@ func TestLevelsExcludeAbsentKeysAfterReopening(t *testing.T) {
 	engine, b := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
 	indexes := slices.Sorted(slices.Values(rand.Perm(2 * rowCount)))
 	putRows(t, b, indexes[:rowCount/2])
-	requireNoError(t, b.Close())
+	require.NoError(t, b.Close())
 	b, err := engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	countPassed := func(indexes []int) int {
 		v := openView(t, b)
 		defer v.Close()

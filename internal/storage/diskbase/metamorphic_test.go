@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/version"
@@ -77,13 +78,13 @@ func describeReads(t *testing.T, v storage.View, r kv.Range, rowLimit int, keys 
 			t.Errorf("MayContain(%q) is false for a row that exists", row.Key)
 		}
 	}
-	requireNoError(t, v.Scan(r, func(row kv.Row) bool {
+	require.NoError(t, v.Scan(r, func(row kv.Row) bool {
 		addRow("scan ", row)
 		return len(lines) < rowLimit
 	}))
-	requireNoError(t, v.Get(keys, func(keyIndex int, row kv.Row) { addRow(fmt.Sprint("get ", keyIndex, " "), row) }))
+	require.NoError(t, v.Get(keys, func(keyIndex int, row kv.Row) { addRow(fmt.Sprint("get ", keyIndex, " "), row) }))
 	for _, key := range keys[:len(keys)/4] {
-		requireNoError(t, v.GetRecent(key, func(row kv.Row) { addRow("recent ", row) }))
+		require.NoError(t, v.GetRecent(key, func(row kv.Row) { addRow("recent ", row) }))
 	}
 	return append(lines, fmt.Sprint("timestamp ", uint64(v.Timestamp())))
 }
@@ -126,14 +127,14 @@ func compareLayouts(t *testing.T, seed int) {
 	g.keyCount = 100 << g.IntN(7)
 	firstTiersStep := 1 + seed%2*g.IntN(stepCount/2)
 	inMemory, err := membase.NewEngine().OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, inLevels := openTestBase(t, Options{FS: vfs.NewMem(), Gate: version.NewGate(version.V1)})
 	disk := &crashableDisk{MemFS: vfs.NewCrashableMem()}
 	options := Options{FS: disk, Gate: version.NewGate(version.V1), SizeDivisor: 1 << (9 + seed/2%3*3), MaxOpenTableCount: 16, UsesSeveralCores: seed%6 == 0}
 	engine := openTestEngine(t, options)
-	defer func() { requireNoError(t, engine.Close()) }()
+	defer func() { require.NoError(t, engine.Close()) }()
 	tested, err := engine.OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	var heldViews []storage.View
 	isPinned := false
@@ -144,12 +145,12 @@ func compareLayouts(t *testing.T, seed int) {
 		var views []storage.View
 		changes := g.drawChanges()
 		for _, b := range []storage.Base{inMemory, inLevels, tested} {
-			requireNoError(t, commitChanges(b, kv.Timestamp(step), changes))
+			require.NoError(t, commitChanges(b, kv.Timestamp(step), changes))
 			views = append(views, openView(t, b))
 		}
 		g.compareViews(t, views)
 		if heldViews == nil || g.IntN(20) == 0 {
-			requireNoError(t, tested.(*base).Pin("held", views[2]))
+			require.NoError(t, tested.(*base).Pin("held", views[2]))
 			isPinned = step >= firstTiersStep && views[2].(*view).levels == nil
 			if heldViews, views = views, heldViews; views != nil {
 				g.compareViews(t, views)
@@ -162,13 +163,13 @@ func compareLayouts(t *testing.T, seed int) {
 			continue
 		}
 		disk = &crashableDisk{MemFS: disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(g.Uint64(), 0))})}
-		requireNoError(t, engine.Close())
+		require.NoError(t, engine.Close())
 		options.FS = disk
 		engine = openTestEngine(t, options)
 		tested, err = engine.OpenBase(0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		pins, err := tested.(*base).OpenPins()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if heldViews[2] = pins["held"]; isPinned != (pins["held"] != nil) {
 			t.Fatalf("after step %d the pins are %v, expected a pin: %t", step, pins, isPinned)
 		}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/base/actor/actortest"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -37,19 +39,12 @@ type testTransfer struct {
 	results       []error
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // openStore returns a store whose base has rowCount incompressible rows.
 func openStore(t *testing.T, rowCount, valueBytes int) *storage.Store {
 	base, err := membase.NewEngine().OpenBase(0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, _, err := storage.Open(base, storage.Options{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if rowCount == 0 {
 		return store
 	}
@@ -62,7 +57,7 @@ func openStore(t *testing.T, rowCount, valueBytes int) *storage.Store {
 	}
 	store.Apply(commit)
 	checkpoint := store.BeginCheckpoint(commit.Timestamp, nil)
-	requireNoError(t, checkpoint.Run())
+	require.NoError(t, checkpoint.Run())
 	store.FinishCheckpoint(checkpoint)
 	return store
 }
@@ -70,7 +65,7 @@ func openStore(t *testing.T, rowCount, valueBytes int) *storage.Store {
 func scanRows(t *testing.T, store *storage.Store) []kv.Row {
 	scan, _ := store.NewScan(kv.Range{}, kv.MaxTimestamp, 0, nil)
 	rows, _, err := scan.Run()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return rows
 }
 
@@ -159,7 +154,7 @@ func testLostAndDuplicateMessages(t *testing.T, deployment version.Deployment, v
 			if x.responseCount < 5 {
 				t.Errorf("the transfer had %d parts, expected at least 5 for over 5 times ResponseBytes", x.responseCount)
 			}
-			requireNoError(t, x.importer.Install(nil))
+			require.NoError(t, x.importer.Install(nil))
 			x.targetStore.FinishImport(x.importer)
 			if rows, expected := scanRows(t, x.targetStore), scanRows(t, x.sourceStore); !reflect.DeepEqual(rows, expected) {
 				t.Errorf("the target has the rows %v, expected %v", rows, expected)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -31,24 +32,24 @@ func formatSegmentPath(sequence int) string { return fmt.Sprintf("wal/%016d.wal"
 
 func readFile(t failer, fs vfs.FS, path string) []byte {
 	file, err := fs.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	content, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	return content
 }
 
 func writeFile(t failer, fs vfs.FS, path string, content []byte) {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// In race builds, the in-memory Write overwrites its argument.
 	_, err = file.Write(bytes.Clone(content))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func cloneDisk(t failer, fs vfs.FS) *vfs.MemFS {
 	clone := vfs.NewMem()
 	_, err := vfs.Clone(fs, clone, "wal", "wal")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return clone
 }
 
@@ -60,7 +61,7 @@ func createCrashedLog(t *testing.T, entryCount uint64) *vfs.MemFS {
 	log := openLog(t, fs, "wal", wal.Options{})
 	manifest := readFile(t, fs, manifestPath)
 	appendRange(t, log, 1, entryCount, twoBlockEntrySize)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	writeFile(t, fs, manifestPath, manifest)
 	return fs
 }
@@ -70,7 +71,7 @@ func createSegmentedLog(t *testing.T) *vfs.MemFS {
 	fs := vfs.NewMem()
 	log := openLog(t, fs, "wal", wal.Options{SegmentBytes: 7 * blockSize})
 	appendRange(t, log, 1, 12, twoBlockEntrySize)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	return fs
 }
 
@@ -86,7 +87,7 @@ func requireOpenCorruption(t failer, fs vfs.FS, path string, offset int) {
 	t.Helper()
 	log, err := wal.Open(fs, "wal", wal.Options{})
 	if err == nil {
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 	}
 	requireCorruption(t, err, path, offset)
 }
@@ -111,15 +112,15 @@ func TestTornWriteIsDropped(t *testing.T) {
 		writeFile(t, fs, formatSegmentPath(1), content)
 
 		log, err := wal.Open(fs, "wal", wal.Options{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkRange(t, log, 1, 2, twoBlockEntrySize)
 		// This frame is shorter than the torn one, whose remains must not reappear.
 		appendRange(t, log, 3, 3, 10)
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 		log, err = wal.Open(fs, "wal", wal.Options{})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkRange(t, log, 3, 3, 10)
-		requireNoError(t, log.Close())
+		require.NoError(t, log.Close())
 	})
 }
 
@@ -152,7 +153,7 @@ func TestLostSectorBeforeLaterFrameIsCorruption(t *testing.T) {
 func TestTruncationOfRecordedFramesIsCorruption(t *testing.T) {
 	t.Parallel()
 	for name, recordSyncedSize := range map[string]func(*wal.FileLog, vfs.FS){
-		"by Close": func(log *wal.FileLog, _ vfs.FS) { requireNoError(t, log.Close()) },
+		"by Close": func(log *wal.FileLog, _ vfs.FS) { require.NoError(t, log.Close()) },
 		"periodically": func(_ *wal.FileLog, fs vfs.FS) {
 			const syncedSizeOffset = 24
 			waitUntil(t, "the manifest records the synced size", func() bool {
@@ -176,7 +177,7 @@ func TestMissingFileIsCorruption(t *testing.T) {
 	original := createSegmentedLog(t)
 	for _, path := range []string{manifestPath, formatSegmentPath(1), formatSegmentPath(2), formatSegmentPath(4)} {
 		fs := cloneDisk(t, original)
-		requireNoError(t, fs.Remove(path))
+		require.NoError(t, fs.Remove(path))
 		requireOpenCorruption(t, fs, path, 0)
 	}
 }
@@ -194,7 +195,7 @@ func TestOutdatedManifestIsCorruption(t *testing.T) {
 	manifest := readFile(t, fs, manifestPath)
 	log := openLog(t, fs, "wal", wal.Options{SegmentBytes: 7 * blockSize})
 	appendRange(t, log, 13, 13, twoBlockEntrySize)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	writeFile(t, fs, manifestPath, manifest)
 	requireOpenCorruption(t, fs, manifestPath, 0)
 }
@@ -244,16 +245,16 @@ func TestRestoredCopyIsReportedUntilAcknowledged(t *testing.T) {
 	original, renamed, restored := filepath.Join(t.TempDir(), "a"), filepath.Join(t.TempDir(), "b"), t.TempDir()
 	log := reopenLog(original, false)
 	appendRange(t, log, 1, 5, twoBlockEntrySize)
-	requireNoError(t, log.Close())
-	requireNoError(t, os.Rename(original, renamed))
-	requireNoError(t, reopenLog(renamed, false).Close())
+	require.NoError(t, log.Close())
+	require.NoError(t, os.Rename(original, renamed))
+	require.NoError(t, reopenLog(renamed, false).Close())
 
-	requireNoError(t, os.CopyFS(restored, os.DirFS(renamed)))
+	require.NoError(t, os.CopyFS(restored, os.DirFS(renamed)))
 	log = reopenLog(restored, true)
 	appendRange(t, log, 6, 10, twoBlockEntrySize)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	log = reopenLog(restored, true)
-	requireNoError(t, errors.Join(log.AcknowledgeRestore(), log.Close()))
+	require.NoError(t, errors.Join(log.AcknowledgeRestore(), log.Close()))
 	checkRange(t, reopenLog(restored, false), 1, 10, twoBlockEntrySize)
 }
 
@@ -273,6 +274,6 @@ func TestZerosAfterLastFrameAreNoCorruption(t *testing.T) {
 		time.Sleep(slowInterval)
 		appendRange(t, log, last, last, zeroAheadBytes/4)
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	checkRange(t, openLog(t, fs, "wal", wal.Options{}), 2, last, zeroAheadBytes/4)
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -223,7 +224,7 @@ func TestFullDiskUsesTheReserveAndResumes(t *testing.T) {
 	waitForLowSpace(t, log, false)
 	checkRange(t, log, 1, capacity+1, twoBlockEntrySize)
 	_, err := fs.Stat("wal/RESERVE")
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func TestFullDiskReusesReleasedSegments(t *testing.T) {
@@ -284,7 +285,7 @@ func TestDroppedEntriesDoNotPinSegmentsAfterRestart(t *testing.T) {
 	appendRange(t, log, 1, 6, twoBlockEntrySize)
 	appendAndWait(t, log, wal.Batch{Updates: []wal.Update{{Group: 1, Delete: true}, {Group: 2, Reset: &wal.Reset{}}}})
 	appendRange(t, log, 7, 12, twoBlockEntrySize)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 
 	options.RetentionBytes = 1
 	log = openLog(t, fs, "wal", options)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -57,7 +58,7 @@ func TestCloseSyncsQueuedBatchesOfAnySize(t *testing.T) {
 	}
 	log.Append(wal.Batch{Updates: []wal.Update{update}}, nil)
 	log.Append(makeBatch(testGroup, 7, 10), nil)
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	if _, err := log.ReadEntries(testGroup, 1, 1, 0); !errors.Is(err, wal.ErrClosed) {
 		t.Errorf("read after Close returned %v, expected ErrClosed", err)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/storage/wal"
@@ -24,15 +25,9 @@ const (
 
 // failer is the part of testing.TB that rapid.T has too.
 type failer interface {
+	require.TestingT
 	Helper()
 	Fatalf(format string, arguments ...any)
-}
-
-func requireNoError(t failer, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("unexpected error: %v", err)
-	}
 }
 
 func makeEntry(index uint64, size int, seed byte) wal.Entry {
@@ -57,7 +52,7 @@ func makeBatch(group kv.ShardID, index uint64, size int) wal.Batch {
 func openLog(t testing.TB, fs vfs.FS, directory string, options wal.Options) *wal.FileLog {
 	t.Helper()
 	log, err := wal.Open(fs, directory, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	return log
 }
@@ -90,7 +85,7 @@ func appendRange(t failer, log wal.Log, first, last uint64, size int) {
 func checkRange(t failer, log wal.Log, first, last uint64, size int) {
 	t.Helper()
 	entries, err := log.ReadEntries(testGroup, first, math.MaxUint64, math.MaxInt)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if uint64(len(entries)) != last-first+1 {
 		t.Fatalf("read %d entries from index %d, expected %d", len(entries), first, last-first+1)
 	}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
@@ -25,7 +26,7 @@ func listBenchArguments(extra ...string) []string {
 
 func expectVerifiedReport(t *testing.T, output string) (report bench.Report) {
 	t.Helper()
-	requireNoError(t, json.Unmarshal([]byte(output), &report))
+	require.NoError(t, json.Unmarshal([]byte(output), &report))
 	if !report.Verified || report.VerifiedRowCount == 0 {
 		t.Errorf("expected a verified run:\n%s", report)
 	}
@@ -64,7 +65,7 @@ func TestBenchOnRunningCluster(t *testing.T) {
 			return err
 		})
 	}
-	requireNoError(t, group.Wait())
+	require.NoError(t, group.Wait())
 	if leader, follower := expectVerifiedReport(t, outputs[0]), expectVerifiedReport(t, outputs[1]); leader.CommitCount != follower.CommitCount {
 		t.Errorf("the generators' reports differ:\n%s\n%s", leader, follower)
 	}
@@ -77,12 +78,12 @@ func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{StandbyNodeCount: 1})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	store, err := workload.OpenClientStore(t.Context(), clientConfig, 1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer store.Close()
 	session, err := bench.NewSession(store, bench.Options{Workload: workload.Config{Name: "freight", Scale: 0.002, Seed: 1, Namespace: "observed"}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	retryCommand := func(arguments ...string) (err error) {
 		for deadline := time.Now().Add(waitTimeout); time.Now().Before(deadline); time.Sleep(pollInterval) {
@@ -98,7 +99,7 @@ func TestBenchChecksHistoryAcrossForcedFailover(t *testing.T) {
 	report, err := session.RunBenchmark(t.Context(), bench.Benchmark{
 		Stage: bench.Stage{Rate: 200, Duration: 3 * time.Second}, Events: []bench.Event{{Offset: time.Second, Action: failOver}}, Observed: &clientConfig,
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !report.Verified || report.ForcedFailoverCount != 1 || report.RecordedOperationCount == 0 {
 		t.Errorf("expected a verified history with one forced failover:\n%s", report)
 	}

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
@@ -56,13 +58,13 @@ func TestResumedPrefixDeletionKeepsRowsBehindItsPosition(t *testing.T) {
 	t.Parallel()
 	cluster, c := startWithRowsToDelete(t)
 	config, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	target := job.Target{DB: localclustertest.OpenClient(t, cluster), Config: config}
 	for _, expectedCount := range []int64{10_000, 1} {
 		running, err := job.Start(t.Context(), target, job.Definition{Name: "delete"}, nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		var progress bulk.Progress
-		requireNoError(t, bulk.DeleteRange(t.Context(), running, client.PrefixRange([]byte("old/")), &progress))
+		require.NoError(t, bulk.DeleteRange(t.Context(), running, client.PrefixRange([]byte("old/")), &progress))
 		if count := progress.GetCounts().RowCount; count != expectedCount {
 			t.Fatalf("the run deleted %d rows, expected %d", count, expectedCount)
 		}

@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/harness/demo"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
@@ -22,7 +24,7 @@ func TestDemoVerifiesAndCleansUp(t *testing.T) {
 		t.Fatalf("%v\n%s", err, &narration)
 	}
 	var report demo.Report
-	requireNoError(t, json.Unmarshal(output, &report))
+	require.NoError(t, json.Unmarshal(output, &report))
 	if !report.Verified || report.CommitCount == 0 || report.LostCommitCount == 0 || report.ReconciliationEntryCount < report.LostCommitCount {
 		t.Errorf("unexpected report: %+v\n%s", report, &narration)
 	}

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
@@ -40,9 +42,9 @@ func TestCommitSentToTwoGatewaysKeepsRealTimeOrder(t *testing.T) {
 func TestReleaseGatewayAndNewOneKeepRealTimeOrder(t *testing.T) {
 	_, current := startRelease(t, "--shards", "3")
 	cluster, err := localcluster.Open(current.directory, "")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	topology, err := connectToDistinctLeaders(t, cluster)[0].GetTopology(t.Context(), &pb.GetTopologyRequest{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	current.run("local", "restart", fmt.Sprint(topology.NodeId))
 	checkDuplicatedCommits(t, cluster)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/harness/floor"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -40,7 +42,7 @@ func TestBenchReportsTheFloorOfTheMachinesThatAreUp(t *testing.T) {
 
 	for _, node := range nodes[:2] {
 		responder := exec.CommandContext(t.Context(), localclustertest.BuildBinary(t), "floor", "serve", "--dir", c.directory, "--port", port, "--node", fmt.Sprint(node.ID))
-		requireNoError(t, responder.Start())
+		require.NoError(t, responder.Start())
 		t.Cleanup(func() { _ = responder.Wait() }) // The test's context kills it.
 	}
 	c.waitForOutput("probes", "floor", "measure", "--site", "east", "--port", port, "--duration", "200ms")
@@ -50,7 +52,7 @@ func TestBenchReportsTheFloorOfTheMachinesThatAreUp(t *testing.T) {
 	}
 
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	withoutCertificate := &tls.Config{RootCAs: clientConfig.TLS.RootCAs, MinVersion: tls.VersionTLS13}
 	if latencies, err := floor.Measure(t.Context(), cluster.Config(), nodes, firstPort, withoutCertificate, 200*time.Millisecond); err == nil {
 		t.Errorf("%d probes without a certificate were answered", len(latencies))

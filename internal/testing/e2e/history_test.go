@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -37,23 +38,23 @@ func (s historyScenario) putInBothSites(key string) {
 
 func (s historyScenario) saveDisks(nodes ...kv.NodeID) {
 	for _, node := range nodes {
-		requireNoError(s.t, s.cluster.SaveDisk(node))
+		require.NoError(s.t, s.cluster.SaveDisk(node))
 	}
 }
 
 // restoreDisks kills all of east, and starts nodes with their saved disks.
 func (s historyScenario) restoreDisks(nodes ...kv.NodeID) {
-	requireNoError(s.t, s.cluster.Kill(s.east...))
+	require.NoError(s.t, s.cluster.Kill(s.east...))
 	for _, node := range nodes {
-		requireNoError(s.t, s.cluster.RestoreDisk(node))
+		require.NoError(s.t, s.cluster.RestoreDisk(node))
 	}
-	requireNoError(s.t, s.cluster.StartNodes(s.t.Context(), nodes...))
+	require.NoError(s.t, s.cluster.StartNodes(s.t.Context(), nodes...))
 }
 
 func (s historyScenario) expectDivergence() {
 	s.t.Helper()
 	observers := []kv.NodeID{s.east[0], s.west[0]}
-	requireNoError(s.t, s.cluster.WaitUntil(s.t.Context(), observers, func(status *pb.SiteStatus) error {
+	require.NoError(s.t, s.cluster.WaitUntil(s.t.Context(), observers, func(status *pb.SiteStatus) error {
 		if !status.PrimaryLostHistory || status.Role == pb.SiteRole_PRIMARY {
 			return errors.New("does not report that the primary has lost history")
 		}
@@ -89,15 +90,15 @@ func (s historyScenario) expectRepair(expectedKeys, exportedKeys []string) {
 
 func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
 	s := startHistoryScenario(t)
-	requireNoError(t, s.cluster.Kill(s.west...))
+	require.NoError(t, s.cluster.Kill(s.west...))
 	reinitializePrimary(t, s.cluster)
 	s.run("standby", "suspend")
 	s.run("put", "new", "1")
 	// An election takes the epochs past those of the standby's cut.
-	requireNoError(t, s.cluster.Restart(t.Context(), s.east...))
+	require.NoError(t, s.cluster.Restart(t.Context(), s.east...))
 	s.waitForOutput("1", "get", "new")
 	s.run("local", "link", "--heal")
-	requireNoError(t, s.cluster.StartNodes(t.Context(), s.west...))
+	require.NoError(t, s.cluster.StartNodes(t.Context(), s.west...))
 	s.expectDivergence()
 	s.expectOutput("may be lost", "promote", "--force")
 	s.run("rejoin")
@@ -106,13 +107,13 @@ func TestReinitializedPrimaryWithCommitsIsFencedAndRejoins(t *testing.T) {
 
 func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
 	s := startHistoryScenario(t)
-	requireNoError(t, s.cluster.Pause(s.east...))
+	require.NoError(t, s.cluster.Pause(s.east...))
 	s.saveDisks(s.east...)
-	requireNoError(t, s.cluster.Resume(s.east...))
+	require.NoError(t, s.cluster.Resume(s.east...))
 	s.putInBothSites("later")
 	s.run("local", "link", "--cut")
 	s.restoreDisks(s.east...)
-	requireNoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
+	require.NoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
 	s.expectFailure("is a copy or was restored", "get", "later", "--timeout", "3s")
 	s.run("local", "link", "--heal")
 	s.expectDivergence()
@@ -122,15 +123,15 @@ func TestPrimaryRestoredFromPausedCopyCanKeepItsHistory(t *testing.T) {
 
 func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
 	s := startHistoryScenario(t)
-	requireNoError(t, s.cluster.Kill(s.east...))
+	require.NoError(t, s.cluster.Kill(s.east...))
 	s.saveDisks(s.east...)
-	requireNoError(t, s.cluster.StartNodes(t.Context(), s.east...))
-	requireNoError(t, s.cluster.WaitUntilWritable(t.Context()))
+	require.NoError(t, s.cluster.StartNodes(t.Context(), s.east...))
+	require.NoError(t, s.cluster.WaitUntilWritable(t.Context()))
 	s.putInBothSites("later")
 	s.restoreDisks(s.east...)
 	s.expectDivergence()
 	// The fenced site now closes timestamps above the standby's cut.
-	requireNoError(t, s.cluster.Restart(t.Context(), s.east...))
+	require.NoError(t, s.cluster.Restart(t.Context(), s.east...))
 	s.waitForOutput("is the primary", "promote", "--force")
 	s.waitForOutput("has caught up", "rejoin")
 	s.expectRepair([]string{"common", "later"}, nil)
@@ -138,11 +139,11 @@ func TestPrimaryRestoredFromBeforeRestartRejoins(t *testing.T) {
 
 func TestRecoveryFromMinorityExportsWhatOnlyTheStandbyHas(t *testing.T) {
 	s := startHistoryScenario(t)
-	requireNoError(t, s.cluster.Kill(1))
+	require.NoError(t, s.cluster.Kill(1))
 	s.putInBothSites("later")
-	requireNoError(t, s.cluster.Wipe(2, 3))
-	requireNoError(t, s.cluster.StartNodes(t.Context(), s.east...))
-	requireNoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
+	require.NoError(t, s.cluster.Wipe(2, 3))
+	require.NoError(t, s.cluster.StartNodes(t.Context(), s.east...))
+	require.NoError(t, s.cluster.WaitUntilListening(t.Context(), s.east...))
 	s.run("node", "recover", "--lost", "2,3", "--force")
 	s.expectRepair([]string{"common"}, []string{"later"})
 }
@@ -154,12 +155,12 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 	s.run("local", "link", "--cut")
 	s.run("put", "unshipped", "1")
 	s.run("promote", "--force", "--site", "east")
-	requireNoError(t, s.cluster.Pause(s.east...))
+	require.NoError(t, s.cluster.Pause(s.east...))
 	s.saveDisks(s.east...)
-	requireNoError(t, s.cluster.Resume(s.east...))
+	require.NoError(t, s.cluster.Resume(s.east...))
 	s.run("local", "link", "--heal")
 	s.waitForOutput("has caught up", "rejoin", "--site", "west")
-	requireNoError(t, s.cluster.WaitUntil(t.Context(), s.west, func(status *pb.SiteStatus) error {
+	require.NoError(t, s.cluster.WaitUntil(t.Context(), s.west, func(status *pb.SiteStatus) error {
 		if status.LostBatchCount > 0 {
 			return errors.New("still has lost batches")
 		}
@@ -175,7 +176,7 @@ func TestRestoredPrimaryRegainsReconciliationEntriesFromStandby(t *testing.T) {
 func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	previous, current := startRelease(t, "--standby-replicas", "3")
 	cluster, err := localcluster.Open(current.directory, localclustertest.BuildBinary(t))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := historyScenario{current, cluster, cluster.NodeIDsOf("east"), cluster.NodeIDsOf("west")}
 	s.putInBothSites("common")
 	s.putInBothSites("deleted")
@@ -187,14 +188,14 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 		}
 		return true, ""
 	})
-	requireNoError(t, cluster.Pause(s.east...))
+	require.NoError(t, cluster.Pause(s.east...))
 	s.saveDisks(s.east...)
-	requireNoError(t, cluster.Resume(s.east...))
+	require.NoError(t, cluster.Resume(s.east...))
 	s.run("delete", "deleted")
 	s.putInBothSites("later")
 	previous.run("local", "kill", "east", "west")
 	for _, node := range s.east {
-		requireNoError(t, cluster.RestoreDisk(node))
+		require.NoError(t, cluster.RestoreDisk(node))
 	}
 	current.run("local", "restart", "west", "east")
 	s.expectDivergence()
@@ -206,7 +207,7 @@ func TestReleaseDataWithLostHistoryIsComparedByRows(t *testing.T) {
 	})
 	s.waitForOutput("run `plimsoll upgrade finalize`, after which", "status")
 	s.run("upgrade", "finalize")
-	requireNoError(t, rejoin.Wait())
+	require.NoError(t, rejoin.Wait())
 	s.expectRepair([]string{"common", "later"}, []string{"deleted"})
 }
 

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -30,7 +32,7 @@ func TestInitOnOneMachineIsSecureAndComplete(t *testing.T) {
 		t.Errorf("initialized nodes %v", result.InitializedNodes)
 	}
 	cfg, err := config.Load(filepath.Join(c.directory, config.FileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !cfg.UsesTLS() || cfg.Debug != (config.Debug{}) || cfg.ShardCount != 2 {
 		t.Errorf("unexpected configuration: %+v", cfg)
 	}
@@ -57,14 +59,14 @@ func TestInitForSeveralMachinesLeavesDataDirectoriesToEachNode(t *testing.T) {
 func reinitializePrimary(t *testing.T, cluster *localcluster.Cluster) {
 	t.Helper()
 	c, nodes := commandLine{t: t, directory: cluster.Directory()}, cluster.NodeIDsOf("east")
-	requireNoError(t, cluster.Kill(nodes...))
-	requireNoError(t, cluster.Wipe(nodes...))
+	require.NoError(t, cluster.Kill(nodes...))
+	require.NoError(t, cluster.Wipe(nodes...))
 	for _, node := range nodes {
 		c.run("init", "--node", fmt.Sprint(node))
 	}
 	c.run("local", "link", "--cut")
-	requireNoError(t, cluster.StartNodes(t.Context(), nodes...))
-	requireNoError(t, cluster.WaitUntil(t.Context(), nodes, func(status *pb.SiteStatus) error {
+	require.NoError(t, cluster.StartNodes(t.Context(), nodes...))
+	require.NoError(t, cluster.WaitUntil(t.Context(), nodes, func(status *pb.SiteStatus) error {
 		if status.ControlLeader == 0 || len(adminclient.FindLeaderlessShards(status)) > 0 {
 			return errors.New("lacks a leader")
 		}
@@ -82,7 +84,7 @@ func TestReinitializedPrimaryNeverReadsAsEmpty(t *testing.T) {
 	c.expectFailure("has not heard from its standby", "get", "order/1", "--timeout", "2s")
 
 	c.run("local", "link", "--heal")
-	requireNoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
+	require.NoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
 		if !strings.Contains(status.FenceReason, "has been initialized again") {
 			return errors.New("is not fenced")
 		}

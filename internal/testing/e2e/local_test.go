@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
@@ -39,7 +41,7 @@ func (c commandLine) expectState(expected string, nodeCount int, arguments ...st
 func closeAtCleanup(t *testing.T, directory string) {
 	t.Cleanup(func() {
 		if cluster, err := localcluster.Open(directory, ""); err == nil {
-			requireNoError(t, cluster.Close())
+			require.NoError(t, cluster.Close())
 		}
 	})
 }
@@ -110,15 +112,15 @@ func TestRestoredNodeCatchesUp(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{OmitStandby: true})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	c.run("put", "key", "old")
-	requireNoError(t, cluster.SaveDisk(1))
+	require.NoError(t, cluster.SaveDisk(1))
 	c.run("put", "key", "new")
-	requireNoError(t, cluster.RestoreDisk(1))
-	requireNoError(t, cluster.StartRestored(t.Context(), 1))
-	requireNoError(t, cluster.WaitUntilSynchronized(t.Context()))
+	require.NoError(t, cluster.RestoreDisk(1))
+	require.NoError(t, cluster.StartRestored(t.Context(), 1))
+	require.NoError(t, cluster.WaitUntilSynchronized(t.Context()))
 	c.run("verify")
 
 	// The only majority now includes the restored node.
-	requireNoError(t, cluster.Kill(2))
+	require.NoError(t, cluster.Kill(2))
 	c.expectOutput("new", "get", "key")
 	c.run("put", "key", "newest")
 }
@@ -131,7 +133,7 @@ func TestNodesDieWithTheirOwner(t *testing.T) {
 	parent := t.TempDir()
 	owner := exec.CommandContext(t.Context(), localclustertest.BuildBinary(t), "bench", "--data-parent", parent,
 		"--rate", "1", "--scale", "0.001", "--duration", "5m", "--shards", "1", "--primary-nodes", "1", "--no-standby")
-	requireNoError(t, owner.Start())
+	require.NoError(t, owner.Start())
 	var c commandLine
 	waitUntil(t, func() (bool, string) {
 		paths, _ := filepath.Glob(filepath.Join(parent, "*", "run", "node-1.pid"))
@@ -143,7 +145,7 @@ func TestNodesDieWithTheirOwner(t *testing.T) {
 	closeAtCleanup(t, c.directory)
 	c.expectState("running", 1, "local", "list")
 
-	requireNoError(t, owner.Process.Kill())
+	require.NoError(t, owner.Process.Kill())
 	_ = owner.Wait() // Reports the kill.
 	c.waitForOutput("stopped", "local", "list")
 	waitUntil(t, func() (bool, string) {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 )
 
@@ -20,7 +22,7 @@ func TestGettingStartedCommandsRun(t *testing.T) {
 	}
 	directory := t.TempDir()
 	closeAtCleanup(t, filepath.Join(directory, "plimsoll-data"))
-	requireNoError(t, os.Symlink(localclustertest.BuildBinary(t), filepath.Join(directory, "plimsoll")))
+	require.NoError(t, os.Symlink(localclustertest.BuildBinary(t), filepath.Join(directory, "plimsoll")))
 
 	shell := exec.CommandContext(t.Context(), "sh", "-exc", script.String())
 	shell.Dir = directory

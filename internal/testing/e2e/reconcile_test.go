@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -33,7 +34,7 @@ func (site *fakeSite) SettleLostTransactions(_ context.Context, request *pb.Sett
 func (site *fakeSite) startServer(t *testing.T, status *pb.SiteStatus) string {
 	site.status.Store(status)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	server := grpc.NewServer()
 	pb.RegisterAdminServer(server, site)
 	go func() { _ = server.Serve(listener) }() // It fails only after Stop.

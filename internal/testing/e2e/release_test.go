@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
@@ -35,7 +36,7 @@ func startRelease(t *testing.T, flags ...string) (previous, current commandLine)
 		paths, _ := filepath.Glob(filepath.Join(directory, "logs", "*")) // The pattern is valid.
 		for _, path := range paths {
 			log, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for line := range strings.Lines(string(log)) {
 				if strings.Contains(line, "level=ERROR") || strings.Contains(line, "panic") || strings.Contains(line, "not part of the peer protocol") {
 					t.Errorf("%s has: %s", filepath.Base(path), line)
@@ -72,7 +73,7 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	clients.Go(func() error { return current.runFreight("current", &completedCount, &isDone) })
 	stopClients := func() {
 		isDone.Store(true)
-		requireNoError(t, clients.Wait())
+		require.NoError(t, clients.Wait())
 	}
 	defer stopClients()
 	// That is long enough for every replica to write a checkpoint.

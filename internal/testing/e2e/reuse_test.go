@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -28,10 +29,10 @@ type apiCaller struct {
 func connectToNode(t *testing.T, cluster *localcluster.Cluster, id kv.NodeID) apiCaller {
 	t.Helper()
 	settings, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node, _ := cluster.Config().FindNode(id)
 	connection, err := adminclient.Dial(settings, node.ClientAddress)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
 	return apiCaller{pb.NewKeyValueClient(connection), t, cluster.Config().ShardCount}
 }

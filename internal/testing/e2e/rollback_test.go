@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
@@ -26,30 +28,30 @@ func TestThirdNodeReturnsToRolledBackMajority(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := startHistoryScenario(t)
-			requireNoError(t, s.cluster.Kill(s.east...))
+			require.NoError(t, s.cluster.Kill(s.east...))
 			s.saveDisks(1, 2)
 			// Each start skips terms, so the lost history is likely to have the higher ones.
 			for _, key := range []string{"later1", "later2"} {
 				s.run("local", "restart", "east")
-				requireNoError(t, s.cluster.WaitUntilWritable(t.Context()))
+				require.NoError(t, s.cluster.WaitUntilWritable(t.Context()))
 				s.putInBothSites(key)
-				requireNoError(t, s.cluster.Kill(1, 2))
+				require.NoError(t, s.cluster.Kill(1, 2))
 			}
 			s.run("local", test.leaveCommand, "3")
 			s.run("local", "link", "--cut")
 			for _, node := range s.east[:2] {
-				requireNoError(t, s.cluster.RollBackDisk(node))
+				require.NoError(t, s.cluster.RollBackDisk(node))
 			}
-			requireNoError(t, s.cluster.StartNodes(t.Context(), 1, 2))
+			require.NoError(t, s.cluster.StartNodes(t.Context(), 1, 2))
 			s.waitForOutput("", "standby", "suspend")
 			s.run("put", "new", "1")
 
 			if test.stopsSecondNode {
-				requireNoError(t, s.cluster.Kill(2))
+				require.NoError(t, s.cluster.Kill(2))
 			}
 			s.run("local", test.returnCommand, "3")
 			time.Sleep(electionDuration)
-			requireNoError(t, s.cluster.StartNodes(t.Context(), 2))
+			require.NoError(t, s.cluster.StartNodes(t.Context(), 2))
 			s.run("local", "link", "--heal")
 			s.expectDivergence()
 			s.waitForOutput("is the primary", "promote", "--force")
@@ -68,12 +70,12 @@ func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
 			cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 1, PrimaryNodeCount: 5, OmitStandby: true, RereplicationDelay: new(time.Second)})
 			s := historyScenario{commandLine: commandLine{t: t, directory: cluster.Directory()}, cluster: cluster}
 			s.run("verify")
-			requireNoError(t, cluster.Pause(rolledBack...))
+			require.NoError(t, cluster.Pause(rolledBack...))
 			s.saveDisks(rolledBack...)
-			requireNoError(t, cluster.Resume(rolledBack...))
+			require.NoError(t, cluster.Resume(rolledBack...))
 			for _, node := range rolledBack {
-				requireNoError(t, cluster.Kill(node))
-				requireNoError(t, cluster.WaitUntil(t.Context(), others, func(status *pb.SiteStatus) error {
+				require.NoError(t, cluster.Kill(node))
+				require.NoError(t, cluster.WaitUntil(t.Context(), others, func(status *pb.SiteStatus) error {
 					if !status.Available || slices.Contains(status.Shards[0].Voters, uint32(node)) || status.MembershipProcedure.GetState() != pb.Procedure_SUCCEEDED {
 						return fmt.Errorf("the replicas of node %d have not moved", node)
 					}
@@ -81,23 +83,23 @@ func TestSiteWithTwoMajoritiesIsFencedAndKeepsEither(t *testing.T) {
 				}))
 			}
 			s.run("put", "later", "1")
-			requireNoError(t, cluster.Kill(others...))
+			require.NoError(t, cluster.Kill(others...))
 			for _, node := range rolledBack {
-				requireNoError(t, cluster.RollBackDisk(node))
+				require.NoError(t, cluster.RollBackDisk(node))
 			}
-			requireNoError(t, cluster.StartNodes(t.Context(), rolledBack...))
+			require.NoError(t, cluster.StartNodes(t.Context(), rolledBack...))
 			s.waitForOutput("", "put", "new", "1")
 
-			requireNoError(t, cluster.StartNodes(t.Context(), others...))
-			requireNoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
+			require.NoError(t, cluster.StartNodes(t.Context(), others...))
+			require.NoError(t, cluster.WaitUntil(t.Context(), cluster.NodeIDsOf("east"), func(status *pb.SiteStatus) error {
 				if status.Role != pb.SiteRole_FENCED {
 					return fmt.Errorf("the role is %v", status.Role)
 				}
 				return nil
 			}))
 			s.expectFailure("two majorities", "status", "--check")
-			requireNoError(t, cluster.Wipe(wiped...))
-			requireNoError(t, cluster.StartNodes(t.Context(), wiped...))
+			require.NoError(t, cluster.Wipe(wiped...))
+			require.NoError(t, cluster.StartNodes(t.Context(), wiped...))
 			s.waitForOutput("Done", "node", "recover", "--force")
 			s.waitForOutput("is the primary", "promote", "--force", "--site", "east")
 			s.waitForOutput("are equal", "verify")

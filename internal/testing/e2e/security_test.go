@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/internal/config"
@@ -18,13 +19,13 @@ import (
 
 func writeTemporaryFile(t *testing.T, content string) string {
 	path := filepath.Join(t.TempDir(), "file")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
 func readFile(t *testing.T, path string) string {
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return string(content)
 }
 
@@ -75,13 +76,13 @@ func TestAuthorityIsReplacedWithoutDowntime(t *testing.T) {
 		c.run("put", "step", step) // A new process, so new handshakes.
 	}
 	isDone.Store(true)
-	requireNoError(t, writer.Wait())
+	require.NoError(t, writer.Wait())
 
 	if output, err := c.tryRun("status", "--cert-file", previousAdmin); err == nil {
 		t.Errorf("a certificate of the retired authority is accepted:\n%s", output)
 	}
 	// The restarted nodes trust only the new authority, so they can rejoin only if the others have reloaded.
-	requireNoError(t, cluster.Restart(t.Context(), 1, 4))
+	require.NoError(t, cluster.Restart(t.Context(), 1, 4))
 	c.waitForOutput("No problems", "status")
 	c.expectOutput(fmt.Sprint(writeCount), "get", "counter")
 }
@@ -93,7 +94,7 @@ func TestNodeRefusesToStartUnsafely(t *testing.T) {
 	c.expectFailure("in use by another process", "start", "--node", "1")
 	c.expectFailure("node 2 is not in the configuration", "start", "--node", "2")
 	c.run("put", "key", "value")
-	requireNoError(t, cluster.Stop(t.Context(), 1))
+	require.NoError(t, cluster.Stop(t.Context(), 1))
 	c.expectFailure("already initialized", "init", "--node", "1")
 
 	original := readFile(t, cluster.ConfigPath())
@@ -102,11 +103,11 @@ func TestNodeRefusesToStartUnsafely(t *testing.T) {
 		{"\ndata_directory =", "\nclient_listen_address = \"0.0.0.0:7400\"\ndata_directory =", "beyond loopback and TLS is off"},
 		{"format_version = 1", "format_version = 2", "upgrade plimsoll"},
 	} {
-		requireNoError(t, os.WriteFile(cluster.ConfigPath(), []byte(strings.Replace(original, test.old, test.replacement, 1)), 0o644))
+		require.NoError(t, os.WriteFile(cluster.ConfigPath(), []byte(strings.Replace(original, test.old, test.replacement, 1)), 0o644))
 		c.expectFailure(test.expected, "start", "--node", "1")
 	}
-	requireNoError(t, os.WriteFile(cluster.ConfigPath(), []byte(original), 0o644))
-	requireNoError(t, cluster.Up(t.Context()))
+	require.NoError(t, os.WriteFile(cluster.ConfigPath(), []byte(original), 0o644))
+	require.NoError(t, cluster.Up(t.Context()))
 	c.expectOutput("value", "get", "key")
 }
 
@@ -114,20 +115,20 @@ func TestPeerOfAnotherDeploymentIsRefused(t *testing.T) {
 	t.Parallel()
 	cluster := localclustertest.Start(t, localcluster.Options{OmitStandby: true})
 	c := commandLine{t: t, directory: cluster.Directory()}
-	requireNoError(t, cluster.Wipe(3))
+	require.NoError(t, cluster.Wipe(3))
 
 	// Node 3 returns at its own address, configured for another deployment.
 	foreign := *cluster.Config()
 	foreign.DeploymentID = config.NewDeploymentID()
 	_, err := foreign.Save(cluster.ConfigPath())
-	requireNoError(t, err)
-	requireNoError(t, cluster.StartNodes(t.Context(), 3))
+	require.NoError(t, err)
+	require.NoError(t, cluster.StartNodes(t.Context(), 3))
 	waitUntil(t, func() (bool, string) {
 		log := readFile(t, cluster.LogPath(1))
 		return strings.Contains(log, "is not the deployment of node"), log
 	})
 	_, err = cluster.Config().Save(cluster.ConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.waitForOutput("site east has lost contact with node 3", "status", "--endpoints", foreign.Nodes[0].ClientAddress)
 	c.run("put", "key", "value", "--endpoints", foreign.Nodes[0].ClientAddress)
 }

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/admin/adminclient"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
@@ -24,17 +26,17 @@ func runWithConfig(t *testing.T, cluster *localcluster.Cluster, change func(*con
 	changed.Sites, changed.Nodes = slices.Clone(changed.Sites), slices.Clone(changed.Nodes)
 	change(&changed)
 	_, err := changed.Save(cluster.ConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	action()
 	_, err = cluster.Config().Save(cluster.ConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func restartWithConfig(t *testing.T, cluster *localcluster.Cluster, change func(*config.Config), nodes ...kv.NodeID) {
 	t.Helper()
 	runWithConfig(t, cluster, change, func() {
-		requireNoError(t, cluster.Restart(t.Context(), nodes...))
-		requireNoError(t, cluster.WaitUntilListening(t.Context(), nodes...))
+		require.NoError(t, cluster.Restart(t.Context(), nodes...))
+		require.NoError(t, cluster.WaitUntilListening(t.Context(), nodes...))
 	})
 }
 
@@ -53,10 +55,10 @@ func TestNodeInitializedWithOtherSettingsIsRefusedByName(t *testing.T) {
 		t.Run(test.expected, func(t *testing.T) {
 			cluster := localclustertest.Create(t, localcluster.Options{ShardCount: 2, StandbyNodeCount: 1})
 			c := commandLine{t: t, directory: cluster.Directory()}
-			requireNoError(t, cluster.Wipe(test.node))
+			require.NoError(t, cluster.Wipe(test.node))
 			runWithConfig(t, cluster, test.change, func() { c.run("init", "--node", fmt.Sprint(test.node)) })
 			restartWithConfig(t, cluster, test.change, test.node)
-			requireNoError(t, cluster.StartNodes(t.Context(), cluster.NodeIDs()...))
+			require.NoError(t, cluster.StartNodes(t.Context(), cluster.NodeIDs()...))
 			c.waitForOutput(test.expected, "status")
 			// Until the first election, each call may show the view of another node.
 			c.expectFailure("not healthy", "status", "--check")
@@ -77,7 +79,7 @@ func TestNodeWithoutTLSIsRefusedByName(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 1, OmitStandby: true, UseTLS: true})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	runWithConfig(t, cluster, func(c *config.Config) { c.Security.TLSDirectory = "" }, func() {
-		requireNoError(t, cluster.Restart(t.Context(), 3))
+		require.NoError(t, cluster.Restart(t.Context(), 3))
 		c.waitForOutput("security.tls_directory", "status")
 	})
 	c.waitForOutput("security.tls_directory", "status")
@@ -92,7 +94,7 @@ func TestLagLimitRisesOnlyOnceAllNodesHaveIt(t *testing.T) {
 	restartWithConfig(t, cluster, raiseLimit, 1, 2)
 	c.waitForOutput("(limit 1m0s)", "status", "--check", "--strict")
 
-	requireNoError(t, cluster.Restart(t.Context(), 2))
+	require.NoError(t, cluster.Restart(t.Context(), 2))
 	c.waitForOutput("uses a lag_limit of 2s, although it is 1m0s on node 1", "status", "--check")
 	c.run("verify")
 	database := localclustertest.OpenClient(t, cluster)
@@ -128,10 +130,10 @@ func TestCallerThatNamesAnotherDeploymentIsRefused(t *testing.T) {
 		}
 	})
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, cluster.Config().FormatHTTPURL(cluster.Config().Nodes[0])+"/v1/keys/key", nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	request.Header.Set(kv.DeploymentHeader, "staging")
 	response, err := http.DefaultClient.Do(request)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if response.Body.Close(); response.StatusCode != http.StatusForbidden {
 		t.Errorf("HTTP status is %d, expected %d", response.StatusCode, http.StatusForbidden)
 	}
@@ -144,9 +146,9 @@ func TestNodeMovesToOtherAddresses(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{ShardCount: 3, OmitStandby: true})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	connection, err := adminclient.Dial(clientConfig, clientConfig.Endpoints[0])
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer connection.Close()
 	const newHost = "127.0.0.2"
 	moveNode := func(c *config.Config) {
@@ -157,7 +159,7 @@ func TestNodeMovesToOtherAddresses(t *testing.T) {
 	}
 	// The other nodes keep the file that they have read.
 	runWithConfig(t, cluster, moveNode, func() {
-		requireNoError(t, cluster.Restart(t.Context(), 3))
+		require.NoError(t, cluster.Restart(t.Context(), 3))
 		waitUntil(t, func() (bool, string) {
 			topology, err := pb.NewKeyValueClient(connection).GetTopology(t.Context(), &pb.GetTopologyRequest{})
 			return err == nil && strings.HasPrefix(topology.Nodes[2].ClientAddress, newHost), fmt.Sprint(topology, err)

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -14,14 +16,14 @@ func TestSnapshotsAreListedAndReleased(t *testing.T) {
 	cluster := localclustertest.Start(t, localcluster.Options{UseTLS: true, PrimaryNodeCount: 1, OmitStandby: true})
 	c := commandLine{t: t, directory: cluster.Directory()}
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	database, err := client.Open(t.Context(), clientConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer database.Close()
 	first, err := database.OpenSnapshot(t.Context(), client.SnapshotOptions{Label: "month\nend"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	second, err := database.OpenSnapshot(t.Context(), client.SnapshotOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	c.expectOutput(`"month\nend"`, "snapshot", "list")
 	listed := runForJSON[struct{ Snapshots []struct{ ID, Holder string } }](c, "snapshot", "list").Snapshots
@@ -38,7 +40,7 @@ func TestSnapshotsAreListedAndReleased(t *testing.T) {
 		t.Errorf("a read of the released snapshot returned %v, expected ErrSnapshotExpired", err)
 	}
 	_, err = second.Get(t.Context(), []byte("key"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.expectOutput(listed[1].ID, "snapshot", "release", "--holder", listed[1].Holder)
 	c.expectOutput("No snapshot is pinned", "snapshot", "list")
 }

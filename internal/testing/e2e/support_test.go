@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
 	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
@@ -75,7 +77,7 @@ func (c commandLine) waitForFailure(expected string, arguments ...string) {
 
 func runForJSON[T any](c commandLine, arguments ...string) (result T) {
 	c.t.Helper()
-	requireNoError(c.t, json.Unmarshal([]byte(c.run(append(arguments, "--output", "json")...)), &result))
+	require.NoError(c.t, json.Unmarshal([]byte(c.run(append(arguments, "--output", "json")...)), &result))
 	return result
 }
 
@@ -88,11 +90,4 @@ func waitUntil(t *testing.T, check func() (isDone bool, description string)) {
 		}
 		return nil
 	})
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }

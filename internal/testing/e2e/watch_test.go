@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/config"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
@@ -25,7 +27,7 @@ func (c commandLine) watchUntilNow(arguments ...string) []string {
 func getToken(t *testing.T, line string) string {
 	t.Helper()
 	var parsed struct{ Token string }
-	requireNoError(t, json.Unmarshal([]byte(line), &parsed))
+	require.NoError(t, json.Unmarshal([]byte(line), &parsed))
 	return parsed.Token
 }
 
@@ -34,7 +36,7 @@ func waitForChange(t *testing.T, database *client.Client, key string, options cl
 	t.Helper()
 	options.Prefix = []byte(key)
 	for batch, err := range database.Watch(t.Context(), options) {
-		if requireNoError(t, err); len(batch.Transactions) > 0 {
+		if require.NoError(t, err); len(batch.Transactions) > 0 {
 			return batch.TokenAfter(0)
 		}
 	}
@@ -51,7 +53,7 @@ func TestWatchPrintsResumesAndShares(t *testing.T) {
 		transaction.Add([]byte("count"), -2)
 		transaction.Delete(fmt.Appendf(nil, "row/%02d", index-1))
 		_, err := database.Commit(t.Context(), &transaction)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	waitForChange(t, database, "row/39", client.WatchOptions{StartTime: time.Unix(1, 0)})
 
@@ -96,15 +98,15 @@ func TestRevocationEndsFeed(t *testing.T) {
 	token := c.run("token", "create", "broker", "--role", "read")
 	c.waitForOutput("", "scan", "--token-file", writeTemporaryFile(t, token))
 	clientConfig, err := cluster.LoadClientConfig()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientConfig.TLS.Certificates, clientConfig.TLS.GetClientCertificate, clientConfig.Token = nil, nil, token
 	database, err := client.Open(t.Context(), clientConfig)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer database.Close()
 	batchCount := 0
 	for _, err = range database.Watch(t.Context(), client.WatchOptions{EndTime: time.Now().Add(waitTimeout)}) {
 		if batchCount++; batchCount == 1 {
-			requireNoError(t, err)
+			require.NoError(t, err)
 			c.run("token", "revoke", "broker")
 		}
 	}
@@ -133,7 +135,7 @@ func TestStoppedConsumerHoldsNothingBackAndExpires(t *testing.T) {
 			var writeTimes []time.Time
 			for range valueCount {
 				writeTimes = append(writeTimes, time.Now())
-				requireNoError(t, database.Put(t.Context(), []byte("large"), value))
+				require.NoError(t, database.Put(t.Context(), []byte("large"), value))
 			}
 			since := writeTimes[unbufferedIndex].Format(time.RFC3339Nano)
 			c.waitForFailure("older than the change history", "watch", "--since", since, "--until", since, "--prefix", "none")
@@ -153,7 +155,7 @@ func TestPromotionRefusesOnlyTokenAboveFork(t *testing.T) {
 	c.run("local", "link", "--cut")
 	c.run("put", "lost", "1")
 	unconfirmed := waitForChange(t, database, "lost", client.WatchOptions{Resume: confirmed, Unconfirmed: true})
-	requireNoError(t, cluster.Kill(1))
+	require.NoError(t, cluster.Kill(1))
 	c.run("promote", "--force", "--site", localcluster.West)
 	c.run("put", "later", "1")
 	waitForChange(t, database, "later", client.WatchOptions{Resume: confirmed})

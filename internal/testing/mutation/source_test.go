@@ -9,17 +9,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // sourceFiles maps absolute paths to contents.
 type sourceFiles map[string]string
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func runGo(t *testing.T, arguments ...string) string {
 	t.Helper()
@@ -38,10 +33,10 @@ func loadModule(t *testing.T) (code, tests sourceFiles) {
 	code, tests = sourceFiles{}, sourceFiles{}
 	for directory := range strings.Lines(runGo(t, "list", "-find", "-f", "{{.Dir}}", "work")) {
 		paths, err := filepath.Glob(filepath.Join(strings.TrimSpace(directory), "*.go"))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, path := range paths {
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if strings.HasSuffix(path, "_test.go") {
 				tests[path] = string(content)
 			} else {
@@ -87,11 +82,11 @@ func writeOverlay(t *testing.T, files sourceFiles) string {
 	overlay := struct{ Replace map[string]string }{map[string]string{}}
 	for path, content := range files {
 		overlay.Replace[path] = filepath.Join(directory, fmt.Sprint(len(overlay.Replace), "-", filepath.Base(path)))
-		requireNoError(t, os.WriteFile(overlay.Replace[path], []byte(content), 0o600))
+		require.NoError(t, os.WriteFile(overlay.Replace[path], []byte(content), 0o600))
 	}
 	encoded, err := json.Marshal(overlay)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	overlayPath := filepath.Join(directory, "overlay.json")
-	requireNoError(t, os.WriteFile(overlayPath, encoded, 0o600))
+	require.NoError(t, os.WriteFile(overlayPath, encoded, 0o600))
 	return overlayPath
 }

@@ -10,21 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
-	"github.com/jinhai-freight/plimsoll/internal/testing/poll"
 )
-
-func requireNoError(t poll.Test, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatalf("%v", err)
-	}
-}
 
 // memoryStore has the methods that appending and reading segments need.
 type memoryStore struct {
@@ -76,7 +69,7 @@ func appendTransactions(t *rapid.T, log Log, transactions []client.Transaction) 
 		if isLast || rapid.IntRange(0, 3).Draw(t, "cut") == 0 {
 			segment := builder.Cut()
 			contents, err := segment.Encode()
-			requireNoError(t, errors.Join(err, log.Append(t.Context(), segment.Sequence, contents)))
+			require.NoError(t, errors.Join(err, log.Append(t.Context(), segment.Sequence, contents)))
 			sequence = segment.Sequence
 		}
 	}
@@ -107,9 +100,9 @@ func TestReplayToAnyPointGivesThatPrefix(t *testing.T) {
 				}
 			}
 			position, sequence, err := log.Resolve(t.Context(), 1, last, point)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for shards, err := range log.ReadByShard(t.Context(), Span{First: 1, Last: sequence, UpTo: position.Timestamp}, recordfile.KeyRange{}, 2) {
-				requireNoError(t, err)
+				require.NoError(t, err)
 				for m := range append(shards[0], shards[1]...).All() {
 					applyMutation(actual, m.Key, m.Kind == kv.Put, m.Kind == kv.Delete, m.Payload, m.Operand().Amount)
 				}

@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/client"
@@ -37,20 +38,6 @@ import (
 var poller = poll.Poller{Timeout: 2 * time.Minute, Interval: 50 * time.Millisecond}
 
 var errInjected = errors.New("injected failure")
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
-func requireErrorContaining(t *testing.T, err error, expected string) {
-	t.Helper()
-	if !strings.Contains(fmt.Sprint(err), expected) {
-		t.Fatalf("got error %v, expected one that contains %q", err, expected)
-	}
-}
 
 func generateRandomBytes(count int) []byte {
 	data := make([]byte, count)
@@ -100,7 +87,7 @@ func startFixture(t *testing.T, location string, options localcluster.Options) *
 	f := &fixture{t: t, cluster: localclustertest.Start(t, options)}
 	store, openErr := objectstore.Open(location)
 	clientConfig, configErr := f.cluster.LoadClientConfig()
-	requireNoError(t, errors.Join(openErr, configErr))
+	require.NoError(t, errors.Join(openErr, configErr))
 	f.Target, f.store = job.Target{DB: localclustertest.OpenClient(t, f.cluster), Config: clientConfig}, faultyStore{store, "", new(atomic.Pointer[string])}
 	f.options = Options{
 		Retention: time.Hour, BaseInterval: time.Hour, SegmentInterval: 100 * time.Millisecond,
@@ -129,7 +116,7 @@ func (f *fixture) startBackup() (stop func()) {
 
 func (f *fixture) openArchive() *backup.Archive {
 	archive, err := backup.OpenArchive(f.t.Context(), f.store)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return archive
 }
 
@@ -154,7 +141,7 @@ func (f *fixture) commit(build func(*client.OneShot)) client.Timestamp {
 	var transaction client.OneShot
 	build(&transaction)
 	result, err := f.DB.Commit(f.t.Context(), &transaction)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return result.CommitTimestamp
 }
 
@@ -176,7 +163,7 @@ func (f *fixture) writeRound(round int) {
 func (f *fixture) readRows() map[string]string {
 	rows := make(map[string]string)
 	for row, err := range f.DB.Scan(f.t.Context(), client.Range{}) {
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		rows[string(row.Key)] = string(row.Value)
 	}
 	return rows
@@ -198,7 +185,7 @@ func (f *fixture) restore(options backup.RestoreOptions) (skippedCount int64, er
 func (f *fixture) requireRestore(point changelog.Point, expected map[string]string) (skippedCount int64) {
 	f.t.Helper()
 	skippedCount, err := f.restore(backup.RestoreOptions{To: point})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.requireRows(expected)
 	return skippedCount
 }
@@ -244,12 +231,12 @@ func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
 	source.waitForBackup()
 	stop()
 	lastState, err := source.openArchive().FindState(t.Context(), changelog.Point{Timestamp: last})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	target, lastRows := startFixture(t, location, localcluster.Options{OmitStandby: true, ShardCount: 4}), source.readRows()
 	target.store.unreadableName = fmt.Sprintf("%012d", lastState.Span.Last)
 	_, err = target.restore(backup.RestoreOptions{})
-	requireErrorContaining(t, err, "run it again")
+	require.ErrorContains(t, err, "run it again")
 	// The resumed restore must keep its end and its base.
 	source.writeRound(3)
 	source.options.BaseInterval = time.Millisecond
@@ -257,7 +244,7 @@ func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
 	poller.WaitUntil(t, "there is a second base", func() bool { return len(source.openArchive().Bases) > 1 })
 	stop()
 	_, err = target.restore(backup.RestoreOptions{To: firstPoint})
-	requireErrorContaining(t, err, "unfinished restore")
+	require.ErrorContains(t, err, "unfinished restore")
 	target.store.unreadableName = ""
 	if skippedCount := target.requireRestore(changelog.Point{}, lastRows); skippedCount < lastState.Base.RowCount {
 		t.Errorf("the resumed restore skipped %d rows, expected at least the %d of the base", skippedCount, lastState.Base.RowCount)
@@ -265,12 +252,12 @@ func TestRestoreResumesInTheLogAndRunsInParts(t *testing.T) {
 
 	target = startFixture(t, location, withoutStandby)
 	_, err = target.restore(backup.RestoreOptions{To: firstPoint, Part: backup.Part{Number: 1, Count: 2}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	partRowCount := len(target.readRows())
 	if skippedCount := target.requireRestore(firstPoint, firstRows); partRowCount >= len(firstRows) || skippedCount <= int64(partRowCount) {
 		t.Errorf("part 1/2 loaded %d of %d rows, and the final run skipped %d rows and mutations", partRowCount, len(firstRows), skippedCount)
 	}
-	requireErrorContaining(t, Run(t.Context(), target.DB, target.store, target.options), "is the backup of deployment")
+	require.ErrorContains(t, Run(t.Context(), target.DB, target.store, target.options), "is the backup of deployment")
 }
 
 func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
@@ -285,7 +272,7 @@ func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
 	source.writeRound(1)
 	lostPoint, lostRows := source.waitForBackup(), source.readRows()
 	stop()
-	requireNoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
+	require.NoError(t, source.cluster.Kill(source.cluster.NodeIDsOf(localcluster.East)...))
 	source.runCommand("promote", "--force", "--site", localcluster.West)
 	gapPoint := changelog.Point{Time: time.Now()}
 	source.writeRound(2)
@@ -293,7 +280,7 @@ func TestLostHistoryStartsANewChainWithABase(t *testing.T) {
 
 	target := startFixture(t, location, withoutStandby)
 	_, err := target.restore(backup.RestoreOptions{To: gapPoint})
-	requireErrorContaining(t, err, "does not cover")
+	require.ErrorContains(t, err, "does not cover")
 	target.requireRestore(changelog.Point{}, source.readRows())
 	startFixture(t, location, withoutStandby).requireRestore(lostPoint, lostRows)
 }
@@ -305,7 +292,7 @@ func TestExpiredHistoryStartsANewChainWithABase(t *testing.T) {
 	source.startBackup()()
 	token := source.openArchive().Last.Token
 	poll.Poller{Timeout: poller.Timeout, Interval: 500 * time.Millisecond}.WaitUntil(t, "the feed has expired", func() bool {
-		requireNoError(t, source.DB.Put(t.Context(), []byte("large"), generateRandomBytes(client.MaxValueBytes)))
+		require.NoError(t, source.DB.Put(t.Context(), []byte("large"), generateRandomBytes(client.MaxValueBytes)))
 		for _, err := range source.DB.Watch(t.Context(), client.WatchOptions{Resume: token, Prefix: []byte("absent"), EndTime: time.Now()}) {
 			if err != nil {
 				return errors.Is(err, client.ErrHistoryExpired)
@@ -327,7 +314,7 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 	source.startBackup()()
 	firstBase := source.openArchive().Bases[0]
 	incomplete := source.store.Join("base").Join("000000000000")
-	requireNoError(t, incomplete.Create(t.Context(), "shard-0000-000000", nil))
+	require.NoError(t, incomplete.Create(t.Context(), "shard-0000-000000", nil))
 	source.options.Retention, source.options.BaseInterval = time.Second, 300*time.Millisecond
 	stop := source.startBackup()
 	poller.WaitUntil(t, "the log of the first base has expired", func() bool {
@@ -339,8 +326,8 @@ func TestRetentionKeepsOnlyWhatItsPeriodNeeds(t *testing.T) {
 		_, err := backup.Verify(t.Context(), source.store, changelog.Point{Time: instant}, new(bulk.Progress))
 		return err
 	}
-	requireErrorContaining(t, verify(firstBase.SnapshotTime), "does not cover")
-	requireNoError(t, verify(source.openArchive().Last.End.Time.Add(-time.Second)))
+	require.ErrorContains(t, verify(firstBase.SnapshotTime), "does not cover")
+	require.NoError(t, verify(source.openArchive().Last.End.Time.Add(-time.Second)))
 	if _, err := os.Stat(incomplete.String()); !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("the incomplete base remains (error %v)", err)
 	}
@@ -351,7 +338,7 @@ func TestBaseContinuesAfterAFailedFile(t *testing.T) {
 	source := startFixture(t, t.TempDir(), localcluster.Options{OmitStandby: true, Budgets: config.Budgets{Memory: 2 * config.GiB}})
 	const rowCount = 17
 	for index := range rowCount {
-		requireNoError(t, source.DB.Put(t.Context(), fmt.Append(nil, "{tag}", index), make([]byte, client.MaxValueBytes)))
+		require.NoError(t, source.DB.Put(t.Context(), fmt.Append(nil, "{tag}", index), make([]byte, client.MaxValueBytes)))
 	}
 	source.store.failingSuffix.Store(new("-000001"))
 	var log strings.Builder
@@ -366,9 +353,9 @@ func TestLocationWithOtherFilesOrASecondWriterIsRefused(t *testing.T) {
 	t.Parallel()
 	source := startFixture(t, t.TempDir(), withoutStandby)
 	for _, store := range []objectstore.Store{source.store, source.store.Join("log")} {
-		requireNoError(t, store.Create(t.Context(), ".other", nil))
-		requireErrorContaining(t, Run(t.Context(), source.DB, source.store, source.options), "is not empty")
-		requireNoError(t, store.Delete(t.Context(), ".other"))
+		require.NoError(t, store.Create(t.Context(), ".other", nil))
+		require.ErrorContains(t, Run(t.Context(), source.DB, source.store, source.options), "is not empty")
+		require.NoError(t, store.Delete(t.Context(), ".other"))
 	}
 	writers, ctx := errgroup.WithContext(t.Context())
 	for index := range 2 {
@@ -389,7 +376,7 @@ func TestMetricsFollowTheBackupAndAreDocumented(t *testing.T) {
 	point := source.waitForBackup()
 	stop()
 	families, err := registry.Gather()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	gauges := make(map[string]float64)
 	for _, family := range families {
 		gauges[family.GetName()] = family.Metric[0].GetGauge().GetValue()
@@ -399,7 +386,7 @@ func TestMetricsFollowTheBackupAndAreDocumented(t *testing.T) {
 	}
 	readNames := func(path string) []string {
 		text, err := os.ReadFile("../../../../" + path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return regexp.MustCompile(`plimsoll_backup_\w+`).FindAllString(string(text), -1)
 	}
 	documented := readNames("docs/reference/metrics.md")
@@ -437,7 +424,7 @@ func TestUndoRevertsTheWindowAndSkipsLaterChanges(t *testing.T) {
 			}
 			return source.DB.Put(t.Context(), []byte("p/raced"), []byte("new"))
 		}
-		requireNoError(t, undo.Run(t.Context(), source.Target, source.store, options, new(bulk.Progress)))
+		require.NoError(t, undo.Run(t.Context(), source.Target, source.store, options, new(bulk.Progress)))
 		if !slices.Equal(actions, expected) {
 			t.Fatalf("with pages of %d bytes the actions were %q, expected %q", pageBytes, actions, expected)
 		}
