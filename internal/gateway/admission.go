@@ -114,7 +114,7 @@ func (a *admissionControl) newLagError() *pb.Error {
 // leader's own refusal would take memory and log space, which are what it lacks.
 func (r *route) predictRefusal(prepare *wire.Prepare, transactionBytes int) wire.Failure {
 	switch announced := r.announcement; {
-	case len(prepare.Mutations) == 0 || announced.GetAcceptsDeletes() && kv.Mutations(prepare.Mutations).AreAllDeletes():
+	case len(prepare.Mutations) == 0 || announced.GetAcceptsDeletes() && kv.Mutations(prepare.Mutations).IsDeletion():
 		return announced.GetValidationFailure()
 	case announced.GetMaxWriteBytes() > 0 && transactionBytes > int(announced.MaxWriteBytes):
 		return cmp.Or(announced.WriteFailure, wire.Failure_FAILURE_OVERLOADED)

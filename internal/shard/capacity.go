@@ -42,5 +42,5 @@ func (b *budgets) getMaxWriteBytes() uint32 {
 
 // checkMutations returns why a transaction with mutations cannot be accepted, or FAILURE_NONE.
 func (b *budgets) checkMutations(mutations kv.Mutations) wire.Failure {
-	return b.checkCapacity(len(mutations) > 0 && (!b.acceptsOnlyDeletes() || !mutations.AreAllDeletes()))
+	return b.checkCapacity(len(mutations) > 0 && (!b.acceptsOnlyDeletes() || !mutations.IsDeletion()))
 }

@@ -86,3 +86,22 @@ func TestTombstoneIsOnTheShardOfItsKey(t *testing.T) {
 		}
 	})
 }
+
+func TestDeletionMayHaveOneSmallJobRow(t *testing.T) {
+	deletion := kv.Mutation{Kind: kv.Delete, Key: []byte("row")}
+	cursor := kv.Mutation{Kind: kv.Put, Key: []byte(kv.JobKeyPrefix + "delete/0"), Payload: make([]byte, kv.MaxKeyBytes+1)}
+	for name, test := range map[string]struct {
+		first, second kv.Mutation
+		expected      bool
+	}{
+		"deletes":       {deletion, deletion, true},
+		"cursor":        {deletion, cursor, true},
+		"two cursors":   {cursor, cursor, false},
+		"large job row": {deletion, kv.Mutation{Kind: kv.Put, Key: cursor.Key, Payload: make([]byte, kv.MaxValueBytes)}, false},
+		"user row":      {deletion, kv.Mutation{Kind: kv.Put, Key: []byte("other")}, false},
+	} {
+		if actual := kv.Mutations(nil).Append(test.first).Append(test.second).IsDeletion(); actual != test.expected {
+			t.Errorf("%s: IsDeletion is %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

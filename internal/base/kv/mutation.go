@@ -62,12 +62,18 @@ func (list Mutations) All() iter.Seq[Mutation] {
 	}
 }
 
-// AreAllDeletes reports whether list, which must be well-formed, has no Put and no Add.
-func (list Mutations) AreAllDeletes() bool {
+// IsDeletion reports whether list, which must be well-formed, has no Put and no Add
+// apart from one row of a job's progress, without which no range could be deleted.
+func (list Mutations) IsDeletion() bool {
+	hasJobRow := false
 	for mutation := range list.All() {
-		if mutation.Kind != Delete {
+		if mutation.Kind == Delete {
+			continue
+		}
+		if hasJobRow || !IsJobKey(mutation.Key) || len(mutation.Payload) > maxJobValueBytes {
 			return false
 		}
+		hasJobRow = true
 	}
 	return true
 }

@@ -72,3 +72,16 @@ func TestResumedPrefixDeletionKeepsRowsBehindItsPosition(t *testing.T) {
 		c.run("put", "old/99999", "after the position")
 	}
 }
+
+func TestPrefixDeletionWorksWithLowDiskSpace(t *testing.T) {
+	t.Parallel()
+	cluster, c := startWithRowsToDelete(t)
+	settings := *cluster.Config()
+	settings.Budgets.MinFreeDisk = 1 << 50
+	_, err := settings.Save(cluster.ConfigPath())
+	requireNoError(t, err)
+	c.run("local", "restart", localcluster.East)
+	c.waitForFailure("low on disk space", "put", "new", "1", "--timeout", "500ms")
+	c.expectOutput("deleted 10000 rows", "delete", "--prefix", "old/")
+	c.expectOutput("No unfinished jobs", "job", "list")
+}
