@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/prometheus/common/model"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/changelog"
 )
@@ -25,8 +27,8 @@ func (f timeFlag) String() string {
 // Set accepts a time with its zone, or a duration before now. A time without a zone would be ambiguous.
 func (f timeFlag) Set(text string) error {
 	text = strings.TrimSpace(text)
-	if age, err := time.ParseDuration(strings.TrimSuffix(strings.ToLower(text), " ago")); err == nil {
-		*f.target = time.Now().Add(-age.Abs())
+	if age, isValid := parseAge(text); isValid {
+		*f.target = time.Now().Add(-age)
 		return nil
 	}
 	instant, isValid := parseAbsoluteTime(text)
@@ -35,6 +37,16 @@ func (f timeFlag) Set(text string) error {
 	}
 	*f.target = instant
 	return nil
+}
+
+// parseAge accepts Go's durations, and days and weeks as in --retention.
+func parseAge(text string) (time.Duration, bool) {
+	text = strings.TrimPrefix(strings.TrimSuffix(strings.ToLower(text), " ago"), "-")
+	if age, err := time.ParseDuration(text); err == nil {
+		return age, age >= 0
+	}
+	age, err := model.ParseDuration(text)
+	return time.Duration(age), err == nil
 }
 
 const expectedTimeMessage = "expected a time with its zone, such as 2027-01-08T09:30:00Z or 2027-01-08T17:30:00+08:00"

@@ -13,9 +13,9 @@ func TestTimeFlagAcceptsUnambiguousTimes(t *testing.T) {
 			t.Errorf("%q is %v with the error %v, expected %v", text, actual, err, expected)
 		}
 	}
-	for _, text := range []string{"5h", "-5h", "5h ago"} {
-		if err := flag.Set(text); err != nil || time.Since(actual).Round(time.Hour) != 5*time.Hour {
-			t.Errorf("%q is %v with the error %v, expected five hours before now", text, actual, err)
+	for _, text := range []string{"36h", "-36h", "36h ago", "1d12h", "36.0h"} {
+		if err := flag.Set(text); err != nil || time.Since(actual).Round(time.Hour) != 36*time.Hour {
+			t.Errorf("%q is %v with the error %v, expected 36 hours before now", text, actual, err)
 		}
 	}
 	for _, text := range []string{"", "09:30", "2027-01-08 09:30:00", "01/08/2027"} {
