@@ -104,9 +104,14 @@ func (a *app) runBackupTransfer(verb string, transfer func(*bulk.Progress) (back
 	if err != nil {
 		return err
 	}
+	return a.printLine(result, "%s %s as of %s (timestamp %d)", verb, describeBackup(result), result.SnapshotTime.Format(time.RFC3339Nano), result.Timestamp)
+}
+
+// describeBackup attributes the counts to the base if there is a log, which adds and deletes rows.
+func describeBackup(result backup.Result) string {
 	contents := fmt.Sprintf("%s, %.1f MB compressed,", formatCounts(result.Counts), float64(result.CompressedBytes)/1e6)
-	if result.LogSegmentCount > 0 {
-		contents += fmt.Sprintf(" and %d log segments,", result.LogSegmentCount)
+	if result.LogSegmentCount == 0 {
+		return contents
 	}
-	return a.printLine(result, "%s %s as of %s (timestamp %d)", verb, contents, result.SnapshotTime.Format(time.RFC3339Nano), result.Timestamp)
+	return fmt.Sprintf("a base of %s and the changes in %d log segments,", contents, result.LogSegmentCount)
 }
