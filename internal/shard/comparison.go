@@ -18,6 +18,8 @@ type rowComparison struct {
 	// findSource returns the node of the primary to compare with, or zero.
 	findSource func() kv.NodeID
 	snapshot   *storage.Snapshot
+	// lostTimeline has written snapshot.
+	lostTimeline uint64
 	// target and fetcher are nil before the transfer starts, and after it has failed.
 	target  *storage.Import
 	fetcher *rowdiff.Fetcher
@@ -45,7 +47,7 @@ func (c *rowComparison) startTransfer() {
 	c.fetcher = rowdiff.StartFetcher(c.env, c.jobs.runInfallible, rowdiff.Transfer{
 		Source: c.findSource(), Import: c.target, Pacer: c.pacers.GetCrossSite(), Version: c.scratch.Version,
 		Request: &wire.DiffRequest{
-			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.snapshot.Timestamp()), History: c.describeHistoryEnd(),
+			Shard: uint32(c.shard), Timeline: c.state.Mode().Timeline, Timestamp: uint64(c.chooseTimestamp()), History: c.describeHistoryEnd(),
 		},
 		OnResponse: func(response *wire.DiffResponse) { c.stats.CatchUpBytes.Add(uint64(response.SizeVT())) },
 		OnPause:    func() { c.onCompared() },
@@ -56,6 +58,17 @@ func (c *rowComparison) startTransfer() {
 			c.onCompared()
 		},
 	})
+}
+
+// chooseTimestamp returns the timestamp up to which the primary may have the base's commits. The
+// checkpoint of an abandoned timeline can be far above every timestamp that the primary has issued.
+func (c *rowComparison) chooseTimestamp() kv.Timestamp {
+	for _, timeline := range c.site.Timelines {
+		if timeline.Id == c.state.Mode().Timeline && timeline.Id != c.lostTimeline {
+			return min(c.snapshot.Timestamp(), kv.Timestamp(timeline.ForkTimestamp))
+		}
+	}
+	return c.snapshot.Timestamp()
 }
 
 // ReadPage is like storage.ChangeReader.ReadPage. It blocks.

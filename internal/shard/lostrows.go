@@ -64,7 +64,9 @@ func (l *standbyLeader) openLostRows(pacers *rowdiff.Pacers, stats *Stats) *lost
 		staleness: staleness, snapshot: snapshot, reader: snapshot.NewChangeReader(staleness.ValidUpTo),
 	}
 	if staleness.ValidUpTo == 0 {
-		rows.comparison = &rowComparison{localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot}
+		rows.comparison = &rowComparison{
+			localShard: l.localShard, pacers: pacers, stats: stats, findSource: l.findSource, snapshot: snapshot, lostTimeline: staleness.LostTimeline,
+		}
 		rows.reader = rows.comparison
 	}
 	// The collector may still hold a sequence number of an earlier leader on this node.
