@@ -79,7 +79,7 @@ func TestPrefixDeletionWorksWithLowDiskSpace(t *testing.T) {
 	settings := *cluster.Config()
 	settings.Budgets.MinFreeDisk = 1 << 50
 	_, err := settings.Save(cluster.ConfigPath())
-	requireNoError(t, err)
+	require.NoError(t, err)
 	c.run("local", "restart", localcluster.East)
 	c.waitForFailure("low on disk space", "put", "new", "1", "--timeout", "500ms")
 	c.expectOutput("deleted 10000 rows", "delete", "--prefix", "old/")
