@@ -29,3 +29,16 @@ It also checks the pages that source files cite.
 - "Attach a standby" lacked `cert renew`. Its steps were run with TLS on a one-site deployment, and the primary needs no restart.
 - Rule S4 said that memory never depends on the size of the data, but table indexes and filters now do.
 - The lag limit returns at a fifth of the limit or 450 ms, whichever is more. The page had only the first.
+
+## After the change feed and the continuous backup
+
+Their pages and figures brought the manual to 21,900 words. Rewording again gained little, so about 1,500 went where a fact stood twice: the API's read options
+(in `kv.proto`), the flags of `watch` and the refusals of `reconcile apply` (in the command reference), the meanings of single metrics (in their `HELP` lines), the reports' JSON fields (in the packages' READMEs),
+and the runbooks' table of contents and their copies of the failover rules.
+
+A comparison with the code found sentences that a change had outdated on a page that it did not touch:
+
+- Rule C2 said that no client repeats a commit, which a `repeatable` one does.
+- The architecture page had the first, rejected rule for balancing leaders.
+- The changelog said that `backup` reads each file back, which format 3 replaced by decoding each block. It also did not list that format as an upgrade step, although 4d6bfe6 refuses it.
+- The API's error table lacked the feed's two codes, and the drills claimed every promise, but check only P1 to P10.
