@@ -200,7 +200,7 @@ func TestCancellationEndsCallsUnderLoad(t *testing.T) {
 	waitUntil(t, "all requests have arrived", func() bool { return len(cluster.listRequests(isGet)) >= callerCount })
 	cancel()
 	for range callerCount {
-		if failure := requireErrorKind(t, <-outcomes, context.Canceled); strings.Contains(failure.Message, "no response for 20s") {
+		if failure := requireErrorKind(t, <-outcomes, context.Canceled); strings.Contains(failure.Message, "no response for "+timing.ClientCallTimeout.String()) {
 			t.Fatalf("the call ended by its timeout: %v", failure)
 		}
 	}

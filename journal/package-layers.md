@@ -27,8 +27,9 @@ are exactly those between a caller and its callee, such as the client's oldest e
 
 A relation is the conversion of a constant difference to an unsigned type, so a violation does not compile. A test
 could print a better message, but someone who tunes a timeout runs the tests of its user, not those of `timing`.
-All relations held with the existing values. One could not be asserted: `PinTimeout`, at a minute, is above the client's
-call timeout of 20 s, so a Go client never sees the gateway's error for a pin that no shard answers.
+All relations held with the existing values. One could not be asserted: `PinTimeout`, at a minute, was above the client's
+call timeout of 20 s, so a Go client never saw the gateway's error for a pin that no shard answers. It became 17 s, because a stalled replica refuses a pin
+at its first repeat after 15 s. The call timeout became 23 s, because the pin may first wait 5 s for its timestamp. Both relations are now asserted.
 
 ## Types
 

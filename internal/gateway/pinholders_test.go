@@ -6,6 +6,7 @@ import (
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
+	"github.com/jinhai-freight/plimsoll/internal/base/timing"
 	"github.com/jinhai-freight/plimsoll/internal/base/wire"
 )
 
@@ -53,4 +54,13 @@ func TestPinnedReadAsksEveryNodeOnceBeforeItExpires(t *testing.T) {
 			h.requireError(result, pb.Error_SNAPSHOT_EXPIRED, "")
 		}
 	}
+}
+
+func TestUnansweredPinFailsBeforeTheClientTimesOut(t *testing.T) {
+	h := newHarness(t)
+	result := h.submit(&pb.Request{PinSnapshot: &pb.PinSnapshotRequest{TtlMs: 1000}})
+	h.advance(timing.AppliedWaitTimeout + timing.MaxRetransmitInterval)
+	h.requirePending(result)
+	h.advance(timing.ClientCallTimeout - timing.GatewayCallTimeout - timing.AppliedWaitTimeout - timing.MaxRetransmitInterval)
+	h.requireError(result, pb.Error_UNAVAILABLE, "no answer from shard 0")
 }

@@ -15,7 +15,7 @@ const (
 	// No message is repeated until it is this many times as old as its shard's latency.
 	retransmitLatencyFactor = 2
 	// maxRetransmitBackoff is the longest interval, in multiples of timing.RequestRetransmitTimeout.
-	maxRetransmitBackoff = 8
+	maxRetransmitBackoff = uint(timing.MaxRetransmitInterval / timing.RequestRetransmitTimeout)
 	// minLargeTimeoutCount delays the first repeat of an exchange whose message or answer is large.
 	minLargeTimeoutCount = 8
 	minLargePrepareBytes = 512 << 10

@@ -30,7 +30,7 @@ const (
 	WatchSilenceTimeout     = 1500 * time.Millisecond
 	TopologyRefreshInterval = time.Second
 	// ClientCallTimeout bounds the wait for a node that answers probes but not a call.
-	ClientCallTimeout = 20 * time.Second
+	ClientCallTimeout = 23 * time.Second
 )
 
 // The client's backoff between the attempts of an operation, by cause.

@@ -85,7 +85,9 @@ const (
 const (
 	// A repeatable commit is followed by its resolution.
 	_ = nonNegative(ClientCallTimeout - (MaxQueueDelay + LargeWriteWaitTimeout + 2*GatewayCallTimeout))
-	_ = nonNegative(ClientCallTimeout - AppliedWaitTimeout)
+	// A pin first waits for its timestamp. A stalled replica refuses it when it is repeated.
+	_ = nonNegative(ClientCallTimeout - (MaxQueueDelay + GatewayCallTimeout + PinTimeout))
+	_ = nonNegative(PinTimeout - (AppliedWaitTimeout + MaxRetransmitInterval))
 	_ = nonNegative(DefaultRetryTimeout - (ClientDialTimeout + ClientCallTimeout))
 	// A request stays in a lock's queue for less than twice its expected wait.
 	_ = nonNegative(GatewayCallTimeout - 2*MaxLockWait)

@@ -6,6 +6,8 @@ import "time"
 const (
 	// RequestRetransmitTimeout covers lost messages. A leader change does not wait for it.
 	RequestRetransmitTimeout = 200 * time.Millisecond
+	// MaxRetransmitInterval ends the backoff of a request without an answer.
+	MaxRetransmitInterval = 8 * RequestRetransmitTimeout
 	// EpochRetransmitInterval bounds the delay after the election of a control leader.
 	EpochRetransmitInterval = 20 * time.Millisecond
 	// DataLaneRetryDelay is how long epoch fetches avoid the data lane after it has held one up.
@@ -16,8 +18,8 @@ const (
 	QueryTimeout = 2 * time.Second
 	// GatewayCallTimeout exceeds PrepareTimeout plus QueryTimeout.
 	GatewayCallTimeout = 5 * time.Second
-	// PinTimeout covers the wait for a checkpoint at the pinned timestamp.
-	PinTimeout    = time.Minute
+	// PinTimeout covers the wait until every leader has applied the pinned timestamp.
+	PinTimeout    = 17 * time.Second
 	DigestTimeout = 10 * time.Minute
 	// ReadWaitTimeout is well below the age at which a read timestamp expires.
 	ReadWaitTimeout = 2 * time.Second
