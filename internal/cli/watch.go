@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
@@ -67,15 +69,38 @@ func (w watchFlags) run(ctx context.Context, db *client.Client, output *jsonl.Fe
 			return err
 		}
 	}
-	// The first batch is empty, and its token ends a snapshot.
-	isResolvedDue, lastResolved := w.printsSnapshot, time.Time{}
+	// The next batches are received and decoded while one is printed.
+	batches := make(chan *client.ChangeBatch, 1)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return w.printBatches(batches, output) })
+	err = w.receiveBatches(ctx, db, batches)
+	close(batches)
+	return cmp.Or(group.Wait(), err)
+}
+
+// receiveBatches returns nil if ctx is canceled.
+func (w watchFlags) receiveBatches(ctx context.Context, db *client.Client, batches chan<- *client.ChangeBatch) error {
 	for batch, err := range db.Watch(ctx, w.options) {
+		if err == nil {
+			select {
+			case batches <- batch:
+				continue
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
 		if errors.Is(err, context.Canceled) {
 			break
 		}
-		if err != nil {
-			return err
-		}
+		return err
+	}
+	return nil
+}
+
+func (w watchFlags) printBatches(batches <-chan *client.ChangeBatch, output *jsonl.FeedWriter) error {
+	// The first batch is empty, and its token ends a snapshot.
+	isResolvedDue, lastResolved := w.printsSnapshot, time.Time{}
+	for batch := range batches {
 		if w.resolvedInterval > 0 && time.Since(lastResolved) >= w.resolvedInterval {
 			isResolvedDue, lastResolved = true, time.Now()
 		}

@@ -2,8 +2,6 @@ package jsonl
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -16,25 +14,15 @@ import (
 )
 
 // minPartLength is the number of transactions that is worth a goroutine.
-const minPartLength = 32
+const minPartLength = 128
 
-// feedLine is a transaction or a resolved timestamp. Its fields have the names that they have in the reconciliation log.
-type feedLine struct {
+// resolvedLine reports a resolved timestamp.
+type resolvedLine struct {
 	Type              string           `json:"type"`
-	TransactionID     string           `json:"transaction_id,omitempty"`
 	Timeline          string           `json:"timeline"`
-	CommitTimestamp   client.Timestamp `json:"commit_timestamp,omitempty,string"`
-	CommitTime        string           `json:"commit_time,omitempty"`
 	ResolvedTimestamp client.Timestamp `json:"resolved_timestamp,omitempty,string"`
-	ResolvedTime      string           `json:"resolved_time,omitempty"`
-	Mutations         []mutationRecord `json:"mutations,omitempty"`
+	ResolvedTime      string           `json:"resolved_time"`
 	Token             string           `json:"token"`
-}
-
-type mutationRecord struct {
-	Operation string `json:"operation"`
-	Record
-	Amount *int64 `json:"amount,omitempty,string"`
 }
 
 type rowLine struct {
@@ -42,25 +30,11 @@ type rowLine struct {
 	Record
 }
 
-func newMutationRecord(mutation *client.Mutation) (record mutationRecord) {
-	record.Key, record.KeyBase64 = SplitField(mutation.Key)
-	switch mutation.Kind {
-	case client.MutationPut:
-		record.Operation = "put"
-		record.Value, record.ValueBase64 = SplitField(mutation.Value)
-	case client.MutationDelete:
-		record.Operation = "delete"
-	case client.MutationAdd:
-		record.Operation, record.Amount = "add", &mutation.Amount
-	}
-	return record
-}
-
 // FeedWriter writes a change feed as JSON Lines.
 type FeedWriter struct {
 	buffered *bufio.Writer
 	encoder  *json.Encoder
-	// parts work in parallel, because one goroutine encodes more slowly than a deployment commits.
+	// parts encode the transactions of a batch in parallel.
 	parts [4]transactionEncoder
 }
 
@@ -83,30 +57,6 @@ func (w *FeedWriter) WriteRows(rows iter.Seq2[client.Row, error]) error {
 	return w.buffered.Flush()
 }
 
-// transactionEncoder encodes a part of a batch.
-type transactionEncoder struct {
-	lines     bytes.Buffer
-	mutations []mutationRecord
-	err       error
-}
-
-func (e *transactionEncoder) encode(part client.ChangeBatch) {
-	e.lines.Reset()
-	encoder, line := newEncoder(&e.lines), &feedLine{Type: "transaction", Timeline: formatTimeline(part.Timeline)}
-	for index, transaction := range part.Transactions {
-		e.mutations = e.mutations[:0]
-		for mutationIndex := range transaction.Mutations {
-			e.mutations = append(e.mutations, newMutationRecord(&transaction.Mutations[mutationIndex]))
-		}
-		if index == 0 || !transaction.Time.Equal(part.Transactions[index-1].Time) {
-			line.CommitTime = formatTime(transaction.Time)
-		}
-		line.TransactionID, line.CommitTimestamp = transaction.ID.String(), transaction.Timestamp
-		line.Mutations, line.Token = e.mutations, part.TokenAfter(index).String()
-		e.err = cmp.Or(e.err, encoder.Encode(line))
-	}
-}
-
 // WriteBatch writes one line per transaction and, with includesResolved, one for the end of batch.
 func (w *FeedWriter) WriteBatch(batch *client.ChangeBatch, includesResolved bool) error {
 	var running sync.WaitGroup
@@ -114,16 +64,16 @@ func (w *FeedWriter) WriteBatch(batch *client.ChangeBatch, includesResolved bool
 	for transactions := range slices.Chunk(batch.Transactions, max(len(batch.Transactions)/len(w.parts)+1, minPartLength)) {
 		encoder, part := &w.parts[partCount], *batch
 		part.Transactions, partCount = transactions, partCount+1
-		running.Go(func() { encoder.encode(part) })
+		running.Go(func() { encoder.encodeTransactions(part) })
 	}
 	running.Wait()
 	for index := range partCount {
-		if _, err := w.parts[index].lines.WriteTo(w.buffered); err != nil || w.parts[index].err != nil {
-			return cmp.Or(err, w.parts[index].err)
+		if _, err := w.buffered.Write(w.parts[index].lines); err != nil {
+			return err
 		}
 	}
 	if includesResolved {
-		if err := w.encoder.Encode(&feedLine{
+		if err := w.encoder.Encode(&resolvedLine{
 			Type: "resolved", Timeline: formatTimeline(batch.Timeline), ResolvedTimestamp: batch.Resolved, ResolvedTime: formatTime(batch.ResolvedTime), Token: batch.Token.String(),
 		}); err != nil {
 			return err
