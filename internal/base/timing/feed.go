@@ -5,7 +5,7 @@ import "time"
 // The change feed.
 const (
 	// FeedPollInterval is the time between the requests to one shard of a feed that has caught up.
-	FeedPollInterval = 40 * time.Millisecond
+	FeedPollInterval = 20 * time.Millisecond
 	// FeedRetryDelay precedes a request to another replica of the shard.
 	FeedRetryDelay = 20 * time.Millisecond
 	// FeedFetchTimeout is the silence after which a feed asks another replica. A late reply still counts.

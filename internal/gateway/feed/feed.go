@@ -113,13 +113,18 @@ func (f *Feed) receiveChanges(from kv.NodeID, reply *wire.Changes) {
 	}
 }
 
-func (f *Feed) tick() {
+// pollLimit samples the limit, at most once in about timing.FeedPollInterval.
+func (f *Feed) pollLimit() {
 	if now := f.view.env.Now(); now >= f.nextPoll && f.view.site.Mode.Timeline == f.timeline {
 		if limit := f.view.getLimit(f.isUnconfirmed); limit > f.limit {
 			f.limit, f.limitRoseAt, f.nextPoll = limit, now, now+timing.FeedPollInterval-timing.TickInterval/2
-			f.limitRiseCount++
+			f.limitRiseCount, f.isAdvanceDue = f.limitRiseCount+1, true
 		}
 	}
+}
+
+func (f *Feed) tick() {
+	f.pollLimit()
 	for _, shard := range f.fetchers {
 		if f.isRunning() {
 			f.failure = shard.checkSources()

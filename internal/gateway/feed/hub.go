@@ -94,6 +94,9 @@ func (h *Hub) Receive(from kv.NodeID, message wire.Message) {
 		h.view.site = message
 	case *wire.SiteProgress:
 		h.view.progress = message
+		for _, f := range h.feeds {
+			f.pollLimit()
+		}
 	case *wire.Liveness:
 		h.view.liveness = message
 	case *wire.Changes:
