@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -39,6 +40,9 @@ A time has its zone, as in 2027-01-08T09:30:00Z, or is a duration before now, su
 				if watch.options.Resume, err = client.ParseResumeToken(watch.token); err != nil {
 					return err
 				}
+			}
+			if start, end := watch.options.StartTime, watch.options.EndTime; !end.IsZero() && end.Before(start) {
+				return fmt.Errorf("--until is %s, which is before --since at %s", timeFlag{&end}, timeFlag{&start})
 			}
 			heap.Start(command.Context(), watchMemoryBytes, func() int64 { return 0 })
 			return a.withClient(command.Context(), func(ctx context.Context, db *client.Client) error {
@@ -118,5 +122,12 @@ func (w watchFlags) printSnapshot(ctx context.Context, db *client.Client, output
 		return client.ReadPoint{}, err
 	}
 	defer snapshot.Close()
+	// The first batch arrives once the feed may deliver everything that the snapshot has.
+	for _, err := range db.Watch(ctx, client.WatchOptions{After: snapshot.ReadPoint(), Standby: w.options.Standby, Unconfirmed: w.options.Unconfirmed}) {
+		if err != nil {
+			return client.ReadPoint{}, fmt.Errorf("wait for the standby to confirm the snapshot: %w", err)
+		}
+		break
+	}
 	return snapshot.ReadPoint(), output.WriteRows(snapshot.Scan(ctx, client.PrefixRange(w.options.Prefix)))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -87,6 +88,7 @@ func TestWatchPrintsResumesAndShares(t *testing.T) {
 	}
 	c.waitForOutput("Change history", "status")
 	c.expectFailure("is not a resume token", "watch", "--resume", "")
+	c.expectFailure("is before --since", "watch", "--since", "1m", "--until", "1h")
 	c.expectFailure("Partition is 2", "watch", "--partitions", "2", "--partition", "2")
 	c.expectFailure("needs role read", "watch", "--token-file", writeTemporaryFile(t, c.run("token", "create", "dashboard", "--role", "monitor")))
 }
@@ -163,5 +165,28 @@ func TestPromotionRefusesOnlyTokenAboveFork(t *testing.T) {
 	c.expectFailure("is above the fork", "watch", "--resume", unconfirmed.String())
 	if lines := c.watchUntilNow("--resume", confirmed.String()); len(lines) != 1 || !strings.Contains(lines[0], `"key":"later"`) {
 		t.Errorf("after the promotion, the feed has %q, expected only the later commit", lines)
+	}
+}
+
+func TestWatchPrintsNoUnconfirmedSnapshot(t *testing.T) {
+	t.Parallel()
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, StandbyNodeCount: 1, ShardCount: 2})
+	c := commandLine{t: t, directory: cluster.Directory()}
+	c.run("put", "kept", "1")
+	c.expectOutput(`"key":"kept"`, "watch", "--snapshot", "--until", "0s")
+	c.run("local", "link", "--cut")
+	c.run("put", "lost", "1")
+	c.expectOutput(`"key":"lost"`, "watch", "--snapshot", "--until", "0s", "--unconfirmed")
+
+	var output string
+	var err error
+	var consumer sync.WaitGroup
+	consumer.Go(func() { output, err = c.tryRun("watch", "--snapshot") })
+	c.waitForOutput("watch", "snapshot", "list")
+	require.NoError(t, cluster.Kill(1))
+	c.run("promote", "--force", "--site", localcluster.West)
+	consumer.Wait()
+	if err == nil || !strings.Contains(err.Error(), "is above the fork") || strings.Contains(output, `"type":"row"`) {
+		t.Errorf("watch printed %q and returned %v, expected no row and a position above the fork", output, err)
 	}
 }
