@@ -3,14 +3,20 @@ package client
 import (
 	"bytes"
 	"context"
-	"errors"
-	"io"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
+)
+
+const (
+	// maxStreamCount is the number of feeds that every node accepts.
+	maxStreamCount = 8
+	// From singleNodeFailureCount consecutive failures on, all streams use one node, so that one healthy node suffices.
+	singleNodeFailureCount = 3
 )
 
 // WatchOptions configures Watch. The zero value follows all keys from now on.
@@ -29,6 +35,9 @@ type WatchOptions struct {
 	// PartitionCount consumers share a feed if each has another Partition, from 0 to
 	// PartitionCount-1. Every transaction goes whole to one of them, whatever its keys.
 	Partition, PartitionCount int
+	// StreamCount, at most 8, divides the feed among so many connections to different nodes, for when one
+	// is too slow. The transactions and their order stay the same. Each stream counts toward a node's limit of feeds.
+	StreamCount int
 	// IncludeSystemKeys adds Plimsoll's internal keys.
 	IncludeSystemKeys bool
 
@@ -39,8 +48,11 @@ type WatchOptions struct {
 }
 
 func (options WatchOptions) toProto() (*pb.WatchRequest, *Error) {
-	if options.Partition < 0 || options.Partition >= max(options.PartitionCount, 1) || options.PartitionCount < 0 || options.PartitionCount > math.MaxInt32 {
+	if options.Partition < 0 || options.Partition >= max(options.PartitionCount, 1) || options.PartitionCount < 0 || options.PartitionCount > math.MaxUint32/maxStreamCount {
 		return nil, newError(ErrInvalidArgument, "WatchOptions.Partition is %d, but must be from 0 to one below PartitionCount, which is %d", options.Partition, options.PartitionCount)
+	}
+	if options.StreamCount < 0 || options.StreamCount > maxStreamCount {
+		return nil, newError(ErrInvalidArgument, "WatchOptions.StreamCount is %d, but must be from 0 to %d", options.StreamCount, maxStreamCount)
 	}
 	return &pb.WatchRequest{
 		ResumeToken: options.Resume, Timeline: uint64(options.After.Timeline), AfterTimestamp: uint64(options.After.Timestamp),
@@ -66,7 +78,10 @@ func (c *Client) Watch(ctx context.Context, options WatchOptions) iter.Seq2[*Cha
 	return func(yield func(*ChangeBatch, error) bool) {
 		request, failure := options.toProto()
 		if failure == nil {
-			w := &watcher{client: c, request: request, prefersStandby: options.Standby, consume: func(batch *ChangeBatch) bool { return yield(batch, nil) }}
+			w := &watcher{
+				client: c, request: request, prefersStandby: options.Standby, streamCount: max(options.StreamCount, 1),
+				consume: func(batch *ChangeBatch) bool { return yield(batch, nil) },
+			}
 			failure = w.run(ctx)
 		}
 		if failure != nil {
@@ -81,6 +96,7 @@ type watcher struct {
 	// request starts after the last batch.
 	request        *pb.WatchRequest
 	prefersStandby bool
+	streamCount    int
 	consume        func(*ChangeBatch) bool
 
 	hasStarted   bool
@@ -100,7 +116,7 @@ func (w *watcher) run(ctx context.Context) *Error {
 	for ; ; w.failureCount++ {
 		selected, failure := w.selectRoute(ctx, &target)
 		if failure == nil {
-			failure = w.receiveStream(ctx, selected.conn.address, target.standby != w.prefersStandby)
+			failure = w.receiveStreams(ctx, w.selectAddresses(selected), target.standby)
 		}
 		if w.failingSince.IsZero() {
 			w.failingSince = time.Now()
@@ -134,33 +150,48 @@ func (w *watcher) selectRoute(ctx context.Context, target *destination) (route, 
 	return w.client.pool.selectRoute(ctx, *target)
 }
 
-// receiveStream delivers the batches of one stream. It returns nil if the feed or the iteration has ended.
-func (w *watcher) receiveStream(ctx context.Context, address string, isFallback bool) *Error {
-	stream, failure := openWatchStream(ctx, address, w.client.config, w.client.DeploymentID(), w.request)
-	if failure != nil {
-		return failure
-	}
-	defer stream.close()
-	for openedAt := time.Now(); ; {
-		response, err := stream.receive()
-		if errors.Is(err, io.EOF) {
-			return nil
+// selectAddresses returns the nodes for the streams: that of selected, and others of its site.
+func (w *watcher) selectAddresses(selected route) []string {
+	addresses, connections := []string{selected.conn.address}, selected.site.connections
+	index := slices.Index(connections, selected.conn)
+	for _, conn := range slices.Concat(connections[index+1:], connections[:index]) {
+		if len(addresses) < w.streamCount && w.failureCount < singleNodeFailureCount && !conn.isAvoided() {
+			addresses = append(addresses, conn.address)
 		}
-		if err != nil {
-			return convertWatchError(address, err)
+	}
+	return addresses
+}
+
+// hasBetterRoute reports whether streams on nodeCount nodes of a site could move to the preferred site, or to more nodes.
+func (w *watcher) hasBetterRoute(isStandby bool, nodeCount int) bool {
+	preferred := w.client.pool.routes.Load().findRoute(destination{standby: w.prefersStandby, shard: anyShard})
+	return preferred.conn != nil && (isStandby != w.prefersStandby || len(w.selectAddresses(preferred)) > nodeCount)
+}
+
+// receiveStreams delivers batches until a stream fails. It returns nil if the feed or the iteration has ended.
+func (w *watcher) receiveStreams(ctx context.Context, addresses []string, isStandby bool) *Error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	streams := streamMerger{request: w.request, partitions: make([]partitionStream, w.streamCount)}
+	streams.openStream = func(index int, request *pb.WatchRequest) (responseReceiver, *Error) {
+		return openWatchStream(ctx, addresses[index%len(addresses)], w.client.config, w.client.DeploymentID(), request)
+	}
+	for openedAt := time.Now(); ; {
+		response, failure := streams.receive()
+		if response == nil {
+			return failure
 		}
 		if response.Stalled || len(response.ResumeToken) > 0 || time.Since(openedAt) >= timing.DefaultRetryTimeout {
 			w.failingSince = time.Time{}
 		}
 		if response.Stalled {
-			return newError(ErrUnavailable, "the feed of node %s has stalled", address)
+			return newError(ErrUnavailable, "the feed of the nodes %s has stalled", addresses)
 		}
 		if !w.deliver(response) {
 			return nil
 		}
-		preferred := destination{standby: w.prefersStandby, shard: anyShard}
-		if isFallback && time.Since(openedAt) >= timing.SiteFallbackDuration && w.client.pool.routes.Load().findRoute(preferred).conn != nil {
-			return newError(ErrUnavailable, "node %s is not of the preferred site", address)
+		if time.Since(openedAt) >= timing.SiteFallbackDuration && w.hasBetterRoute(isStandby, len(addresses)) {
+			return newError(ErrUnavailable, "the nodes %s are not the preferred ones", addresses)
 		}
 	}
 }
@@ -172,7 +203,12 @@ func (w *watcher) deliver(response *pb.WatchResponse) bool {
 		return true
 	}
 	batch := convertWatchResponse(response, w.lastWallTime)
-	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime = bytes.Clone(batch.Token), 0, 0, 0
+	setResumeToken(request, batch.Token)
 	w.hasStarted, w.wasRefused, w.lastWallTime, w.failureCount = true, false, batch.ResolvedTime.UnixNano(), 0
 	return w.consume(batch)
+}
+
+// setResumeToken replaces the start of request.
+func setResumeToken(request *pb.WatchRequest, token []byte) {
+	request.ResumeToken, request.Timeline, request.AfterTimestamp, request.StartWallTime = bytes.Clone(token), 0, 0, 0
 }

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"sync/atomic"
 	"time"
 
@@ -18,14 +20,16 @@ import (
 
 // watchStream is one Watch call. It has its own connection, so that no transaction queues behind its responses.
 type watchStream struct {
+	address         string
 	ctx             context.Context
 	cancel          context.CancelCauseFunc
 	responses       grpc.ServerStreamingClient[pb.WatchResponse]
 	socketReadCount atomic.Uint64
 }
 
-func openWatchStream(ctx context.Context, address string, config Config, deploymentID string, request *pb.WatchRequest) (*watchStream, *Error) {
-	s := &watchStream{}
+// openWatchStream returns the responses to request. The connection is closed when ctx ends.
+func openWatchStream(ctx context.Context, address string, config Config, deploymentID string, request *pb.WatchRequest) (responseReceiver, *Error) {
+	s := &watchStream{address: address}
 	s.ctx, s.cancel = context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, kv.DeploymentHeader, deploymentID))
 	channel, callContext, err := openChannel(s.ctx, address, config, &s.socketReadCount)
 	if err == nil {
@@ -35,23 +39,26 @@ func openWatchStream(ctx context.Context, address string, config Config, deploym
 		})
 	}
 	if err != nil {
-		s.close()
 		return nil, convertWatchError(address, err)
 	}
-	return s, nil
+	return s.receive, nil
 }
 
-func (s *watchStream) close() { s.cancel(nil) }
-
-func (s *watchStream) receive() (response *pb.WatchResponse, err error) {
-	err = s.waitUnlessSilent(func() (err error) {
+func (s *watchStream) receive() (response *pb.WatchResponse, _ *Error) {
+	err := s.waitUnlessSilent(func() (err error) {
 		response, err = s.responses.Recv()
 		return err
 	})
-	if err != nil {
-		return nil, err
+	if errors.Is(err, io.EOF) {
+		return nil, nil
 	}
-	return grpccodec.DecompressWatchResponse(response)
+	if err == nil {
+		response, err = grpccodec.DecompressWatchResponse(response)
+	}
+	if err != nil {
+		return nil, convertWatchError(s.address, err)
+	}
+	return response, nil
 }
 
 // waitUnlessSilent runs wait, and ends the stream if no byte arrives during one timing.WatchSilenceTimeout of it.

@@ -28,7 +28,7 @@ type feedConsumers struct {
 	feeds []history.Feed
 }
 
-// startFeeds starts a consumer that prefers each site. Both begin with the deployment's first commit.
+// startFeeds starts a consumer that prefers each site, and one with several streams. All begin with the deployment's first commit.
 func (r *run) startFeeds() *feedConsumers {
 	c := &feedConsumers{database: r.database}
 	c.ctx, c.cancel = context.WithCancel(r.t.Context())
@@ -36,6 +36,7 @@ func (r *run) startFeeds() *feedConsumers {
 	hasShortLogs := r.options.cluster.Budgets.LogRetention != 0
 	c.start("the primary's feed", client.WatchOptions{After: r.getFirstReadPoint()}, hasShortLogs)
 	c.start("the standby's feed", client.WatchOptions{After: r.getFirstReadPoint(), Standby: true}, hasShortLogs)
+	c.start("the merged feed", client.WatchOptions{After: r.getFirstReadPoint(), StreamCount: 2}, hasShortLogs)
 	return c
 }
 
