@@ -151,6 +151,11 @@ var mutants = []mutant{
 		replacement: `false`,
 	},
 	{
+		name: "F3 a client merges the streams of two histories", test: "TestStreamsOfDifferentHistoriesAreNotMerged",
+		original:    `|| partition.position.Proof != slowest.position.Proof`,
+		replacement: ``,
+	},
+	{
 		name: "F3 the other site fills a gap with another history", test: "TestOtherSiteFillsGapOnlyWithSameHistory",
 		original:    `&& reply.Incarnation == f.gap.Incarnation`,
 		replacement: ``,
@@ -469,6 +474,11 @@ var mutants = []mutant{
 		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",
 		original:    `|| !bytes.Equal(decoded, chunk)`,
 		replacement: `&& !bytes.Equal(decoded, chunk)`,
+	},
+	{
+		name: "Backup: a block is not compared with its input", test: "TestEncoderFaultFailsTheBackup",
+		original:    `|| !bytes.Equal(w.scratch, data)`,
+		replacement: ``,
 	},
 	{
 		name: "Backup: a base needs no common timeline with its log", test: "TestSnapshotThatTheLogDoesNotContinueIsRefused",
