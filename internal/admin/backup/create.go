@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -18,8 +17,11 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/site/reconcile"
 )
 
-// fileBytes is the size of the keys and values at which a file ends.
-const fileBytes = 64 << 20
+const (
+	// fileBytes is the size of the keys and values at which a file ends.
+	fileBytes             = 64 << 20
+	throttleIntervalBytes = 1 << 20
+)
 
 // Create writes a backup of one snapshot to store, which must be empty.
 // After an error it has no manifest, and Restore refuses it.
@@ -36,7 +38,10 @@ func Create(ctx context.Context, db *client.Client, store objectstore.Store, opt
 	defer source.Close()
 	snapshot := &Snapshot{store: store}
 	snapshot.SnapshotTime = startTime.Add(-source.ReadPoint().Age).UTC().Truncate(time.Millisecond)
-	err = snapshot.write(ctx, Source{db, source, func(_ context.Context, err error, _ time.Duration) error { return err }}, progress)
+	err = snapshot.write(ctx, Source{
+		DB: db, Snapshot: source, Throttle: context.Context.Err,
+		WaitToRetry: func(_ context.Context, err error, _ time.Duration) error { return err },
+	}, progress)
 	return snapshot.Summary, err
 }
 
@@ -56,6 +61,8 @@ type Source struct {
 	*client.Snapshot
 	// WaitToRetry returns nil if the copy of a shard should continue after err. failureDuration is the time since its first failure without progress.
 	WaitToRetry func(ctx context.Context, err error, failureDuration time.Duration) error
+	// Throttle is called after each MiB of a shard, and may block.
+	Throttle func(context.Context) error
 }
 
 // write stores the rows of source, and completes the manifest.
@@ -107,7 +114,7 @@ func (f *fileSeries) copyRange(ctx context.Context, source Source, keys client.R
 		if storedCount > 0 {
 			keys.Start = kv.GetSuccessor(f.closed[storedCount-1].LastKey)
 		}
-		err := f.writeRows(ctx, source.Scan(ctx, keys), progress)
+		err := f.writeRows(ctx, source, keys, progress)
 		if err == nil {
 			return f.closed, nil
 		}
@@ -121,8 +128,8 @@ func (f *fileSeries) copyRange(ctx context.Context, source Source, keys client.R
 	}
 }
 
-func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, error], progress *bulk.Progress) error {
-	for row, err := range rows {
+func (f *fileSeries) writeRows(ctx context.Context, source Source, keys client.Range, progress *bulk.Progress) error {
+	for row, err := range source.Scan(ctx, keys) {
 		if err != nil {
 			return err
 		}
@@ -133,6 +140,11 @@ func (f *fileSeries) writeRows(ctx context.Context, rows iter.Seq2[client.Row, e
 		counts := bulk.CountRow(row.Key, row.Value)
 		f.open.LastKey, f.open.Counts = append(f.open.LastKey[:0], row.Key...), f.open.Add(counts)
 		progress.Add(counts)
+		if f.open.ByteCount%throttleIntervalBytes < counts.ByteCount {
+			if err := source.Throttle(ctx); err != nil {
+				return err
+			}
+		}
 		if f.open.ByteCount >= fileBytes {
 			if err := f.closeFile(ctx); err != nil {
 				return err

@@ -57,6 +57,10 @@ func publishFile(source, target string) error {
 	return err
 }
 
+func (d directory) Stage(ctx context.Context, name string, data []byte) (create func() error) {
+	return func() error { return d.Create(ctx, name, data) }
+}
+
 func (d directory) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err

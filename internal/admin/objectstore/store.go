@@ -22,6 +22,9 @@ import (
 type Store interface {
 	// Create writes an object. It may be repeated. Its error matches fs.ErrExist if name has other data.
 	Create(ctx context.Context, name string, data []byte) error
+	// Stage does the slow part of a Create ahead, so that objects that must appear in order can be sent concurrently.
+	// Only create, which may be called once, makes the object appear. The end of ctx discards it.
+	Stage(ctx context.Context, name string, data []byte) (create func() error)
 	// Read returns length bytes from offset, or fewer at the end of the object.
 	// Its error matches fs.ErrNotExist if there is no such object.
 	Read(ctx context.Context, name string, offset, length int64) ([]byte, error)

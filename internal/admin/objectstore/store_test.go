@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"io/fs"
@@ -55,6 +56,23 @@ func checkStore(t *testing.T, location string) {
 		t.Errorf("Read of a deleted object returned %v, expected fs.ErrNotExist", err)
 	}
 	requireNames(t, store, "", "b", "c")
+	checkStagedObjects(t, root.Join("staged"))
+}
+
+func checkStagedObjects(t *testing.T, store Store) {
+	ctx, data := t.Context(), bytes.Repeat([]byte("0123456"), partBytes/3)
+	cancelled, cancel := context.WithCancel(ctx)
+	create, createAgain, createOther, createCancelled := store.Stage(ctx, "a", data), store.Stage(ctx, "a", data), store.Stage(ctx, "a", data[1:]), store.Stage(cancelled, "b", data)
+	cancel()
+	requireNames(t, store, "")
+	require.NoError(t, errors.Join(create(), createAgain()))
+	if otherErr, cancelledErr := createOther(), createCancelled(); !errors.Is(otherErr, fs.ErrExist) || !errors.Is(cancelledErr, context.Canceled) {
+		t.Errorf("got the errors %v and %v, expected fs.ErrExist and context.Canceled", otherErr, cancelledErr)
+	}
+	requireNames(t, store, "", "a")
+	if stored, err := io.ReadAll(NewReader(ctx, store, "a")); err != nil || !bytes.Equal(stored, data) {
+		t.Errorf("the staged object has %d bytes (error %v), expected the %d that were written", len(stored), err, len(data))
+	}
 }
 
 func TestInvalidLocationIsRefused(t *testing.T) {

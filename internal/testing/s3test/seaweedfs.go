@@ -20,7 +20,7 @@ const binaryVariable = "PLIMSOLL_TEST_SEAWEEDFS"
 
 // StartServer starts SeaweedFS on loopback, points the environment at it, and returns the
 // URL of an empty bucket. It skips the test without SeaweedFS. The test must not be parallel.
-func StartServer(t *testing.T) string {
+func StartServer(t testing.TB) string {
 	t.Helper()
 	binary := os.Getenv(binaryVariable)
 	if binary == "" {
@@ -59,7 +59,7 @@ func StartServer(t *testing.T) string {
 	return "s3://backups"
 }
 
-func findFreePorts(t *testing.T, count int) (ports []int) {
+func findFreePorts(t testing.TB, count int) (ports []int) {
 	for range count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		if err != nil {

@@ -69,7 +69,7 @@ func appendTransactions(t *rapid.T, log Log, transactions []client.Transaction) 
 		if isLast || rapid.IntRange(0, 3).Draw(t, "cut") == 0 {
 			segment := builder.Cut()
 			contents, err := segment.Encode()
-			require.NoError(t, errors.Join(err, log.Append(t.Context(), segment.Sequence, contents)))
+			require.NoError(t, errors.Join(err, log.Store.Create(t.Context(), FormatName(segment.Sequence), contents)))
 			sequence = segment.Sequence
 		}
 	}

@@ -29,13 +29,16 @@ type Log struct{ Store objectstore.Store }
 // FormatName returns the name of a segment. The names sort as their sequence numbers.
 func FormatName(sequence uint64) string { return fmt.Sprintf("%012d", sequence) }
 
-// Append stores the result of Segment.Encode. It may be repeated after an error.
-func (log Log) Append(ctx context.Context, sequence uint64, contents []byte) error {
-	err := log.Store.Create(ctx, FormatName(sequence), contents)
-	if errors.Is(err, fs.ErrExist) {
-		return ErrOtherWriter
+// Stage sends the result of Segment.Encode to the store, and appendSegment adds it to the log. Both may be repeated after an error.
+func (log Log) Stage(ctx context.Context, sequence uint64, contents []byte) (appendSegment func() error) {
+	create := log.Store.Stage(ctx, FormatName(sequence), contents)
+	return func() error {
+		err := create()
+		if errors.Is(err, fs.ErrExist) {
+			return ErrOtherWriter
+		}
+		return err
 	}
-	return err
 }
 
 func (log Log) open(ctx context.Context, sequence uint64) (*recordfile.Reader, Header, error) {

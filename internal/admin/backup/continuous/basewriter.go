@@ -88,7 +88,7 @@ func (w *baseWriter) addBaseIfDue(ctx context.Context, last changelog.Header) er
 
 // addRetries keeps a short outage of the store or a node from discarding hours of copying.
 func (w *baseWriter) addRetries(source *client.Snapshot, start backup.LogStart) backup.Source {
-	return backup.Source{DB: w.db, Snapshot: source, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
+	return backup.Source{DB: w.db, Snapshot: source, Throttle: w.status.throttle.pauseCopy, WaitToRetry: func(ctx context.Context, err error, failureDuration time.Duration) error {
 		last, _ := w.status.waitForSegment(ctx, 0) // There is a segment, so this returns at once.
 		if errors.Is(err, client.ErrSnapshotExpired) || failureDuration > copyRetryTimeout || last.Chain != start.Chain || last.End.Timeline != source.ReadPoint().Timeline {
 			return err

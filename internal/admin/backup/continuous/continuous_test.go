@@ -59,7 +59,15 @@ func (s faultyStore) Join(name string) objectstore.Store {
 }
 
 func (s faultyStore) Create(ctx context.Context, name string, data []byte) error {
-	err := s.Store.Create(ctx, name, data)
+	return s.injectFailure(name, s.Store.Create(ctx, name, data))
+}
+
+func (s faultyStore) Stage(ctx context.Context, name string, data []byte) func() error {
+	create := s.Store.Stage(ctx, name, data)
+	return func() error { return s.injectFailure(name, create()) }
+}
+
+func (s faultyStore) injectFailure(name string, err error) error {
 	if suffix := s.failingSuffix.Load(); suffix != nil && strings.HasSuffix(name, *suffix) && s.failingSuffix.CompareAndSwap(suffix, nil) {
 		return errInjected
 	}
@@ -204,6 +212,12 @@ func TestBackupsToS3Restore(t *testing.T) {
 	source.writeRound(0)
 	source.startBackup()
 	source.writeRound(1)
+	// This segment takes a multipart upload.
+	source.commit(func(transaction *client.OneShot) {
+		for index := range 6 {
+			transaction.Put(fmt.Append(nil, "large/", index), generateRandomBytes(1<<20))
+		}
+	})
 	point, expected := source.waitForBackup(), source.readRows()
 	source.runCommand("backup", bucket+"/single")
 	source.writeRound(2)

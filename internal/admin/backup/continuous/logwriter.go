@@ -12,12 +12,14 @@ import (
 const (
 	// segmentBytes is the uncompressed size at which a segment ends early.
 	segmentBytes = 64 << 20
-	// queuedSegmentCount bounds the segments that are being encoded. Beyond it, the feed waits.
-	queuedSegmentCount = 3
+	// queuedSegmentCount bounds the segments that are being encoded or sent. Beyond it, the feed waits.
+	queuedSegmentCount = 4
 	queuedBatchCount   = 8
+	// feedStreamCount connections carry the feed. See journal/point-in-time-recovery.md.
+	feedStreamCount = 4
 )
 
-// logWriter appends the change feed to the log. Segments are encoded concurrently, and stored in order.
+// logWriter appends the change feed to the log. Segments are encoded and sent concurrently, and appear in order.
 type logWriter struct {
 	db      *client.Client
 	log     changelog.Log
@@ -30,10 +32,11 @@ type logWriter struct {
 
 type encodedSegment struct {
 	header changelog.Header
-	// done is closed once contents and err are set.
-	done     chan struct{}
-	contents []byte
-	err      error
+	// done is closed once the other fields are set.
+	done        chan struct{}
+	contents    []byte
+	appendToLog func() error
+	err         error
 }
 
 func (w *logWriter) followFeed(ctx context.Context) error {
@@ -52,7 +55,7 @@ func (w *logWriter) followFeed(ctx context.Context) error {
 // readStream queues segments until the feed fails, and returns its error.
 func (w *logWriter) readStream(ctx context.Context) error {
 	var feedErr error
-	feed := w.db.Watch(ctx, client.WatchOptions{Resume: w.previous.Token, Standby: w.options.Standby, IncludeSystemKeys: true})
+	feed := w.db.Watch(ctx, client.WatchOptions{Resume: w.previous.Token, Standby: w.options.Standby, IncludeSystemKeys: true, StreamCount: feedStreamCount})
 	batches := make(chan *client.ChangeBatch, queuedBatchCount)
 	go func() {
 		defer close(batches)
@@ -75,6 +78,7 @@ func (w *logWriter) readStream(ctx context.Context) error {
 				return feedErr
 			}
 			builder.Add(batch)
+			w.status.throttle.recordFeedLag(time.Since(batch.ResolvedTime))
 		}
 	}
 }
@@ -91,7 +95,9 @@ func (w *logWriter) queueSegment(ctx context.Context, builder *changelog.Builder
 	case w.queue <- encoded:
 		go func() {
 			defer close(encoded.done)
-			encoded.contents, encoded.err = segment.Encode()
+			if encoded.contents, encoded.err = segment.Encode(); encoded.err == nil {
+				encoded.appendToLog = w.log.Stage(ctx, encoded.header.Sequence, encoded.contents)
+			}
 		}()
 	case <-ctx.Done():
 	}
@@ -115,7 +121,7 @@ func (w *logWriter) storeSegment(ctx context.Context, segment *encodedSegment) e
 		return segment.err
 	}
 	for {
-		err := w.log.Append(ctx, segment.header.Sequence, segment.contents)
+		err := segment.appendToLog()
 		if err == nil {
 			w.status.recordSegment(segment.header, len(segment.contents))
 			return nil
@@ -123,5 +129,6 @@ func (w *logWriter) storeSegment(ctx context.Context, segment *encodedSegment) e
 		if err := w.status.waitToRetry(ctx, "store a log segment", err, retryInterval); err != nil {
 			return err
 		}
+		segment.appendToLog = w.log.Stage(ctx, segment.header.Sequence, segment.contents)
 	}
 }

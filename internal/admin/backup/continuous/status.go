@@ -13,8 +13,8 @@ import (
 )
 
 type metrics struct {
-	restorableTime, baseDueTime prometheus.Gauge
-	logBytes, gaps, errors      prometheus.Counter
+	restorableTime, logEndTime, baseDueTime prometheus.Gauge
+	logBytes, gaps, errors                  prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) metrics {
@@ -27,6 +27,7 @@ func newMetrics(registerer prometheus.Registerer) metrics {
 	}
 	return metrics{
 		restorableTime: newGauge("restorable_timestamp_seconds", "The latest Unix time to which the backup can be restored, or zero."),
+		logEndTime:     newGauge("log_end_timestamp_seconds", "The Unix time at which the last segment that this process stored ends, or zero."),
 		baseDueTime:    newGauge("base_due_timestamp_seconds", "The Unix time of the newest complete base plus the base interval, or zero."),
 		logBytes:       newCounter("log_bytes_total", "Compressed bytes of the stored log segments."),
 		gaps:           newCounter("gaps_total", "Times that the change feed could not resume at the end of the log."),
@@ -38,8 +39,9 @@ func setTime(gauge prometheus.Gauge, value time.Time) { gauge.Set(float64(value.
 
 // status is what the loops tell each other and the operator. It is safe for concurrent use.
 type status struct {
-	options Options
-	metrics metrics
+	options  Options
+	metrics  metrics
+	throttle baseThrottle
 
 	mutex sync.Mutex
 	// last is the newest stored segment, and changed is closed when it is replaced.
@@ -66,6 +68,7 @@ func (s *status) recordSegment(header changelog.Header, byteCount int) {
 	defer s.mutex.Unlock()
 	close(s.changed)
 	s.last, s.changed = header, make(chan struct{})
+	setTime(s.metrics.logEndTime, header.End.Time)
 	s.metrics.logBytes.Add(float64(byteCount))
 	s.updateRestorableTime()
 }
