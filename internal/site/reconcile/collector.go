@@ -44,6 +44,8 @@ type Collector struct {
 	mergedDigests map[wire.LostSourceID][]uint64
 	// fetchLatency is that of the last result with batches.
 	fetchLatency time.Duration
+	// activeTime is the result of getActiveTime at lastTick.
+	activeTime, lastTick time.Duration
 	// sweeper is nil unless the tombstones need attention.
 	sweeper     *sweeper
 	assignedAt  time.Duration
@@ -77,9 +79,9 @@ type source struct {
 	// requestID identifies the fetch in flight, which was sent when the shard had requestedCount batches.
 	requestID      uint64
 	requestedCount uint32
-	// requestTime is that of the first fetch since the last result.
+	// requestTime is the active time of the first fetch since the last result.
 	requestTime time.Duration
-	// maxLatency bounds what that fetch can make of fetchLatency. One pause or outage would otherwise delay the next retry by minutes.
+	// maxLatency bounds what that fetch can make of fetchLatency. One outage would otherwise delay the next retry by minutes.
 	maxLatency time.Duration
 	// lateRequestID is the first fetch that has timed out since the last result. On a slow link its batches still arrive.
 	lateRequestID uint64
@@ -119,12 +121,18 @@ func (c *Collector) Receive(_ kv.NodeID, message wire.Message) {
 
 // Tick implements actor.Actor.
 func (c *Collector) Tick() {
+	c.activeTime, c.lastTick = c.getActiveTime(), c.env.Now()
 	if c.env.Now()-c.assignedAt >= timing.LostSourcesTimeout {
 		c.sources, c.sweeper, c.counter = nil, nil, nil
 	}
 	c.advanceSources()
 	c.advanceSweep()
 	c.advanceCount()
+}
+
+// getActiveTime is the clock of fetchLatency. It omits most of a pause of this process.
+func (c *Collector) getActiveTime() time.Duration {
+	return c.activeTime + min(c.env.Now()-c.lastTick, timing.LostSourcesTimeout)
 }
 
 // Flush implements actor.Actor.
@@ -183,7 +191,7 @@ func (c *Collector) advanceSources() {
 func (c *Collector) fetchBatch(s *source) {
 	s.requestID, s.requestedCount, s.nextStep = c.env.Random()|1, s.BatchCount, c.env.Now()+timing.LostFetchTimeout
 	if s.lateRequestID == 0 {
-		s.requestTime, s.maxLatency = c.env.Now(), min(4*(timing.LostFetchTimeout+c.fetchLatency), timing.MaxLostFetchLatency)
+		s.requestTime, s.maxLatency = c.getActiveTime(), min(4*(timing.LostFetchTimeout+c.fetchLatency), timing.MaxLostFetchLatency)
 	}
 	request := &wire.FetchLost{
 		Shard: s.Shard, RequestId: s.requestID, AfterSequence: s.mergedSequence, BaseStale: s.BaseStale,
@@ -205,7 +213,7 @@ func (c *Collector) receiveBatches(result *wire.FetchLostResult) {
 			continue
 		}
 		if len(result.Lost) > 0 && (isLate || s.lateRequestID == 0) {
-			c.fetchLatency = min(c.env.Now()-s.requestTime, s.maxLatency)
+			c.fetchLatency = min(c.getActiveTime()-s.requestTime, s.maxLatency)
 		}
 		s.requestID, s.lateRequestID, s.backoff, s.nextStep = 0, 0, 0, 0
 		if len(result.Lost) > 0 {
