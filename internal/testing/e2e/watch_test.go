@@ -181,8 +181,16 @@ func TestWatchPrintsNoUnconfirmedSnapshot(t *testing.T) {
 	var output string
 	var err error
 	var consumer sync.WaitGroup
-	consumer.Go(func() { output, err = c.tryRun("watch", "--snapshot") })
-	c.waitForOutput("watch", "snapshot", "list")
+	waitForFeedCount := func(expected float64) {
+		waitUntil(t, func() (bool, string) {
+			count, err := cluster.FetchMetric(1, "feeds")
+			return err == nil && count == expected, fmt.Sprintf("node 1 has %v feeds, expected %v, error %v", count, expected, err)
+		})
+	}
+	waitForFeedCount(0)
+	consumer.Go(func() { output, err = c.tryRun("watch", "--snapshot", "--until", "0s") })
+	// The consumer opens its feed after it has pinned the snapshot.
+	waitForFeedCount(1)
 	require.NoError(t, cluster.Kill(1))
 	c.run("promote", "--force", "--site", localcluster.West)
 	consumer.Wait()
