@@ -60,11 +60,14 @@ func (q *loadQueue) startLoad(r loadRequest) {
 	var entries []wal.Entry
 	var err error
 	q.isRunning = true
-	q.env.Go(func() { entries, err = q.log.ReadEntries(r.group, first, last, maxMessageBytes) }, func() {
+	q.env.Go(func() { entries, err = q.log.ReadEntries(r.group, first, last, catchUpWindowBytes) }, func() {
 		q.isRunning = false
+		byteCount := 0
 		for _, entry := range entries {
-			q.usedBytes += len(entry.Data)
+			byteCount += len(entry.Data)
 		}
+		q.usedBytes += byteCount
+		r.log.window.recordLoad(byteCount, q.env.Now())
 		if !r.isClosed {
 			r.finishLoad(first, entries, err)
 		}

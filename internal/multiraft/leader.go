@@ -45,3 +45,11 @@ func (r *Replica) resumeFollowersAt(index uint64) {
 		r.step(&wire.Raft{Type: uint32(raftpb.MsgHeartbeatResp), From: id, To: r.id, Term: r.Term()})
 	}
 }
+
+// hasEntriesInFlight reports whether a follower whose next entry is index has not acknowledged the earlier ones.
+func (r *Replica) hasEntriesInFlight(index uint64) (result bool) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		result = result || id != r.id && progress.State == tracker.StateReplicate && progress.Next == index && progress.Match+1 < index
+	})
+	return result
+}

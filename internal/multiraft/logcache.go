@@ -46,6 +46,7 @@ type logCache struct {
 	missedIndex uint64
 	// isLoading is set while the replica is in its host's loadQueue, or reading.
 	isLoading bool
+	window    catchUpWindow
 }
 
 // loadLogCache reads the entries after applied from disk.

@@ -20,7 +20,7 @@ func (r *Replica) processReady() {
 	}
 	r.handleReady(r.startWrite)
 	r.outbox.mustSendProbes = false
-	if r.log.missedIndex != 0 && !r.log.isLoading {
+	if r.log.missedIndex != 0 && !r.log.isLoading && r.log.window.pollOpen(r.env.Now(), r.hasEntriesInFlight(r.log.missedIndex)) {
 		r.shared.loads.addRequest(loadRequest{&r.replicaState, r.resumeFollowersAt})
 	}
 	r.updateLeading()

@@ -158,6 +158,9 @@ func (h *Host) alignLog(state wal.GroupState, applied *wire.LogPosition) wal.Gro
 // because the replica is not leading or is handing over. True promises nothing.
 func (r *Replica) Propose(data []byte) bool {
 	r.shared.loads.addAllowance(loadBytesPerProposedByte * len(data))
+	if r.log.missedIndex != 0 {
+		r.log.window.recordProposal(len(data))
+	}
 	if !r.CanPropose() || r.raft.Propose(data) != nil {
 		return false
 	}

@@ -56,6 +56,8 @@ const (
 	RereplicationInterval   = time.Second
 	// MaxNodeReturnDelay is the longest time for which a node without replicas must be healthy before it gets some.
 	MaxNodeReturnDelay = time.Minute
+	// CatchUpAckTimeout is how long a leader waits for a lagging follower's acknowledgment before it sends more of its log.
+	CatchUpAckTimeout = 200 * time.Millisecond
 	// ThrottledAppendInterval paces the log of a follower that waits for its
 	// checkpoint. It cannot stop: a mark needs a later close record to become eligible.
 	ThrottledAppendInterval = 2 * time.Second
