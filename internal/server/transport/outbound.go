@@ -64,8 +64,9 @@ type session struct {
 	stream io.ReadWriter
 	// ended is done when the socket's reader has returned. Its cause is the reader's error.
 	ended context.Context
-	// dictionary belongs to the sending goroutine.
-	dictionary dictionary
+	// These belong to the sending goroutine.
+	dictionary   dictionary
+	nextBBRReset time.Time
 }
 
 // frameQueue holds frames in chunks of about maxRetainedBufferBytes. Growing one
@@ -315,6 +316,12 @@ func (c *outbound) sendFrames(current *session) error {
 }
 
 func (c *outbound) writeFrames(current *session, frames frameQueue) error {
+	if c.peer.profile == &crossSiteProfile && c.lane != wire.BulkLane {
+		if err := current.maybeResetBBR(time.Now()); err != nil {
+			c.stats.DroppedBytes.Add(uint64(frames.byteCount))
+			return err
+		}
+	}
 	for index := range len(frames.full) + 1 {
 		chunk := frames.last
 		if index < len(frames.full) {
