@@ -67,3 +67,7 @@ commits share the path, which probably explains their p99. The read-ahead's own 
 For the same reason, encoding `watch`'s lines in parallel gained nothing measurable: 109,000 transactions/s before and 99,000 after, both uncompressed. Its CPU time is 10 to 11 µs per transaction.
 From the log, under the full load, it printed 91,000 and 81,000 a second, for about 6 µs per transaction on the replicas.
 A consumer on the far side of the 120 ms link fell 68 s behind without compression.
+
+With compression, `watch` kept up with the peak, in two runs of 15 s at 8.9 and 8.5 µs per transaction, of which the pipe's reader is a part. It now builds its lines without reflection, and receives while it prints:
+6.9 and 7.3 µs, at the same 149,000 a second. `BenchmarkWriteBatch` on one core went from 4.6 to 1.2 µs for text, 3.0 to 1.5 for binary values, and 4.2 to 2.8 for text that the library must escape.
+Its highest rate, and its rate from the log, were not measured again. [Later work on the delay](standby-lag.md) has its own entry.

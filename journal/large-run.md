@@ -142,7 +142,18 @@ A second run, with the [corrected pacer](disk-priority.md#compactions-below-chec
 That copied 150 MB/s for 15 s and then 75 to 95, where the first run had copied 240 for 10 s and then 60. Both average about 100 MB/s, which is under half of what the machine received at its best.
 
 **That replacement caused 7 misses.** For 4 s the gateways of the new node and of one source throttled a shard, while that source sent it the logs of two copied shards. One connection carries about 55 MB/s here,
-so my reading is that the catch-up queued ahead of the prepares. It is not confirmed or fixed.
+so my reading is that the catch-up queued ahead of the prepares. It is not confirmed.
+
+A leader now reads 256 KiB for a lagging follower, and no more until that is acknowledged, where 4 MiB could be in flight. Twice what the group proposes meanwhile is added, so that a distant follower still gains,
+and the wait ends after 200 ms, because only a further message reveals a loss. I did not move the entries to the bulk lane: Raft rejects those that overtake each other when the follower changes back.
+
+| At scale 1, two unverified runs each, with the [other changes](standby-lag.md#on-separate-machines) of that binary | Before | After |
+|---|---|---|
+| Worst second's p99 from the replacement's start | 1,524, 108 ms | 94, 214 ms |
+| Until the node was ready | 16, 9 s | 10, 8 s |
+| Misses | 0, 0 | 0, 0 |
+
+That is too few runs to show a gain, and the large run was not repeated. In `drill lagging-replica --rate 20000 --duration 10s` on four cores, one run each, the catch-up took 4.7 s for 129 MB of missed log before, and 6.7 s for 180 MB after.
 
 ## Bulk loads
 
