@@ -114,3 +114,15 @@ func TestCommitSentToAllLeaders(t *testing.T) {
 		})
 	}
 }
+
+func TestCommitWithoutLockOwnerIsSentToOneLeader(t *testing.T) {
+	cluster, db := startFanOutClient(t, nil)
+	require.NoError(t, db.Update(newTestContext(t), func(txn *Txn) error {
+		_, err := txn.Get(findKeyOfShard(0))
+		txn.Put(findKeyOfShard(1), nil)
+		return err
+	}))
+	commits := cluster.listRequests(isCommit)
+	require.Len(t, commits, 1)
+	require.Empty(t, commits[0].Commit.VoteShards)
+}
