@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -187,7 +189,7 @@ func (s *simulation) recordRead(c *call) {
 			s.counts["read after a bound read"]++
 			first.continuedPoint = used
 		}
-	case used.Timestamp == c.request.Get.GetPreviousReadPoint().GetTimestamp() && used.Binding == nil:
+	case proto.Equal(used, c.request.Get.GetPreviousReadPoint()):
 		s.counts["lock grant at the previous read point"]++
 	case used.Standby:
 		s.counts["standby read"]++

@@ -98,15 +98,18 @@ func (s *simulation) recoverLostMajorities(p *process) {
 	}
 }
 
-// hasLostMajority reports whether reports, which are from a group of three, show a suspect replica and a replaced voter.
+// hasLostMajority reports whether reports, which are from a group of three, show a suspect replica and a replaced voter on another node.
 func hasLostMajority(reports map[kv.NodeID]*wire.LogReport) bool {
-	hasSuspect, hasReplaced := false, false
-	for _, report := range reports {
-		hasSuspect = hasSuspect || report.IsSuspect
+	hasSuspect, hasReplaced, lostNodes := false, false, map[kv.NodeID]bool{}
+	for node, report := range reports {
+		if report.IsSuspect {
+			hasSuspect, lostNodes[node] = true, true
+		}
 		for _, voter := range report.Applied.Voters {
-			other := reports[kv.NodeOfReplica(voter)]
-			hasReplaced = hasReplaced || other != nil && other.From != voter
+			if other := reports[kv.NodeOfReplica(voter)]; other != nil && other.From != voter {
+				hasReplaced, lostNodes[kv.NodeOfReplica(voter)] = true, true
+			}
 		}
 	}
-	return hasSuspect && hasReplaced
+	return hasSuspect && hasReplaced && len(lostNodes) > safeReplicaCount/2
 }
