@@ -42,13 +42,19 @@ So the machines' large packets hide most of what an ordinary link would show.
 | New | 232, 688 | 500, 2,540 | 293 | **2,022** |
 | New | 134, 379 | 234, 494 | 58 | 0 |
 | Old | 146, 262 | 261, 397 | 49 | 0 |
+| New, on other machines from here on | 130, 348 | 228, 481 | 63 | 0 |
+| Old | 139, 352 | 276, 537 | 89 | 0 |
+| New | 121, 350 | 211, 473 | 45 | 0 |
+| New | 124, 172 | 217, 297 | 48 | 0 |
 
-In 100 samples of three machines' sockets per run, a connection between the sites was sending with a window of four segments 58 and 54 times before, and never after.
+In 100 samples of three machines' sockets in each of the first four runs, a connection between the sites was sending with a window of four segments 58 and 54 times before, and never after.
 
 In the second run, the host took 1.4 cores from one primary, which gave up eight leaderships. Another served three of the four feeds, and throttled commits for a shard.
 I take the slow machine for the cause, because the round trips between the sites were normal, but have not shown it.
 
-**The probes were not the cause of the large spikes.** The third run had none, a maximum of 471 ms, and nine moves of a leader. In every run, some connection had been limited by its receive window for 0.7 to 1.1 s.
+**The probes were not the cause of the large spikes.** The third run had none, a maximum of 471 ms, and nine moves of a leader. In each of the first four, some connection had been limited by its receive window for 0.7 to 1.1 s.
+The last run is the only one in which no node shed a leadership, and the only one with a p99 below 250 ms. So a move probably still costs lag, although the slow machine that causes the move is not ruled out.
+A larger initial receive window is the next thing to try. The gains of the reset and of the poll were not measured separately.
 
 ## What the feed adds
 
