@@ -82,4 +82,56 @@ One process restored that backup's base of 1,979 MB in 7 s, and 3,440 MB of its 
 of both sites, and misses 200. An earlier run, which the script cut short, loaded 1,250 MB at 400 MB/s. The nodes used under 3 of their 8 cores. The primary throttled
 the restore for the standby's backlog in both runs, so the link or the two standby machines are the first limit, not the restore process.
 
-Not built: uploading several segments at once. The log's 34 MB/s go through one request at a time, which may limit a catch-up on a distant store. S3 was tested only for correctness.
+## Keeping up from the standby
+
+The nodes' metrics of that run gave the cause. One standby node served the whole feed, so it fetched half of the commits from the other, uncompressed: 39 MB/s of the 49 that it needed.
+The same pair of machines also carried the compressed feed back, and half of the base. Nothing gave the log priority.
+
+| Option | Verdict |
+|---|---|
+| A log per partition | Not built. Restore, undo, retention and fencing would all have to merge logs. |
+| Independent `Watch` calls, merged by the backup | Not built. Each resumes by itself, so after a forced promotion they could be on different timelines. |
+| **Partitions on different nodes, merged in the client** (`StreamCount`) | Any failure restarts all of them from one token, and their timelines and proofs must agree. The archive is unchanged. Each stream replays a replica's log for itself in a catch-up. |
+| Stop the base while the log is behind | Not built. A lagging standby or a wrong clock would prevent every base. |
+| **Pause each shard's copy after each MiB**, for a quarter of the lag beyond 1 s, and at most 1 s | A base keeps up to 8 MiB/s. |
+
+Four streams divide evenly between two standby nodes, and one connection carried only about 32 MB/s across the link.
+
+| At 150,000 commits/s; one run each, without the final verification | Age of the log's end | First base |
+|---|---|---|
+| Own machine in the standby's site, one stream, no pause | 10.5 s after 25 s, and growing. A standby machine became unreachable 4 s later, cause unknown. | Unfinished |
+| The same, four streams and the pause | 1.5 to 3.0 s | 790 MB compressed in 24 s |
+| The same, killed after 30 s for 10 s | At most 2.8 s before, 14.3 s after, and 2.6 s again 15 s after the restart | Unfinished after 30 s, and at 828 MB after another 50 s |
+| In the primary's site, across the link | At most 5.2 s in the first 13 s, then 1.5 to 2.5 s | About 50 s |
+
+The log caught up at twice the peak rate. The streams and the pause were not measured apart. The base pays for the log's priority: on this network
+and at the peak, even the best of these rates would copy 6 TB in about 20 hours. Compressing the replies between nodes would free part of it, and is not built.
+
+## Concurrent uploads
+
+Creating segments out of order would leave holes after a crash, and let two writers interleave. So the parts of up to five segments are sent at once, and only the completions
+of their multipart uploads are in order, each with `If-None-Match`. `BenchmarkBucket`, with 22 MiB objects and SeaweedFS on loopback, three runs on three shared cores, in MB/s:
+
+| A proxy adds | One `Create` at a time | Staged | Eight readers |
+|---|---|---|---|
+| Nothing | 138, 121, 143 | 233, 175, 181 | 945, 809, 743 |
+| 100 ms per request, and 25 ms per MB | 27, 27, 27 | 123, 119, 116 | 148, 143, 141 |
+
+The log needs 34 MB/s, so the serial writer would have fallen behind on such a store. The proxy's figures are assumed, and AWS itself is unmeasured.
+
+## What bounds a restore
+
+The conclusion above, that the standby is the first limit, was wrong. A base of 5,082 MB, one run each on the same machines; each node of both sites stores half of it:
+
+| In flight | Clients | Standby | Total time | MB/s without the first and last seconds | Standby's lag |
+|---|---|---|---|---|---|
+| 16 MiB (the default) | 1 | Follows | 16.0 s | 420 | 0.3 s |
+| 16 MiB | 8 | Follows | 15.4 s | 470 | 0.3 s |
+| 16 MiB | 8 | Suspended and stopped | 12.8 s | 480 | |
+| 32 MiB | 8 | Follows | 13.1 s | 530 | 1.4 to 1.8 s |
+
+The rate is the bytes in flight over a commit's latency. The standby costs about 2 s in all, at the start and the end, and begins to lag only in the last row. There, a primary
+used 3.8 of its 8 cores with 2.3 idle, and wrote, received and sent about 120 MB/s each. A standby node received and wrote as much, which is 20 MB/s on each of its six connections. At the
+32 MB/s that one connection has carried across the link, the bound would be about 830 MB/s. All of these restores fit into the deltas, so the rate with checkpoints and compactions is unmeasured.
+
+More clients were tried because a client sends the transactions that wait for a connection as one message, and does not compress one above 512 KiB. Whether that explains their 12% is unproven.
