@@ -17,6 +17,8 @@ type feedConsumer struct {
 	prefix  []byte
 	// rewinds makes the consumer also start again at earlier positions and wall times.
 	rewinds bool
+	// waitsUntilStalled makes it leave a silent stream only when the node reports a stall, as the Go client does.
+	waitsUntilStalled bool
 	// deliveries has every response. last is the one whose token the next stream resumes, or nil.
 	deliveries []*delivery
 	last       *delivery
@@ -85,15 +87,31 @@ func (c *feedConsumer) receiveStream(i *instance, request *pb.WatchRequest) {
 		}
 	})
 	for end := s.now + s.drawDuration(0, time.Second); s.now <= end; {
-		next := awaitResult(c.process, drawElement(s, time.Second, 2*timing.FeedSourceTimeout), func(complete func(event)) {
+		timeout, isWaiting := drawElement(s, time.Second, 2*timing.FeedSourceTimeout), true
+		if c.waitsUntilStalled {
+			timeout = recoveryTimeout
+		}
+		next := awaitResult(c.process, timeout, func(complete func(event)) {
+			var checkStall func()
+			checkStall = func() {
+				if isWaiting && opened.IsStalled() {
+					complete(event{})
+				} else if isWaiting {
+					s.schedule(timing.FeedHeartbeatInterval, func() { loop.Post(checkStall) })
+				}
+			}
 			loop.Post(func() {
 				if opened == nil {
 					complete(event{failure: openFailure})
 					return
 				}
 				opened.Next(func(window *feed.Window, failure *pb.Error) { complete(event{window, failure}) })
+				if c.waitsUntilStalled {
+					checkStall()
+				}
 			})
 		})
+		isWaiting = false
 		if next.window == nil {
 			c.recordFailure(i.machine, next.failure)
 			return

@@ -41,7 +41,7 @@ func (s *simulation) checkFeeds(p *process, consumers []*feedConsumer, final fin
 	}
 	for _, c := range consumers {
 		deliveryCount := len(c.deliveries)
-		c.rewinds, s.faults.healTime = false, s.now
+		c.rewinds, c.waitsUntilStalled, s.faults.healTime = false, true, s.now
 		s.waitUntil(p, "progress of feeds", func() error {
 			if len(c.deliveries) == deliveryCount || c.last == nil || c.last.position.Timestamp < last {
 				return fmt.Errorf("a feed is at %+v, expected at least %v", c.last, last)
