@@ -42,6 +42,22 @@ sum is constant within a response, and a token for any transaction costs nothing
 | Review | After an outage, a standby gave all commits of a batch the time of its end. | A batch spans at most 100 ms of commits. |
 | Separate machines | `status` showed 6 s of history, because the first seek points have no wall time. | Skip them. |
 
+## Two seeds with sibling timelines
+
+Both come from a sweep of `TestChangeFeeds` on new seeds. Neither delivered a wrong transaction.
+
+**Seed 95000162 on 2f8c9be: no progress for 40 s.** The consumer had a token of an abandoned timeline. A primary refuses that after 2 s, and a standby reports a stall after 2 s.
+The simulated consumer ignored stalls, and drew timeouts of 1 s at the primary and mostly 10 s at the standby. In the final check it now leaves a silent stream only at a stall,
+as the Go client does, and this seed gets its refusal 2.0 s after it reaches the primary. The limit and the faults are unchanged.
+
+**Seed 95100456 on 23f009b still fails:** "the token was refused, although it is above no fork". Three forced promotions left two primaries with lifted lag limits, which could not hear each other:
+east on the timelines T0, B, and west on T0, A, C. East answered `HISTORY_DIVERGED` to a token of C, and the operator later kept C. So a consumer gets a final error for a token that the surviving site accepts.
+
+- `Feed.resolveStart` takes a rising limit as evidence that a primary is current. While the lag limit is lifted, that is the site's own watermark, which rises without the other site.
+  From the code, a superseded primary with a lifted limit would refuse a descendant's token too; no seed has shown that.
+- The check accepts the same refusal for a token of A, because it permits one from any other lineage that is at least as long. B's is shorter than C's.
+- Refusing only after contact with the other site would leave a token of an abandoned timeline waiting for as long as that site is gone. Permitting every timeline that is no ancestor would relax the check. Neither was done.
+
 ## Speed
 
 150,000 commits/s on 6 + 2 machines, 30 s after 8 s of warm-up. One run per step, all verified.
