@@ -125,10 +125,10 @@ The conclusion above, that the standby is the first limit, was wrong. A base of 
 
 | In flight | Clients | Standby | Total time | MB/s without the first and last seconds | Standby's lag |
 |---|---|---|---|---|---|
-| 16 MiB (the default) | 1 | Follows | 16.0 s | 420 | 0.3 s |
+| 16 MiB (before) | 1 | Follows | 16.0 s | 420 | 0.3 s |
 | 16 MiB | 8 | Follows | 15.4 s | 470 | 0.3 s |
 | 16 MiB | 8 | Suspended and stopped | 12.8 s | 480 | |
-| 32 MiB | 8 | Follows | 13.1 s | 530 | 1.4 to 1.8 s |
+| 32 MiB (chosen) | 8 | Follows | 13.1 s | 530 | 1.4 to 1.8 s |
 
 The rate is the bytes in flight over a commit's latency. The standby costs about 2 s in all, at the start and the end, and begins to lag only in the last row. There, a primary
 used 3.8 of its 8 cores with 2.3 idle, and wrote, received and sent about 120 MB/s each. A standby node received and wrote as much, which is 20 MB/s on each of its six connections. At the

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/backup/recordfile"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
@@ -15,9 +16,10 @@ import (
 )
 
 const (
-	// inFlightBytes is shared by the transactions of one process, and maxBatchBytes bounds each.
-	inFlightBytes = 16 << 20
-	maxBatchBytes = 1 << 20
+	// batchBytes is the size of a transaction. A client does not compress a larger message.
+	batchBytes = 512 << 10
+	// shardsPerClient is low, because the transactions that wait for one connection are sent as one message.
+	shardsPerClient = 8
 	// concurrentShardCount bounds the shards whose base is being loaded.
 	concurrentShardCount = 64
 	// logPartOffset turns the sequence number of a segment into a part of a
@@ -62,13 +64,13 @@ type loader struct {
 	sequences []*bulk.Sequence
 }
 
-func newLoader(state *State, restore *job.Job, part Part, progress *bulk.Progress) *loader {
+func newLoader(state *State, restore *job.Job, clients []*client.Client, part Part, progress *bulk.Progress) *loader {
 	l := &loader{state: state, progress: progress, sequences: make([]*bulk.Sequence, state.Base.ShardCount)}
-	ownShardCount := max(1, len(l.sequences)/max(1, part.Count))
-	batchBytes := min(maxBatchBytes, inFlightBytes/min(ownShardCount, concurrentShardCount))
 	for shard := range l.sequences {
 		if part.includes(shard) {
-			l.sequences[shard] = bulk.NewSequence(restore.OpenCursor(shard%restore.DB().ShardCount(), shard), int64(batchBytes), progress)
+			cursor := restore.OpenCursor(shard%restore.DB().ShardCount(), shard)
+			cursor.SetClient(clients[shard/shardsPerClient%len(clients)])
+			l.sequences[shard] = bulk.NewSequence(cursor, batchBytes, progress)
 		}
 	}
 	return l

@@ -54,7 +54,7 @@ func Restore(ctx context.Context, target job.Target, store objectstore.Store, op
 	if err != nil {
 		return Result{}, err
 	}
-	if err := state.runRestore(ctx, restore, options, progress); err != nil {
+	if err := state.runRestore(ctx, restore, target.Config, options, progress); err != nil {
 		return Result{}, fmt.Errorf("the restore is incomplete, run it again to resume it: %w", err)
 	}
 	return state.summarize(), nil
@@ -80,8 +80,17 @@ func (s *State) checkTarget(txn *client.Txn, unfinished *job.Definition) error {
 	return nil
 }
 
-func (s *State) runRestore(ctx context.Context, restore *job.Job, options RestoreOptions, progress *bulk.Progress) error {
-	loader := newLoader(s, restore, options.Part, progress)
+func (s *State) runRestore(ctx context.Context, restore *job.Job, config client.Config, options RestoreOptions, progress *bulk.Progress) error {
+	clients := []*client.Client{restore.DB()}
+	for len(clients) < min(s.Base.ShardCount, concurrentShardCount)/shardsPerClient {
+		db, err := client.Open(ctx, config)
+		if err != nil {
+			return err
+		}
+		defer db.Close()
+		clients = append(clients, db)
+	}
+	loader := newLoader(s, restore, clients, options.Part, progress)
 	if options.Part != (Part{}) {
 		return loader.run(ctx)
 	}

@@ -41,6 +41,9 @@ func (j *Job) OpenCursor(shard, index int) *Cursor {
 	return j.cursors[key]
 }
 
+// SetClient makes the cursor commit through db, another client of the job's deployment.
+func (c *Cursor) SetClient(db *client.Client) { c.db = db }
+
 // Position returns the position of the last commit, of this run or an earlier one. It is nil if there is none.
 func (c *Cursor) Position() []byte {
 	if c.value == nil {
