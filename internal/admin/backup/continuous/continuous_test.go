@@ -417,7 +417,8 @@ func TestUndoRevertsTheWindowAndSkipsLaterChanges(t *testing.T) {
 	source.runCommand("txn", "put p/base old", "put p/counter 5", "put p/rewritten old", "put p/same old", "put p/twice old", "put other old")
 	source.startBackup()
 	source.runCommand("txn", "put p/logged old", "add p/counter 2", `put p/empty ""`, "put p/raced old")
-	from := source.waitForBackup()
+	// The earlier commits can have exactly the backup's time, and a window includes its start.
+	from := changelog.Point{Time: source.waitForBackup().Time.Add(time.Nanosecond)}
 	source.runCommand("txn", "delete p/base", "delete p/empty", "put p/logged bad", "add p/counter 100", "put p/created bad", "put other bad")
 	source.runCommand("txn", "delete p/rewritten", "delete p/twice", "put p/same old", "delete p/raced", "put p/logged worse")
 	to := source.waitForBackup()
