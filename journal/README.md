@@ -19,4 +19,4 @@ and its [glossary](../docs/reference/glossary.md) has today's terms. Older entri
 | Verification | [Simulator](simulator.md), [drills](drills.md), [acceptance test](acceptance-test.md), [mutants](mutants.md), [code review](code-review.md), [a second review](review.md) |
 | Test infrastructure | [Load generator](load-generator.md), [link emulator](link-emulator.md), [local processes](local-processes.md) |
 | Structure | [Package layers](package-layers.md), [the manual](manual.md) |
-| Past measurements | [Baseline](baseline.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md) |
+| Past measurements | [Baseline](baseline.md), [the peak](peak-results.md), [the first release](figures-of-4d6bfe6.md), [costs of single operations](operation-costs.md), [drill results](drill-results.md) |
