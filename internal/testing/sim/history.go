@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
@@ -189,7 +187,7 @@ func (s *simulation) recordRead(c *call) {
 			s.counts["read after a bound read"]++
 			first.continuedPoint = used
 		}
-	case proto.Equal(used, c.request.Get.GetPreviousReadPoint()):
+	case used.Timestamp != 0 && used.Timestamp == c.request.Get.GetPreviousReadPoint().GetTimestamp() && used.Binding == nil:
 		s.counts["lock grant at the previous read point"]++
 	case used.Standby:
 		s.counts["standby read"]++
