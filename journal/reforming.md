@@ -119,3 +119,23 @@ Seeds play out differently after every change to the code or the script.
 | The same | Earlier timelines in every seed | 1-300 | 1: a switchover before the first cut |
 | Checked acknowledgments, the first cut | Final | 1-5,000 | 2: a fenced control group |
 | Fenced control groups | Final | 1-1,500 | 0 |
+
+## Open: the learner of a competing leader
+
+`go test ./internal/testing/sim -run TestStandbyDiskLosses -v -args -trace 95100093` fails on 2f8c9be and ff50d72. It was one of 900 new seeds.
+
+| Time | Shard 0 of the standby; shard 1 has the same outcome |
+|---|---|
+| 21.0-22.2 s | All three nodes lose their disks or logs. Nodes 6 and 7 get backups of two formations, each as a sole voter. Node 8 becomes a learner of node 6. |
+| 22.57 s | Node 6 learns node 7's granted term from a response. Each then elects itself in the next term, and node 8 gets node 6's append of that term. |
+| 22.85 s | Node 7 has node 6 rebuilt as a competing leader. Nothing rebuilds node 8. |
+| 24.5-25.1 s | Node 7 adds node 8's replica and promotes it. Equal terms hide that its log differs: its membership keeps node 6's deleted replica as a voter, and node 7 as a learner. |
+| 25.97 s | A switchover makes the site the primary. |
+| From 26.1 s | Node 8 fetches row diffs. They are declined at first, and `MayInstall` then refuses each as divergent. The leader orders no rebuild. |
+
+The site commits, with two synchronized voters of three, and was not repaired within 40 s. The run ends before its history is checked. A voter with another
+membership breaks an assumption of Raft, so this may be more than a stall. No fix was tried. Candidates:
+
+- A replica that has learned a term from outside its voters skips terms at random before it campaigns, as a starting one does. That removes this cause.
+- A rebuild order for a competing leader also goes to its members. That misses a leader that crashes before it is noticed.
+- A voter that refuses a row diff as divergent sends its position to the leader. That ends only the stall.
