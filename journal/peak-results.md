@@ -33,5 +33,5 @@ The p99 is 2.0 to 2.2 times the floor's on all three, so the machines decide whe
 - **The first of two runs on 48 machines** (3652fbc). All 36 primaries named one standby node as slow to receive, and throttled writes at a lag of up to 5.6 s.
   The standbys used about one core each. The second run, on the same machines, had nothing of the kind. Why that node was slow is unknown.
 - **The third large run** (3266c87) ended in its initial load, with `load shard 51: throttled: a shard is overloaded`. The nodes had reported standby backlog and overload
-  from the load's first seconds. Four other loads of that size finished. It was not diagnosed.
+  from the load's first seconds. Four other loads of that size finished. Both generators kept advancing, so probably one batch was refused on every attempt of its 30 s while others took the freed memory. Refused large commits keep no position.
 - **The large run's ratio got no better,** although its p99 fell from 158 to 69 and 76 ms under a full load of compactions. The in-memory p99 fell as much, from 87 to 37 ms.
