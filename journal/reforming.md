@@ -120,7 +120,7 @@ Seeds play out differently after every change to the code or the script.
 | Checked acknowledgments, the first cut | Final | 1-5,000 | 2: a fenced control group |
 | Fenced control groups | Final | 1-1,500 | 0 |
 
-## Open: the learner of a competing leader
+## The learner of a competing leader
 
 `go test ./internal/testing/sim -run TestStandbyDiskLosses -v -args -trace 95100093` fails on 2f8c9be and ff50d72. It was one of 900 new seeds.
 
@@ -134,8 +134,11 @@ Seeds play out differently after every change to the code or the script.
 | From 26.1 s | Node 8 fetches row diffs. They are declined at first, and `MayInstall` then refuses each as divergent. The leader orders no rebuild. |
 
 The site commits, with two synchronized voters of three, and was not repaired within 40 s. The run ends before its history is checked. A voter with another
-membership breaks an assumption of Raft, so this may be more than a stall. No fix was tried. Candidates:
+membership breaks an assumption of Raft, so this may be more than a stall. The candidates were:
 
 - A replica that has learned a term from outside its voters skips terms at random before it campaigns, as a starting one does. That removes this cause.
 - A rebuild order for a competing leader also goes to its members. That misses a leader that crashes before it is noticed.
 - A voter that refuses a row diff as divergent sends its position to the leader. That ends only the stall.
+
+The first was built, for a sole voter that a learner's response deposes. Skipping after any message was rejected: a sole voter that is merely behind its grown group would depose each new leader.
+With the change on ff50d72, the seed reaches the same response, the two nodes lead in different terms, node 7 is rebuilt, and the run passes. A voter that has diverged by another path would still not be repaired.

@@ -164,6 +164,9 @@ func (r *Replica) receiveRaft(message *wire.Raft) {
 			r.Supervisor.recordHeartbeatResponse(message)
 		}
 		r.outbox.mustSendProbes = r.outbox.mustSendProbes || message.Reject || raftpb.MessageType(message.Type) == raftpb.MsgHeartbeatResp
+		if message.Term > r.Term() {
+			r.applyEffects(r.recovery.ReceiveHigherTerm(new(r.getView()), message))
+		}
 		r.step(message)
 	case raftpb.MsgVote, raftpb.MsgVoteResp, raftpb.MsgPreVoteResp, raftpb.MsgTimeoutNow:
 		r.step(message)

@@ -98,6 +98,15 @@ func (m *Machine) verifyAcknowledgment(v *View, response *wire.Raft, effects *Ef
 	return m.verifyEntry(v, response.From, EntryID{response.LogTerm, response.Index}, effects)
 }
 
+// ReceiveHigherTerm makes a sole voter skip terms if a learner's response deposes it. That replica can be the
+// sole voter of another formation of the group, and no vote would keep both from leading in the next term.
+func (m *Machine) ReceiveHigherTerm(v *View, response *wire.Raft) (effects Effects) {
+	if slices.Equal(v.Applied.Voters, []uint64{v.ID}) && v.Applied.HasMember(response.From) {
+		effects.Term = response.Term + m.random()%maxSkippedTermCount
+	}
+	return effects
+}
+
 // outranksCompetingLeader detects a node that has returned with the disk it had before quorum
 // recovery. Its replica leads a group of its own, so it never asks to join. Raft deposes
 // a competing leader whose group shares a member with this one, unless both lead in the same term.

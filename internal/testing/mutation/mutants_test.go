@@ -41,6 +41,11 @@ var mutants = []mutant{
 		replacement: `true`,
 	},
 	{
+		name: "P10 two sole voters campaign in one term", test: "TestOnlyASoleVoterSkipsTermsAfterItsLearnerDeposesIt",
+		original:    `response.Term + m.random()%maxSkippedTermCount`,
+		replacement: `response.Term`,
+	},
+	{
 		name: "T6 a direct read needs no confirmation", test: "TestDirectReadNeedsNewerReportWithoutHigherTerm",
 		original:    `count > len(response.Voters)/2`,
 		replacement: `count > 0`,
