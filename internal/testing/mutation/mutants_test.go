@@ -472,8 +472,8 @@ var mutants = []mutant{
 	},
 	{
 		name: "P10 a rolled-back majority repeats a term", test: "TestMajorityThatWasRolledBackUnnoticedRepeatsNoTerm",
-		original:    `+ m.random()%maxSkippedTermCount`,
-		replacement: ``,
+		original:    `max(check.term, v.Term) + m.random()%maxSkippedTermCount`,
+		replacement: `max(check.term, v.Term)`,
 	},
 	{
 		name: "P1 a compressed block is not verified", test: "TestEncoderFaultLosesNoData",
