@@ -133,3 +133,16 @@ Other codecs, on the rows of one checkpoint in blocks of 10 KiB, which have 498 
 | Zstandard fastest | 240 | 53 µs | 5.0 µs |
 
 About 200 B are random, so no codec saves more than 8%, and the CPU binds before the disk on separate machines.
+
+## One replica of 50 GB
+
+`go run ./internal/testing/aging -from 38 -to 52 -periods 7 -probe 5s` at 9313d26, alone on a disk, took 19 minutes. The debt was zero after every period.
+
+| Live GB | 40 | 42 | 44 | 46 | 48 | 50 | 52 |
+|---|---|---|---|---|---|---|---|
+| Write amplification | 2.4 | 3.5 | 4.4 | 5.2 | 5.7 | 4.2 | 6.3 |
+| Space amplification | 1.03 | 1.05 | 1.07 | 1.05 | 1.07 | 1.08 | 1.10 |
+| Upper runs, in % | 7.9 | 12.3 | 13.1 | 12.7 | 14.5 | 15.2 | 14.0 |
+
+The upper runs level off at 44 GB, and the last four periods average 5.3. The run count and the space amplification were still rising, so this may not be the final state.
+Indexes and filters took 0.54 B per key, against a target of 0.5. A cold row took 1.03 reads and, one at a time, 52 µs of CPU.
