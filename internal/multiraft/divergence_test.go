@@ -42,3 +42,14 @@ func TestRebuildOrderOfDeposedLeaderIsIgnored(t *testing.T) {
 		t.Fatal("IsRemoved() = true after an order of an earlier term")
 	}
 }
+
+func TestSoleVoterDoesNotAdoptTheTermOfItsLearner(t *testing.T) {
+	g := startGroup(t)
+	leader := g.nodes[1].replica
+	leader.applied.Voters, leader.applied.Learners = []uint64{leader.ID()}, []uint64{g.nodes[2].replica.ID()}
+	response := g.newMessage(raftpb.MsgAppResp, 2, 1, leader.Term()+1)
+	g.nodes[1].Receive(2, response)
+	if leader.Term() <= response.Term {
+		t.Fatalf("the term is %d after a response of term %d, expected a higher one", leader.Term(), response.Term)
+	}
+}
