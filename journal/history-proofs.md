@@ -48,7 +48,7 @@ A start skips up to 2^30 terms instead of 2^14. The gaps of a recovery and betwe
 | Seed 485 at 7b94172 | An inherited prepare committed above `inherited_up_to`, and batches omitted the list of inherited commits. | A batch names the inherited commits that it contains. |
 | Seed 849 at 7b94172 | A rolled-back replica under an old ID had not replayed its log, and passed as empty. The other one was rebuilt, which left the control group without a majority. | Its last entry counts too. |
 | Seed 91003086 at 5e34d3e | The mode names only the last fork. | A standby shard forks at the lowest that it has missed. |
-| Seed 7 of `TestStandbyDiskLosses` at 531f353 | A leader served a stale voter only after a commit that needed this voter. | A voter's snapshot is compared by its position instead. |
+| Seed 7 of `TestStandbyDiskLosses`, on a commit that was not kept | A leader served a stale voter only after a commit that needed this voter. | A voter's snapshot is compared by its position instead. |
 | Checkpoints with different unlogged commits | A lower one differs too. A replay looks the same as a branch. | The base stores the incarnations that lead to it. After any other, a follower that differs from the leader copies its rows. |
 | A vote below a pinned checkpoint | The leader's maximum came from the log alone. | It includes the checkpoint. |
 
