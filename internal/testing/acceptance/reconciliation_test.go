@@ -3,7 +3,6 @@ package acceptance
 import (
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -27,24 +26,18 @@ func (r *run) settleEntries(matches func(exportedEntry) bool, arguments ...strin
 
 // applyRemainingEntries applies every entry by its ID, except those that are incomplete or whose Add may be
 // out of bounds. If the first round leaves any of those, it dismisses them, because they block their keys.
-// The timeout bounds the time without progress, because the number of entries depends on the faults.
 func (r *run) applyRemainingEntries() {
 	mayBeRefused := func(entry exportedEntry) bool {
 		return !entry.Complete || slices.ContainsFunc(entry.Mutations, func(mutation exportedMutation) bool { return mutation.Minimum != "" })
 	}
-	for pendingCount := math.MaxInt; pendingCount > 0; {
-		r.waitUntil("fewer entries are pending", func() error {
-			count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
-			if err != nil {
-				_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
-			}
-			if count >= pendingCount {
-				return errors.Join(fmt.Errorf("%d entries are still pending", count), err)
-			}
-			pendingCount = count
+	r.waitUntil("the remaining entries are applied", func() error {
+		count, err := r.settleEntries(func(exportedEntry) bool { return true }, "apply", "--overwrite")
+		if count == 0 {
 			return nil
-		})
-	}
+		}
+		_, _ = r.settleEntries(mayBeRefused, "dismiss") // The next round repeats a failed command.
+		return errors.Join(fmt.Errorf("%d entries were pending", count), err)
+	})
 }
 
 // checkGuardedEntriesWereSkipped takes the entries from before `apply --all --overwrite`.
