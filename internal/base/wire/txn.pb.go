@@ -1120,7 +1120,13 @@ type Prepare struct {
 	LeaderToken uint64 `protobuf:"fixed64,14,opt,name=leader_token,json=leaderToken,proto3" json:"leader_token,omitempty"`
 	Fingerprint uint64 `protobuf:"fixed64,15,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	// If not zero, start_timestamp is not fresh. The leader with leader_token votes above the epoch of this fetch (T6).
-	PendingFetch  uint64 `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
+	PendingFetch uint64 `protobuf:"varint,30,opt,name=pending_fetch,json=pendingFetch,proto3" json:"pending_fetch,omitempty"`
+	// If set, the leader evaluates these instead of the Adds in mutations. It is a kv.Mutations with repeated keys: the
+	// request's mutations of every key that has an Add, in request order. A value that is no integer is left out.
+	// A Put in mutations gets the result as its value if the last step of its key is an Add.
+	Steps []byte `protobuf:"bytes,50,opt,name=steps,proto3" json:"steps,omitempty"`
+	// The keys whose first step is an Add, and whose element of mutations is not.
+	CheckedKeys   [][]byte `protobuf:"bytes,51,rep,name=checked_keys,json=checkedKeys,proto3" json:"checked_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1267,6 +1273,20 @@ func (x *Prepare) GetPendingFetch() uint64 {
 	return 0
 }
 
+func (x *Prepare) GetSteps() []byte {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Prepare) GetCheckedKeys() [][]byte {
+	if x != nil {
+		return x.CheckedKeys
+	}
+	return nil
+}
+
 // Query asks for a transaction's replicated state. A shard without a record
 // first replicates an abort record. The leader answers with a Vote.
 type Query struct {
@@ -1352,7 +1372,8 @@ type Vote struct {
 	IdHigh uint64                 `protobuf:"fixed64,2,opt,name=id_high,json=idHigh,proto3" json:"id_high,omitempty"`
 	IdLow  uint64                 `protobuf:"fixed64,3,opt,name=id_low,json=idLow,proto3" json:"id_low,omitempty"`
 	State  TxnState               `protobuf:"varint,4,opt,name=state,proto3,enum=plimsoll.wire.TxnState" json:"state,omitempty"`
-	// The vote if prepared, the commit timestamp if committed.
+	// The vote if prepared, the commit timestamp if committed. If aborted, at least
+	// the timestamp at which this leader has found a condition or an Add to fail.
 	Timestamp uint64 `protobuf:"varint,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// If aborted: the reason, or FAILURE_NONE if it is no longer known.
 	Failure     Failure `protobuf:"varint,6,opt,name=failure,proto3,enum=plimsoll.wire.Failure" json:"failure,omitempty"`
@@ -1360,7 +1381,9 @@ type Vote struct {
 	Fingerprint uint64  `protobuf:"fixed64,8,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
 	Timeline    uint64  `protobuf:"fixed64,9,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The transaction has advisory locks, whose queues wait for its decision.
-	IsUrgent      bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	IsUrgent bool `protobuf:"varint,10,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// With a failed condition, the number of conditions on key that precede it. With a failed Add, that of mutations.
+	KeyOccurrence uint32 `protobuf:"varint,50,opt,name=key_occurrence,json=keyOccurrence,proto3" json:"key_occurrence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1465,6 +1488,13 @@ func (x *Vote) GetIsUrgent() bool {
 	return false
 }
 
+func (x *Vote) GetKeyOccurrence() uint32 {
+	if x != nil {
+		return x.KeyOccurrence
+	}
+	return 0
+}
+
 // Decide delivers a decision. It has no reply: a participant that misses it
 // reports the transaction as InDoubt.
 type Decide struct {
@@ -1475,11 +1505,13 @@ type Decide struct {
 	// Zero means abort.
 	CommitTimestamp uint64 `protobuf:"varint,4,opt,name=commit_timestamp,json=commitTimestamp,proto3" json:"commit_timestamp,omitempty"`
 	// In place of a decision: every participant is prepared or destroyed.
-	Unresolvable  bool   `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
-	Fingerprint   uint64 `protobuf:"fixed64,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	Timeline      uint64 `protobuf:"fixed64,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Unresolvable bool   `protobuf:"varint,5,opt,name=unresolvable,proto3" json:"unresolvable,omitempty"`
+	Fingerprint  uint64 `protobuf:"fixed64,6,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Timeline     uint64 `protobuf:"fixed64,7,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// With an abort, the highest timestamp of the no votes. Later writes to the keys that the transaction has read vote above it (C9).
+	RefusalTimestamp uint64 `protobuf:"varint,50,opt,name=refusal_timestamp,json=refusalTimestamp,proto3" json:"refusal_timestamp,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Decide) Reset() {
@@ -1557,6 +1589,13 @@ func (x *Decide) GetFingerprint() uint64 {
 func (x *Decide) GetTimeline() uint64 {
 	if x != nil {
 		return x.Timeline
+	}
+	return 0
+}
+
+func (x *Decide) GetRefusalTimestamp() uint64 {
+	if x != nil {
+		return x.RefusalTimestamp
 	}
 	return 0
 }
@@ -1980,7 +2019,7 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\afailure\x18\x03 \x01(\x0e2\x16.plimsoll.wire.FailureR\afailure\x12\x16\n" +
 	"\x06digest\x18\x04 \x01(\fR\x06digest\x12\x1b\n" +
 	"\trow_count\x18\x05 \x01(\x04R\browCount\x12\x19\n" +
-	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\x9c\x04\n" +
+	"\bnext_key\x18\x06 \x01(\fR\anextKey\"\xd5\x04\n" +
 	"\aPrepare\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2002,13 +2041,15 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x04hold\x18\r \x01(\bR\x04hold\x12!\n" +
 	"\fleader_token\x18\x0e \x01(\x06R\vleaderToken\x12 \n" +
 	"\vfingerprint\x18\x0f \x01(\x06R\vfingerprint\x12#\n" +
-	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\"\x8b\x01\n" +
+	"\rpending_fetch\x18\x1e \x01(\x04R\fpendingFetch\x12\x14\n" +
+	"\x05steps\x182 \x01(\fR\x05steps\x12!\n" +
+	"\fchecked_keys\x183 \x03(\fR\vcheckedKeys\"\x8b\x01\n" +
 	"\x05Query\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x03 \x01(\x06R\x05idLow\x12\x1a\n" +
 	"\btimeline\x18\x04 \x01(\x06R\btimeline\x12 \n" +
-	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xb8\x02\n" +
+	"\vfingerprint\x18\x05 \x01(\x06R\vfingerprint\"\xdf\x02\n" +
 	"\x04Vote\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2020,7 +2061,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\vfingerprint\x18\b \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\btimeline\x18\t \x01(\x06R\btimeline\x12\x1b\n" +
 	"\tis_urgent\x18\n" +
-	" \x01(\bR\bisUrgent\"\xdb\x01\n" +
+	" \x01(\bR\bisUrgent\x12%\n" +
+	"\x0ekey_occurrence\x182 \x01(\rR\rkeyOccurrence\"\x88\x02\n" +
 	"\x06Decide\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x17\n" +
 	"\aid_high\x18\x02 \x01(\x06R\x06idHigh\x12\x15\n" +
@@ -2028,7 +2070,8 @@ const file_internal_base_wire_txn_proto_rawDesc = "" +
 	"\x10commit_timestamp\x18\x04 \x01(\x04R\x0fcommitTimestamp\x12\"\n" +
 	"\funresolvable\x18\x05 \x01(\bR\funresolvable\x12 \n" +
 	"\vfingerprint\x18\x06 \x01(\x06R\vfingerprint\x12\x1a\n" +
-	"\btimeline\x18\a \x01(\x06R\btimeline\"\xd6\x01\n" +
+	"\btimeline\x18\a \x01(\x06R\btimeline\x12+\n" +
+	"\x11refusal_timestamp\x182 \x01(\x04R\x10refusalTimestamp\"\xd6\x01\n" +
 	"\aInDoubt\x12\x17\n" +
 	"\aid_high\x18\x01 \x01(\x06R\x06idHigh\x12\x15\n" +
 	"\x06id_low\x18\x02 \x01(\x06R\x05idLow\x12\"\n" +
