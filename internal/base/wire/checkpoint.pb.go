@@ -177,11 +177,73 @@ func (x *ShardCheckpoint) GetLogIndex() *LogIndex {
 	return nil
 }
 
+// StagedRefill describes the rows that a standby shard has staged durably beside its base.
+type StagedRefill struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Timeline uint64                 `protobuf:"fixed64,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The primary's, as of the rows' timestamp.
+	History       *History         `protobuf:"bytes,2,opt,name=history,proto3" json:"history,omitempty"`
+	WallTimes     *RefillWallTimes `protobuf:"bytes,3,opt,name=wall_times,json=wallTimes,proto3" json:"wall_times,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StagedRefill) Reset() {
+	*x = StagedRefill{}
+	mi := &file_internal_base_wire_checkpoint_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StagedRefill) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StagedRefill) ProtoMessage() {}
+
+func (x *StagedRefill) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_checkpoint_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StagedRefill.ProtoReflect.Descriptor instead.
+func (*StagedRefill) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_checkpoint_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *StagedRefill) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *StagedRefill) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+func (x *StagedRefill) GetWallTimes() *RefillWallTimes {
+	if x != nil {
+		return x.WallTimes
+	}
+	return nil
+}
+
 var File_internal_base_wire_checkpoint_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\n" +
-	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a\x1dinternal/base/wire/site.proto\"\xff\x04\n" +
+	"#internal/base/wire/checkpoint.proto\x12\rplimsoll.wire\x1a\x1dinternal/base/wire/feed.proto\x1a internal/base/wire/history.proto\x1a\x1dinternal/base/wire/raft.proto\x1a internal/base/wire/rowdiff.proto\x1a\x1dinternal/base/wire/site.proto\"\xff\x04\n" +
 	"\x0fShardCheckpoint\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x126\n" +
 	"\bposition\x18\x02 \x01(\v2\x1a.plimsoll.wire.LogPositionR\bposition\x12'\n" +
@@ -197,7 +259,12 @@ const file_internal_base_wire_checkpoint_proto_rawDesc = "" +
 	"\x12earliest_wall_time\x18\f \x01(\x03R\x10earliestWallTime\x12(\n" +
 	"\x10refill_wall_time\x18\r \x01(\x03R\x0erefillWallTime\x12>\n" +
 	"\fincarnations\x18d \x03(\v2\x1a.plimsoll.wire.IncarnationR\fincarnations\x124\n" +
-	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndexB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
+	"\tlog_index\x18x \x01(\v2\x17.plimsoll.wire.LogIndexR\blogIndex\"\x9b\x01\n" +
+	"\fStagedRefill\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x06R\btimeline\x120\n" +
+	"\ahistory\x18\x02 \x01(\v2\x16.plimsoll.wire.HistoryR\ahistory\x12=\n" +
+	"\n" +
+	"wall_times\x18\x03 \x01(\v2\x1e.plimsoll.wire.RefillWallTimesR\twallTimesB7Z5github.com/jinhai-freight/plimsoll/internal/base/wireb\x06proto3"
 
 var (
 	file_internal_base_wire_checkpoint_proto_rawDescOnce sync.Once
@@ -211,24 +278,29 @@ func file_internal_base_wire_checkpoint_proto_rawDescGZIP() []byte {
 	return file_internal_base_wire_checkpoint_proto_rawDescData
 }
 
-var file_internal_base_wire_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_base_wire_checkpoint_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_base_wire_checkpoint_proto_goTypes = []any{
 	(*ShardCheckpoint)(nil), // 0: plimsoll.wire.ShardCheckpoint
-	(*LogPosition)(nil),     // 1: plimsoll.wire.LogPosition
-	(*Mode)(nil),            // 2: plimsoll.wire.Mode
-	(*Incarnation)(nil),     // 3: plimsoll.wire.Incarnation
-	(*LogIndex)(nil),        // 4: plimsoll.wire.LogIndex
+	(*StagedRefill)(nil),    // 1: plimsoll.wire.StagedRefill
+	(*LogPosition)(nil),     // 2: plimsoll.wire.LogPosition
+	(*Mode)(nil),            // 3: plimsoll.wire.Mode
+	(*Incarnation)(nil),     // 4: plimsoll.wire.Incarnation
+	(*LogIndex)(nil),        // 5: plimsoll.wire.LogIndex
+	(*History)(nil),         // 6: plimsoll.wire.History
+	(*RefillWallTimes)(nil), // 7: plimsoll.wire.RefillWallTimes
 }
 var file_internal_base_wire_checkpoint_proto_depIdxs = []int32{
-	1, // 0: plimsoll.wire.ShardCheckpoint.position:type_name -> plimsoll.wire.LogPosition
-	2, // 1: plimsoll.wire.ShardCheckpoint.mode:type_name -> plimsoll.wire.Mode
-	3, // 2: plimsoll.wire.ShardCheckpoint.incarnations:type_name -> plimsoll.wire.Incarnation
-	4, // 3: plimsoll.wire.ShardCheckpoint.log_index:type_name -> plimsoll.wire.LogIndex
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 0: plimsoll.wire.ShardCheckpoint.position:type_name -> plimsoll.wire.LogPosition
+	3, // 1: plimsoll.wire.ShardCheckpoint.mode:type_name -> plimsoll.wire.Mode
+	4, // 2: plimsoll.wire.ShardCheckpoint.incarnations:type_name -> plimsoll.wire.Incarnation
+	5, // 3: plimsoll.wire.ShardCheckpoint.log_index:type_name -> plimsoll.wire.LogIndex
+	6, // 4: plimsoll.wire.StagedRefill.history:type_name -> plimsoll.wire.History
+	7, // 5: plimsoll.wire.StagedRefill.wall_times:type_name -> plimsoll.wire.RefillWallTimes
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_checkpoint_proto_init() }
@@ -239,6 +311,7 @@ func file_internal_base_wire_checkpoint_proto_init() {
 	file_internal_base_wire_feed_proto_init()
 	file_internal_base_wire_history_proto_init()
 	file_internal_base_wire_raft_proto_init()
+	file_internal_base_wire_rowdiff_proto_init()
 	file_internal_base_wire_site_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -246,7 +319,7 @@ func file_internal_base_wire_checkpoint_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_checkpoint_proto_rawDesc), len(file_internal_base_wire_checkpoint_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

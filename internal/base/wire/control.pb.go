@@ -335,7 +335,9 @@ type Heartbeat struct {
 	// From the control leader: the receiver's process_id, once every shard has accepted its standby's history since that process started.
 	CheckedProcessId uint64 `protobuf:"fixed64,100,opt,name=checked_process_id,json=checkedProcessId,proto3" json:"checked_process_id,omitempty"`
 	// The sender is still waiting for that.
-	IsProcessUnchecked   bool                              `protobuf:"varint,101,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
+	IsProcessUnchecked bool `protobuf:"varint,101,opt,name=is_process_unchecked,json=isProcessUnchecked,proto3" json:"is_process_unchecked,omitempty"`
+	// As in Liveness. Earlier releases do not send it.
+	HasUncheckedRestore  bool                              `protobuf:"varint,130,opt,name=has_unchecked_restore,json=hasUncheckedRestore,proto3" json:"has_unchecked_restore,omitempty"`
 	ExpiringCertificates []*plimsollv1.ExpiringCertificate `protobuf:"bytes,110,rep,name=expiring_certificates,json=expiringCertificates,proto3" json:"expiring_certificates,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -542,6 +544,13 @@ func (x *Heartbeat) GetCheckedProcessId() uint64 {
 func (x *Heartbeat) GetIsProcessUnchecked() bool {
 	if x != nil {
 		return x.IsProcessUnchecked
+	}
+	return false
+}
+
+func (x *Heartbeat) GetHasUncheckedRestore() bool {
+	if x != nil {
+		return x.HasUncheckedRestore
 	}
 	return false
 }
@@ -1592,7 +1601,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12#\n" +
 	"\repoch_ceiling\x18\x04 \x01(\x04R\fepochCeiling\x12\x10\n" +
 	"\x03cut\x18\x05 \x01(\x04R\x03cut\"\x18\n" +
-	"\x16ControlSnapshotRequest\"\xf3\b\n" +
+	"\x16ControlSnapshotRequest\"\xa8\t\n" +
 	"\tHeartbeat\x12%\n" +
 	"\x0ehears_receiver\x18\x01 \x01(\bR\rhearsReceiver\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12(\n" +
@@ -1622,7 +1631,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\rround_trip_ns\x184 \x01(\x03R\vroundTripNs\x12!\n" +
 	"\fslow_network\x185 \x01(\bR\vslowNetwork\x12,\n" +
 	"\x12checked_process_id\x18d \x01(\x06R\x10checkedProcessId\x120\n" +
-	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x12U\n" +
+	"\x14is_process_unchecked\x18e \x01(\bR\x12isProcessUnchecked\x123\n" +
+	"\x15has_unchecked_restore\x18\x82\x01 \x01(\bR\x13hasUncheckedRestore\x12U\n" +
 	"\x15expiring_certificates\x18n \x03(\v2 .plimsoll.v1.ExpiringCertificateR\x14expiringCertificatesJ\x04\b\x14\x10\x15\"\xaa\x02\n" +
 	"\fNodeSettings\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\rR\x04node\x12%\n" +

@@ -110,6 +110,7 @@ func (m *Heartbeat) CloneVT() *Heartbeat {
 	r.SlowNetwork = m.SlowNetwork
 	r.CheckedProcessId = m.CheckedProcessId
 	r.IsProcessUnchecked = m.IsProcessUnchecked
+	r.HasUncheckedRestore = m.HasUncheckedRestore
 	if rhs := m.Dead; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -705,6 +706,18 @@ func (m *Heartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasUncheckedRestore {
+		i--
+		if m.HasUncheckedRestore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.HistoryStartUnixMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryStartUnixMs))
@@ -2075,6 +2088,9 @@ func (m *Heartbeat) SizeVT() (n int) {
 	}
 	if m.HistoryStartUnixMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistoryStartUnixMs))
+	}
+	if m.HasUncheckedRestore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3566,6 +3582,26 @@ func (m *Heartbeat) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6880,6 +6916,26 @@ func (m *Heartbeat) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 130:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUncheckedRestore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUncheckedRestore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1278,8 +1278,10 @@ type MembershipTarget struct {
 	Leaving []uint32 `protobuf:"varint,3,rep,packed,name=leaving,proto3" json:"leaving,omitempty"`
 	// The lower of the replica counts before and after the change.
 	EffectiveReplicaCount uint32 `protobuf:"varint,4,opt,name=effective_replica_count,json=effectiveReplicaCount,proto3" json:"effective_replica_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Those of leaving that were down when the operator named them, and have not answered since. Their disks count as lost.
+	Lost          []uint32 `protobuf:"varint,130,rep,packed,name=lost,proto3" json:"lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MembershipTarget) Reset() {
@@ -1338,6 +1340,13 @@ func (x *MembershipTarget) GetEffectiveReplicaCount() uint32 {
 		return x.EffectiveReplicaCount
 	}
 	return 0
+}
+
+func (x *MembershipTarget) GetLost() []uint32 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 // SiteProgress holds the site's watermarks. The agent sends it to its node's
@@ -2069,9 +2078,11 @@ type ShardReport struct {
 	RefillReceivedBytes uint64 `protobuf:"varint,60,opt,name=refill_received_bytes,json=refillReceivedBytes,proto3" json:"refill_received_bytes,omitempty"`
 	RefillExpectedBytes uint64 `protobuf:"varint,61,opt,name=refill_expected_bytes,json=refillExpectedBytes,proto3" json:"refill_expected_bytes,omitempty"`
 	// On a standby: the shard follows its change stream, and has room for more.
-	IsStreaming   bool `protobuf:"varint,62,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStreaming bool `protobuf:"varint,62,opt,name=is_streaming,json=isStreaming,proto3" json:"is_streaming,omitempty"`
+	// The timestamp of the rows that are being fetched or are staged. Zero until the primary has answered, and from earlier releases.
+	RefillTimestamp uint64 `protobuf:"varint,130,opt,name=refill_timestamp,json=refillTimestamp,proto3" json:"refill_timestamp,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ShardReport) Reset() {
@@ -2277,6 +2288,13 @@ func (x *ShardReport) GetIsStreaming() bool {
 		return x.IsStreaming
 	}
 	return false
+}
+
+func (x *ShardReport) GetRefillTimestamp() uint64 {
+	if x != nil {
+		return x.RefillTimestamp
+	}
+	return 0
 }
 
 // ShardReports goes from a worker to the local agent, with the shards that it
@@ -2489,12 +2507,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\x12-\n" +
 	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12?\n" +
-	"\x1cknown_lag_limit_announcement\x18* \x01(\x04R\x19knownLagLimitAnnouncement\"\xca\x01\n" +
+	"\x1cknown_lag_limit_announcement\x18* \x01(\x04R\x19knownLagLimitAnnouncement\"\xdf\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
 	"\aleaving\x18\x03 \x03(\rR\aleaving\x126\n" +
-	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\"\xcb\x04\n" +
+	"\x17effective_replica_count\x18\x04 \x01(\rR\x15effectiveReplicaCount\x12\x13\n" +
+	"\x04lost\x18\x82\x01 \x03(\rR\x04lost\"\xcb\x04\n" +
 	"\fSiteProgress\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x04R\twatermark\x12\x10\n" +
@@ -2547,7 +2566,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0euses_data_lane\x18\a \x01(\bR\fusesDataLane\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
-	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\xf3\a\n" +
+	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x9f\b\n" +
 	"\vShardReport\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12!\n" +
@@ -2575,7 +2594,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11history_challenge\x18e \x01(\x06R\x10historyChallenge\x122\n" +
 	"\x15refill_received_bytes\x18< \x01(\x04R\x13refillReceivedBytes\x122\n" +
 	"\x15refill_expected_bytes\x18= \x01(\x04R\x13refillExpectedBytes\x12!\n" +
-	"\fis_streaming\x18> \x01(\bR\visStreaming\"D\n" +
+	"\fis_streaming\x18> \x01(\bR\visStreaming\x12*\n" +
+	"\x10refill_timestamp\x18\x82\x01 \x01(\x04R\x0frefillTimestamp\"D\n" +
 	"\fShardReports\x124\n" +
 	"\areports\x18\x01 \x03(\v2\x1a.plimsoll.wire.ShardReportR\areports*r\n" +
 	"\x04Role\x12\x14\n" +
