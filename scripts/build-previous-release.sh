@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
-# Builds the previous release from the git history, and prints the binary's absolute path.
+# Usage: build-previous-release.sh [COMMIT]
+# Builds a release from the git history, by default the previous one, and prints the binary's absolute path.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-release=4d6bfe6
+release=${1:-148423d}
 binary="$PWD/bin/plimsoll-$release"
 if [ ! -x "$binary" ]; then
   source_directory=$(mktemp -d)

@@ -205,9 +205,7 @@ func (s *server) observeSiteState(state *wire.SiteState) {
 	if err := s.directory.raiseVersion(wire.ToDeploymentVersion(state.DeploymentVersion)); err != nil {
 		s.runtime.GetLoop(actor.Agent).Fail(err)
 	}
-	if state.Allows(version.Latest) {
-		s.transport.DisconnectOlderPeers()
-	}
+	s.transport.DisconnectOlderPeers()
 	s.addMemberAddresses(state)
 }
 

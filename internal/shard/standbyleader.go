@@ -19,6 +19,7 @@ func newStandbyLeader(local *localShard, shared *resources) *standbyLeader {
 	l := &standbyLeader{leader: newLeader(local, shared)}
 	if l.mode.Role.IsStandby() {
 		l.receiver = changestream.NewReceiver(l.env, l.raft, l.shard, l.mode.Timeline, l.state.ResolvedTimestamp(), l.describeHistoryEnd())
+		l.receiver.SetVersion(l.scratch.Version)
 	}
 	return l
 }

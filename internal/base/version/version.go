@@ -19,8 +19,10 @@ const (
 	V1 Deployment = 1
 	// V2 has the formats that docs/internals/formats.md lists for it.
 	V2 Deployment = 2
+	// V3 has the formats that docs/internals/formats.md lists for it.
+	V3 Deployment = 3
 	// Latest is the highest version that this binary supports.
-	Latest = V2
+	Latest = V3
 )
 
 // Gate holds the deployment version for code outside the actors, which get it

@@ -44,9 +44,11 @@ type ChangeBatch struct {
 	FencingToken     uint64 `protobuf:"fixed64,101,opt,name=fencing_token,json=fencingToken,proto3" json:"fencing_token,omitempty"`
 	NextFencingToken uint64 `protobuf:"fixed64,102,opt,name=next_fencing_token,json=nextFencingToken,proto3" json:"next_fencing_token,omitempty"`
 	// The batch has reached its size limit, so the stream is catching up. The first release ignores it.
-	IsFull        bool `protobuf:"varint,110,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFull bool `protobuf:"varint,110,opt,name=is_full,json=isFull,proto3" json:"is_full,omitempty"`
+	// The sender's deployment version, whose formats the batch may use. Binaries below version 3 do not send it.
+	DeploymentVersion uint32 `protobuf:"varint,14,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -168,6 +170,13 @@ func (x *ChangeBatch) GetIsFull() bool {
 		return x.IsFull
 	}
 	return false
+}
+
+func (x *ChangeBatch) GetDeploymentVersion() uint32 {
+	if x != nil {
+		return x.DeploymentVersion
+	}
+	return 0
 }
 
 // StreamAck goes from a standby shard's leader to the primary. It subscribes
@@ -539,7 +548,7 @@ var File_internal_base_wire_standby_proto protoreflect.FileDescriptor
 
 const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"\n" +
-	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xaa\x03\n" +
+	" internal/base/wire/standby.proto\x12\rplimsoll.wire\x1a internal/base/wire/history.proto\"\xd9\x03\n" +
 	"\vChangeBatch\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x14\n" +
@@ -554,7 +563,8 @@ const file_internal_base_wire_standby_proto_rawDesc = "" +
 	"stream_tag\x18\x0f \x01(\rR\tstreamTag\x12#\n" +
 	"\rfencing_token\x18e \x01(\x06R\ffencingToken\x12,\n" +
 	"\x12next_fencing_token\x18f \x01(\x06R\x10nextFencingToken\x12\x17\n" +
-	"\ais_full\x18n \x01(\bR\x06isFull\"\xbb\x02\n" +
+	"\ais_full\x18n \x01(\bR\x06isFull\x12-\n" +
+	"\x12deployment_version\x18\x0e \x01(\rR\x11deploymentVersion\"\xbb\x02\n" +
 	"\tStreamAck\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12\x1a\n" +

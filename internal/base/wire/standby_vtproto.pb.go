@@ -37,6 +37,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.FencingToken = m.FencingToken
 	r.NextFencingToken = m.NextFencingToken
 	r.IsFull = m.IsFull
+	r.DeploymentVersion = m.DeploymentVersion
 	if rhs := m.Commits; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -226,6 +227,11 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StreamTag))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.DeploymentVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeploymentVersion))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.EarliestWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestWallTime))
@@ -614,6 +620,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if m.EarliestWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestWallTime))
 	}
+	if m.DeploymentVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeploymentVersion))
+	}
 	if m.StreamTag != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StreamTag))
 	}
@@ -938,6 +947,25 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1968,6 +1996,25 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarliestWallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeploymentVersion", wireType)
+			}
+			m.DeploymentVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeploymentVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -22,8 +22,13 @@ const tlsMismatchReason = "security.tls_directory must be set on all nodes or on
 type compatibility struct {
 	mutex    sync.Mutex
 	refusals map[kv.NodeID]refusal
-	// olderSockets has the latest socket of each connection with a node of the previous release.
-	olderSockets map[socketKey]net.Conn
+	// olderSockets has the latest socket of each connection with a node of an earlier release.
+	olderSockets map[socketKey]olderSocket
+}
+
+type olderSocket struct {
+	net.Conn
+	binaryVersion version.Deployment
 }
 
 type refusal struct {
@@ -37,7 +42,7 @@ type socketKey struct {
 }
 
 func newCompatibility() *compatibility {
-	return &compatibility{refusals: map[kv.NodeID]refusal{}, olderSockets: map[socketKey]net.Conn{}}
+	return &compatibility{refusals: map[kv.NodeID]refusal{}, olderSockets: map[socketKey]olderSocket{}}
 }
 
 // recordDial takes the result of opening a control connection to node.
@@ -60,10 +65,10 @@ func isPlaintextError(err error) bool {
 // recordHandshake takes a socket whose handshake has succeeded.
 func (c *compatibility) recordHandshake(key socketKey, socket net.Conn, binaryVersion uint32) {
 	c.recordDial(key.from, nil)
-	if wire.ToDeploymentVersion(binaryVersion) < version.Latest {
+	if supported := wire.ToDeploymentVersion(binaryVersion); supported < version.Latest {
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		c.olderSockets[key] = socket
+		c.olderSockets[key] = olderSocket{socket, supported}
 	}
 }
 
@@ -80,12 +85,14 @@ func (t *Transport) ListRefusals() map[kv.NodeID]string {
 	return reasons
 }
 
-// DisconnectOlderPeers closes the connections with nodes of the previous release. Call it after raising Config.Gate.
+// DisconnectOlderPeers closes the connections with nodes whose binary is below Config.Gate. Call it after raising that.
 func (t *Transport) DisconnectOlderPeers() {
 	t.compatibility.mutex.Lock()
 	defer t.compatibility.mutex.Unlock()
-	for _, socket := range t.compatibility.olderSockets {
-		socket.Close()
+	for key, socket := range t.compatibility.olderSockets {
+		if socket.binaryVersion < t.config.Gate.Get() {
+			socket.Close()
+			delete(t.compatibility.olderSockets, key)
+		}
 	}
-	clear(t.compatibility.olderSockets)
 }

@@ -59,7 +59,8 @@ func (r *Receiver) restart() {
 // Accept returns the batches that continue the stream once batch has arrived, in order.
 // The caller must append them to the log.
 func (r *Receiver) Accept(from kv.NodeID, batch *wire.ChangeBatch) (accepted []*wire.ChangeBatch) {
-	if batch.Timeline != r.timeline {
+	// A site stays below the sender's version while it has a node that cannot read that version's formats from the log.
+	if batch.Timeline != r.timeline || version.Deployment(batch.DeploymentVersion) > r.version {
 		return nil
 	}
 	r.source, r.lastBatch = from, r.env.Now()
@@ -127,8 +128,13 @@ func (r *Receiver) SetRefillTimestamp(timestamp kv.Timestamp) { r.refillTimestam
 // then name it in place of the log's, which is a prefix of it, because the primary may have lost it since.
 func (r *Receiver) SetRefillHistory(history *wire.History) { r.refillHistory = history }
 
-// SetVersion sets the deployment's version.
-func (r *Receiver) SetVersion(deployment version.Deployment) { r.version = deployment }
+// SetVersion sets the site's deployment version. A raise restarts the stream, because Accept may have dropped batches.
+func (r *Receiver) SetVersion(deployment version.Deployment) {
+	if r.version != 0 && deployment > r.version {
+		r.restart()
+	}
+	r.version = deployment
+}
 
 // GetSource returns the primary node that sent last, or zero.
 func (r *Receiver) GetSource() kv.NodeID { return r.source }

@@ -156,7 +156,7 @@ func (s *Sender) Tick() {
 
 func (s *Sender) sendBatch(batch *wire.ChangeBatch) {
 	batch.Shard, batch.Timeline, batch.StreamTag, s.lastSend = uint32(s.shard), s.timeline, getStreamTag(s.streamID), s.env.Now()
-	batch.FencingToken, batch.NextFencingToken = s.tokens.Current, s.tokens.Next
+	batch.FencingToken, batch.NextFencingToken, batch.DeploymentVersion = s.tokens.Current, s.tokens.Next, uint32(s.scratch.Version)
 	s.env.Send(s.subscriber, batch)
 }
 

@@ -331,3 +331,26 @@ func TestLateBatchEndsSoonAfterItsFirstCommit(t *testing.T) {
 	s.sender.ReceiveAck(standbyNode, newAck(0, maxWindowBytes))
 	s.requireBatchEnds(t, 6, 9, 13)
 }
+
+func TestSiteBelowTheSendersVersionLogsNoBatch(t *testing.T) {
+	s := newStream(1)
+	s.sender.scratch.Version = version.Latest
+	s.source.resolveNext(1, 10)
+	exchangeMessages := func(standbyVersion version.Deployment) kv.Timestamp {
+		s.env.Clock += timing.SourceSearchInterval
+		s.receiver.SetVersion(standbyVersion)
+		s.receiver.Tick(&fakeSource{}, maxWindowBytes, []kv.NodeID{primaryNode})
+		s.sender.ReceiveAck(standbyNode, actortest.Take[*wire.StreamAck](s.env)[0].Message)
+		s.sender.Tick()
+		for _, batch := range actortest.Take[*wire.ChangeBatch](s.env) {
+			s.receiver.Accept(primaryNode, batch.Message)
+		}
+		return s.receiver.GetAccepted()
+	}
+	if accepted := exchangeMessages(version.Latest - 1); accepted != 0 {
+		t.Fatalf("a site below the sender's version accepted batches up to %d", accepted)
+	}
+	if accepted := exchangeMessages(version.Latest); accepted != 1 {
+		t.Errorf("after the raise, the site accepted batches up to %d, expected 1", accepted)
+	}
+}

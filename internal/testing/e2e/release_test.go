@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/jinhai-freight/plimsoll/internal/base/version"
 	"github.com/jinhai-freight/plimsoll/internal/harness/bench"
 )
 
@@ -94,12 +95,12 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	restartSequentially(current, "4", "1")
 	current.waitForOutput("mixed versions", "status", "--check")
 	current.expectFailure("mixed versions", "status", "--check", "--strict")
-	current.expectFailure("supports only deployment version 1", "upgrade", "finalize")
+	current.expectFailure("supports only deployment version", "upgrade", "finalize")
 	restartSequentially(current, "2", "3", "5")
 	waitForBenchmarks()
 	restartSequentially(previous, "1", "2", "3", "4", "5")
 	restartSequentially(current, "5", "4", "3", "2", "1")
-	current.expectOutput("rises to 2", "upgrade", "finalize")
+	current.expectOutput(fmt.Sprint("rises to ", version.Latest), "upgrade", "finalize")
 	current.waitForOutput("No problems", "status", "--check", "--strict")
 	waitForBenchmarks()
 	restartSequentially(current, "1", "4")
@@ -107,7 +108,7 @@ func TestReleaseUpgradesUnderLoad(t *testing.T) {
 	current.run("verify")
 
 	current.run("local", "kill", "1")
-	previous.expectFailure("format version is 2", "start", "--node", "1")
+	previous.expectFailure(fmt.Sprint("format version is ", version.Latest), "start", "--node", "1")
 }
 
 func TestReleaseDataOpensAndItsCommandsWork(t *testing.T) {
