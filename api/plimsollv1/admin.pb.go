@@ -136,6 +136,8 @@ type SiteStatus struct {
 	LostBatchCount uint64 `protobuf:"varint,16,opt,name=lost_batch_count,json=lostBatchCount,proto3" json:"lost_batch_count,omitempty"`
 	// On a primary: those of them that the reconciliation log does not have yet.
 	UnmergedLostBatchCount uint64 `protobuf:"varint,17,opt,name=unmerged_lost_batch_count,json=unmergedLostBatchCount,proto3" json:"unmerged_lost_batch_count,omitempty"`
+	// On a primary: the shards of either site that have not reported their lost batches, which those counts therefore omit.
+	UnreportedShardCount uint32 `protobuf:"varint,160,opt,name=unreported_shard_count,json=unreportedShardCount,proto3" json:"unreported_shard_count,omitempty"`
 	// Empty if the deployment has one site.
 	OtherSite string `protobuf:"bytes,18,opt,name=other_site,json=otherSite,proto3" json:"other_site,omitempty"`
 	// Nodes that should host a current voter of the control group, and do not.
@@ -307,6 +309,13 @@ func (x *SiteStatus) GetLostBatchCount() uint64 {
 func (x *SiteStatus) GetUnmergedLostBatchCount() uint64 {
 	if x != nil {
 		return x.UnmergedLostBatchCount
+	}
+	return 0
+}
+
+func (x *SiteStatus) GetUnreportedShardCount() uint32 {
+	if x != nil {
+		return x.UnreportedShardCount
 	}
 	return 0
 }
@@ -1364,7 +1373,8 @@ var File_api_plimsollv1_admin_proto protoreflect.FileDescriptor
 const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/plimsollv1/admin.proto\x12\vplimsoll.v1\x1a\x1aapi/plimsollv1/audit.proto\x1a\x17api/plimsollv1/kv.proto\x1a\x1eapi/plimsollv1/procedure.proto\x1a\x1eapi/plimsollv1/reconcile.proto\x1a\x1dapi/plimsollv1/snapshot.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xec\t\n" +
+	"\x10GetStatusRequest\"\xa3\n" +
+	"\n" +
 	"\n" +
 	"SiteStatus\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12)\n" +
@@ -1384,7 +1394,8 @@ const file_api_plimsollv1_admin_proto_rawDesc = "" +
 	"\x14membership_procedure\x18\x0e \x01(\v2\x16.plimsoll.v1.ProcedureR\x13membershipProcedure\x12\x1c\n" +
 	"\ttimelines\x18\x0f \x03(\x06R\ttimelines\x12(\n" +
 	"\x10lost_batch_count\x18\x10 \x01(\x04R\x0elostBatchCount\x129\n" +
-	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x12\x1d\n" +
+	"\x19unmerged_lost_batch_count\x18\x11 \x01(\x04R\x16unmergedLostBatchCount\x125\n" +
+	"\x16unreported_shard_count\x18\xa0\x01 \x01(\rR\x14unreportedShardCount\x12\x1d\n" +
 	"\n" +
 	"other_site\x18\x12 \x01(\tR\totherSite\x122\n" +
 	"\x15lagging_control_nodes\x18\x13 \x03(\rR\x13laggingControlNodes\x12C\n" +

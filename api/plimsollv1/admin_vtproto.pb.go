@@ -56,6 +56,7 @@ func (m *SiteStatus) CloneVT() *SiteStatus {
 	r.MembershipProcedure = m.MembershipProcedure.CloneVT()
 	r.LostBatchCount = m.LostBatchCount
 	r.UnmergedLostBatchCount = m.UnmergedLostBatchCount
+	r.UnreportedShardCount = m.UnreportedShardCount
 	r.OtherSite = m.OtherSite
 	r.PendingLostTransactionCount = m.PendingLostTransactionCount
 	r.LinkSilent = m.LinkSilent
@@ -476,6 +477,13 @@ func (m *SiteStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnreportedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreportedShardCount))
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.PrimaryLostHistory {
 		i--
@@ -1812,6 +1820,9 @@ func (m *SiteStatus) SizeVT() (n int) {
 	if m.PrimaryLostHistory {
 		n += 3
 	}
+	if m.UnreportedShardCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreportedShardCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3086,6 +3097,25 @@ func (m *SiteStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.PrimaryLostHistory = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedShardCount", wireType)
+			}
+			m.UnreportedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreportedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6476,6 +6506,25 @@ func (m *SiteStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.PrimaryLostHistory = bool(v != 0)
+		case 160:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedShardCount", wireType)
+			}
+			m.UnreportedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreportedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -78,7 +78,8 @@ func (LostTransaction_State) EnumDescriptor() ([]byte, []int) {
 type LostTransaction struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The commit timestamp in decimal, then the transaction ID and a hash of its
-	// request in hexadecimal, separated by hyphens.
+	// request in hexadecimal, separated by hyphens. A transaction that was
+	// undecided when its site rejoined has fork_timestamp + 1 in place of the first.
 	Id              string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	TransactionId   []byte `protobuf:"bytes,2,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	Timeline        uint64 `protobuf:"fixed64,3,opt,name=timeline,proto3" json:"timeline,omitempty"`
@@ -485,7 +486,8 @@ func (x *LostTransactionSummary) GetLastCommitUnixMs() int64 {
 type SettleLostTransactionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Up to 10,000 entry IDs. They are applied in commit order. An entry is refused while an
-	// earlier one that writes one of its keys stays pending, unless both writes are Adds.
+	// earlier one that writes one of its keys stays pending, unless both writes are Adds,
+	// and likewise once a later one has been applied.
 	Ids []string `protobuf:"bytes,1,rep,name=ids,proto3" json:"ids,omitempty"`
 	// APPLIED or DISMISSED.
 	State LostTransaction_State `protobuf:"varint,2,opt,name=state,proto3,enum=plimsoll.v1.LostTransaction_State" json:"state,omitempty"`

@@ -971,9 +971,13 @@ type CrossSiteDetails struct {
 	Pin         *CutPin       `protobuf:"bytes,2,opt,name=pin,proto3" json:"pin,omitempty"`
 	LostSources []*LostSource `protobuf:"bytes,3,rep,name=lost_sources,json=lostSources,proto3" json:"lost_sources,omitempty"`
 	// Set with members, except by the first release: those of them that are alive.
-	Settings      []*NodeSettings `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Settings []*NodeSettings `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty"`
+	// The timeline that lost_sources describes. Zero from a release before deployment version 3.
+	Timeline uint64 `protobuf:"fixed64,60,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The shards that have not reported on that timeline, whose lost batches lost_sources may lack.
+	UnreportedShardCount uint32 `protobuf:"varint,61,opt,name=unreported_shard_count,json=unreportedShardCount,proto3" json:"unreported_shard_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CrossSiteDetails) Reset() {
@@ -1032,6 +1036,20 @@ func (x *CrossSiteDetails) GetSettings() []*NodeSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *CrossSiteDetails) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *CrossSiteDetails) GetUnreportedShardCount() uint32 {
+	if x != nil {
+		return x.UnreportedShardCount
+	}
+	return 0
 }
 
 // StandbyOutage goes to the primary from a standby node that has no control leader. From deployment version 2.
@@ -1376,8 +1394,10 @@ type LostChunk struct {
 	// The part's chunks concatenate to a kv.Mutations.
 	Data           []byte `protobuf:"bytes,7,opt,name=data,proto3" json:"data,omitempty"`
 	OutcomeUnknown bool   `protobuf:"varint,8,opt,name=outcome_unknown,json=outcomeUnknown,proto3" json:"outcome_unknown,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The shard's vote, if the part was an undecided prepare. Zero from a release before deployment version 3.
+	VoteTimestamp uint64 `protobuf:"varint,9,opt,name=vote_timestamp,json=voteTimestamp,proto3" json:"vote_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LostChunk) Reset() {
@@ -1466,6 +1486,85 @@ func (x *LostChunk) GetOutcomeUnknown() bool {
 	return false
 }
 
+func (x *LostChunk) GetVoteTimestamp() uint64 {
+	if x != nil {
+		return x.VoteTimestamp
+	}
+	return 0
+}
+
+// ApplyReceipt is a system row that every `reconcile apply` to one key writes, on the condition of the row's version.
+type ApplyReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The version of the last write or deletion of the key by a client.
+	ClientVersion uint64 `protobuf:"varint,1,opt,name=client_version,json=clientVersion,proto3" json:"client_version,omitempty"`
+	// That version is unknown, and the receipt's own version is its upper bound.
+	ClientVersionUnknown bool `protobuf:"varint,2,opt,name=client_version_unknown,json=clientVersionUnknown,proto3" json:"client_version_unknown,omitempty"`
+	// The highest positions in the commit order among the applied entries that put or deleted the key, and that added to it.
+	ReplacementPosition uint64 `protobuf:"varint,3,opt,name=replacement_position,json=replacementPosition,proto3" json:"replacement_position,omitempty"`
+	AddPosition         uint64 `protobuf:"varint,4,opt,name=add_position,json=addPosition,proto3" json:"add_position,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ApplyReceipt) Reset() {
+	*x = ApplyReceipt{}
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApplyReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApplyReceipt) ProtoMessage() {}
+
+func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApplyReceipt.ProtoReflect.Descriptor instead.
+func (*ApplyReceipt) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ApplyReceipt) GetClientVersion() uint64 {
+	if x != nil {
+		return x.ClientVersion
+	}
+	return 0
+}
+
+func (x *ApplyReceipt) GetClientVersionUnknown() bool {
+	if x != nil {
+		return x.ClientVersionUnknown
+	}
+	return false
+}
+
+func (x *ApplyReceipt) GetReplacementPosition() uint64 {
+	if x != nil {
+		return x.ReplacementPosition
+	}
+	return 0
+}
+
+func (x *ApplyReceipt) GetAddPosition() uint64 {
+	if x != nil {
+		return x.AddPosition
+	}
+	return 0
+}
+
 // ProcedureCall goes to the control leader, and is repeated until it is answered.
 type ProcedureCall struct {
 	state   protoimpl.MessageState       `protogen:"open.v1"`
@@ -1480,7 +1579,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1591,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1604,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1540,7 +1639,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1552,7 +1651,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1565,7 +1664,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1671,12 +1770,14 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
-	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xe9\x01\n" +
+	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xbb\x02\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
 	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x127\n" +
-	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettingsJ\x04\b\x04\x10\x05\".\n" +
+	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x1a\n" +
+	"\btimeline\x18< \x01(\x06R\btimeline\x124\n" +
+	"\x16unreported_shard_count\x18= \x01(\rR\x14unreportedShardCountJ\x04\b\x04\x10\x05\".\n" +
 	"\rStandbyOutage\x12\x1d\n" +
 	"\n" +
 	"dead_nodes\x18\x01 \x03(\rR\tdeadNodes\"H\n" +
@@ -1704,7 +1805,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\btimeline\x18\x01 \x01(\x06R\btimeline\x123\n" +
 	"\asources\x18\x02 \x03(\v2\x19.plimsoll.wire.LostSourceR\asources\x12W\n" +
 	"\x13finished_tombstones\x18\x03 \x01(\x0e2&.plimsoll.wire.Timeline.TombstoneStateR\x12finishedTombstones\x12#\n" +
-	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\x94\x02\n" +
+	"\rpending_count\x18( \x01(\x04R\fpendingCount\"\xbb\x02\n" +
 	"\tLostChunk\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\btimeline\x18\x02 \x01(\x06R\btimeline\x12%\n" +
@@ -1714,7 +1815,13 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\vchunk_count\x18\x06 \x01(\rR\n" +
 	"chunkCount\x12\x12\n" +
 	"\x04data\x18\a \x01(\fR\x04data\x12'\n" +
-	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\"\x86\x01\n" +
+	"\x0foutcome_unknown\x18\b \x01(\bR\x0eoutcomeUnknown\x12%\n" +
+	"\x0evote_timestamp\x18\t \x01(\x04R\rvoteTimestamp\"\xc1\x01\n" +
+	"\fApplyReceipt\x12%\n" +
+	"\x0eclient_version\x18\x01 \x01(\x04R\rclientVersion\x124\n" +
+	"\x16client_version_unknown\x18\x02 \x01(\bR\x14clientVersionUnknown\x121\n" +
+	"\x14replacement_position\x18\x03 \x01(\x04R\x13replacementPosition\x12!\n" +
+	"\fadd_position\x18\x04 \x01(\x04R\vaddPosition\"\x86\x01\n" +
 	"\rProcedureCall\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.plimsoll.v1.ProcedureRequestR\arequest\x12!\n" +
 	"\fmode_version\x18\x02 \x01(\x04R\vmodeVersion\x12\x19\n" +
@@ -1741,7 +1848,7 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_base_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
@@ -1760,46 +1867,47 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*LostSources)(nil),                    // 14: plimsoll.wire.LostSources
 	(*MergeProgress)(nil),                  // 15: plimsoll.wire.MergeProgress
 	(*LostChunk)(nil),                      // 16: plimsoll.wire.LostChunk
-	(*ProcedureCall)(nil),                  // 17: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),                 // 18: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                      // 19: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                    // 20: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 21: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 22: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 23: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 24: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 25: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 26: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),           // 27: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 28: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 29: plimsoll.v1.Procedure
+	(*ApplyReceipt)(nil),                   // 17: plimsoll.wire.ApplyReceipt
+	(*ProcedureCall)(nil),                  // 18: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 19: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 20: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                    // 21: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 22: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 23: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 24: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 25: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 26: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 27: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),           // 28: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 29: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 30: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
-	19, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	20, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	19, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	20, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	21, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	20, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	6,  // 4: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
 	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	21, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	22, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	23, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	24, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	25, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	19, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	26, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	25, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	22, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	23, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	24, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	25, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	26, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	20, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	27, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	26, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
 	10, // 14: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	21, // 15: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	22, // 15: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
 	12, // 16: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
 	13, // 17: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
 	5,  // 18: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
 	13, // 19: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	27, // 20: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	28, // 20: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
 	13, // 21: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	27, // 22: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	28, // 23: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	29, // 24: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	28, // 22: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	29, // 23: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	30, // 24: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -1820,7 +1928,7 @@ func file_internal_base_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_control_proto_rawDesc), len(file_internal_base_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
