@@ -864,7 +864,9 @@ type CrossSiteHeartbeat struct {
 	// The sender has heard nothing from the receiver's site for the link's timeout.
 	LinkSilent bool `protobuf:"varint,7,opt,name=link_silent,json=linkSilent,proto3" json:"link_silent,omitempty"`
 	// From a standby: every shard has reported, and none has received anything.
-	Empty         bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
+	Empty bool `protobuf:"varint,8,opt,name=empty,proto3" json:"empty,omitempty"`
+	// With a whole summary: the ID and remote_peer_address of the control leader.
+	Sender        *Member `protobuf:"bytes,110,opt,name=sender,proto3" json:"sender,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -960,6 +962,13 @@ func (x *CrossSiteHeartbeat) GetEmpty() bool {
 		return x.Empty
 	}
 	return false
+}
+
+func (x *CrossSiteHeartbeat) GetSender() *Member {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
 }
 
 // CrossSiteDetails is the large, slowly changing part of a CrossSiteHeartbeat.
@@ -1758,7 +1767,7 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x05state\x18\x03 \x01(\v2\x18.plimsoll.wire.SiteStateR\x05state\x12\x16\n" +
 	"\x06status\x18\x04 \x01(\fR\x06status\x12#\n" +
 	"\rstate_version\x18\x05 \x01(\x04R\fstateVersion\x12!\n" +
-	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\x98\x03\n" +
+	"\fmode_version\x18\x06 \x01(\x04R\vmodeVersion\"\xc7\x03\n" +
 	"\x12CrossSiteHeartbeat\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x124\n" +
 	"\asummary\x18\x02 \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\asummary\x122\n" +
@@ -1770,7 +1779,8 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\x13unready_group_count\x18\x06 \x01(\rR\x11unreadyGroupCount\x12\x1f\n" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
-	"\x05empty\x18\b \x01(\bR\x05emptyJ\x04\b\x14\x10\x15\"\xbb\x02\n" +
+	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
+	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06senderJ\x04\b\x14\x10\x15\"\xbb\x02\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
@@ -1898,21 +1908,22 @@ var file_internal_base_wire_control_proto_depIdxs = []int32{
 	27, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
 	26, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
 	10, // 14: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	22, // 15: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	12, // 16: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	13, // 17: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
-	5,  // 18: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	13, // 19: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	28, // 20: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	13, // 21: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	28, // 22: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	29, // 23: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	30, // 24: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	22, // 15: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	22, // 16: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	12, // 17: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	13, // 18: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	5,  // 19: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
+	13, // 20: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	28, // 21: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	13, // 22: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	28, // 23: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	29, // 24: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	30, // 25: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }

@@ -310,7 +310,7 @@ func (x Fence_Cause) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fence_Cause.Descriptor instead.
 func (Fence_Cause) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Mode is a site's role and timeline. A shard leader that sees a Mode with a
@@ -564,10 +564,12 @@ func (x *Member) GetFailureDomain() string {
 
 // Placement lists the nodes that should be a group's voters, preferred leader first.
 type Placement struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nodes         []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nodes []uint32               `protobuf:"varint,1,rep,packed,name=nodes,proto3" json:"nodes,omitempty"`
+	// For a shard that is moving: its voters when nodes last changed. Empty once they have been reported to equal nodes.
+	PreviousVoters []uint32 `protobuf:"varint,2,rep,packed,name=previous_voters,json=previousVoters,proto3" json:"previous_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -607,6 +609,13 @@ func (x *Placement) GetNodes() []uint32 {
 	return nil
 }
 
+func (x *Placement) GetPreviousVoters() []uint32 {
+	if x != nil {
+		return x.PreviousVoters
+	}
+	return nil
+}
+
 // SiteState is the control group's replicated state. The agent sends it to its
 // node's actors at startup and after every change.
 type SiteState struct {
@@ -640,6 +649,8 @@ type SiteState struct {
 	DeploymentVersion uint32 `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	// See GetEnforcedLagLimit.
 	LagLimit *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
+	// The former members of this site, ascending. A node that is in members too is a member.
+	RemovedNodes []uint32 `protobuf:"varint,110,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	// Set exactly while the role is ROLE_FENCED_PRIMARY.
 	Fence *Fence `protobuf:"bytes,12,opt,name=fence,proto3" json:"fence,omitempty"`
 	// The latest that the other site has said about itself.
@@ -657,7 +668,10 @@ type SiteState struct {
 	// The nodes that the running rejoin has been told are lost. Empty from the fork on.
 	LostNodes []uint32 `protobuf:"varint,21,rep,packed,name=lost_nodes,json=lostNodes,proto3" json:"lost_nodes,omitempty"`
 	// With LIMIT_SUSPENDED, if the operator has named nodes.
-	Maintenance   *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	Maintenance *Maintenance `protobuf:"bytes,60,opt,name=maintenance,proto3" json:"maintenance,omitempty"`
+	// Random. It tells this site from others of its name, and is lost with all of its disks. Zero until a leader has set it.
+	InstanceId    uint64      `protobuf:"fixed64,111,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	Attachment    *Attachment `protobuf:"bytes,112,opt,name=attachment,proto3" json:"attachment,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +818,13 @@ func (x *SiteState) GetLagLimit() *LagLimit {
 	return nil
 }
 
+func (x *SiteState) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
 func (x *SiteState) GetFence() *Fence {
 	if x != nil {
 		return x.Fence
@@ -874,6 +895,148 @@ func (x *SiteState) GetMaintenance() *Maintenance {
 	return nil
 }
 
+func (x *SiteState) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *SiteState) GetAttachment() *Attachment {
+	if x != nil {
+		return x.Attachment
+	}
+	return nil
+}
+
+// Attachment identifies the other site, and the sites that it has replaced. Unlike SiteState.remote, it outlasts `standby attach`.
+type Attachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The other site's SiteState.instance_id, or zero before it has sent one.
+	InstanceId uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	// The latest instances that another one has followed, oldest first.
+	FormerInstanceIds []uint64 `protobuf:"fixed64,2,rep,packed,name=former_instance_ids,json=formerInstanceIds,proto3" json:"former_instance_ids,omitempty"`
+	// The latest instances that were attached when `standby attach` ran, oldest first.
+	ReplacedInstanceIds []uint64 `protobuf:"fixed64,3,rep,packed,name=replaced_instance_ids,json=replacedInstanceIds,proto3" json:"replaced_instance_ids,omitempty"`
+	// The other site's members when `standby attach` ran, ascending. A node that is in SiteState.members is a member.
+	ReplacedNodes []uint32 `protobuf:"varint,4,rep,packed,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
+	// The other site's SiteState.removed_nodes.
+	RemovedNodes  []uint32 `protobuf:"varint,5,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attachment) Reset() {
+	*x = Attachment{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attachment) ProtoMessage() {}
+
+func (x *Attachment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attachment.ProtoReflect.Descriptor instead.
+func (*Attachment) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Attachment) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *Attachment) GetFormerInstanceIds() []uint64 {
+	if x != nil {
+		return x.FormerInstanceIds
+	}
+	return nil
+}
+
+func (x *Attachment) GetReplacedInstanceIds() []uint64 {
+	if x != nil {
+		return x.ReplacedInstanceIds
+	}
+	return nil
+}
+
+func (x *Attachment) GetReplacedNodes() []uint32 {
+	if x != nil {
+		return x.ReplacedNodes
+	}
+	return nil
+}
+
+func (x *Attachment) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+// Detachment tells a site that the sender has attached another one, or none.
+type Detachment struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The site that is meant. Its node IDs may be in use by the attached one too.
+	InstanceId    uint64 `protobuf:"fixed64,1,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Detachment) Reset() {
+	*x = Detachment{}
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Detachment) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Detachment) ProtoMessage() {}
+
+func (x *Detachment) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Detachment.ProtoReflect.Descriptor instead.
+func (*Detachment) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Detachment) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
 // Maintenance is a suspension of the lag limit for work on some of the standby's machines.
 type Maintenance struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -886,7 +1049,7 @@ type Maintenance struct {
 
 func (x *Maintenance) Reset() {
 	*x = Maintenance{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -898,7 +1061,7 @@ func (x *Maintenance) String() string {
 func (*Maintenance) ProtoMessage() {}
 
 func (x *Maintenance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[5]
+	mi := &file_internal_base_wire_site_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -911,7 +1074,7 @@ func (x *Maintenance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance.ProtoReflect.Descriptor instead.
 func (*Maintenance) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Maintenance) GetProcesses() []*Maintenance_Process {
@@ -946,7 +1109,7 @@ type LagLimit struct {
 
 func (x *LagLimit) Reset() {
 	*x = LagLimit{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1121,7 @@ func (x *LagLimit) String() string {
 func (*LagLimit) ProtoMessage() {}
 
 func (x *LagLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[6]
+	mi := &file_internal_base_wire_site_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1134,7 @@ func (x *LagLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LagLimit.ProtoReflect.Descriptor instead.
 func (*LagLimit) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LagLimit) GetEnforcedMs() uint64 {
@@ -1033,7 +1196,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1208,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[7]
+	mi := &file_internal_base_wire_site_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1221,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Fence) GetCause() Fence_Cause {
@@ -1136,14 +1299,18 @@ type SiteSummary struct {
 	DeploymentVersion uint32    `protobuf:"varint,40,opt,name=deployment_version,json=deploymentVersion,proto3" json:"deployment_version,omitempty"`
 	LagLimit          *LagLimit `protobuf:"bytes,41,opt,name=lag_limit,json=lagLimit,proto3" json:"lag_limit,omitempty"`
 	// The other site's LagLimit.announcement, as this site has replicated it.
-	KnownLagLimitAnnouncement uint64 `protobuf:"varint,42,opt,name=known_lag_limit_announcement,json=knownLagLimitAnnouncement,proto3" json:"known_lag_limit_announcement,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	KnownLagLimitAnnouncement uint64   `protobuf:"varint,42,opt,name=known_lag_limit_announcement,json=knownLagLimitAnnouncement,proto3" json:"known_lag_limit_announcement,omitempty"`
+	InstanceId                uint64   `protobuf:"fixed64,110,opt,name=instance_id,json=instanceId,proto3" json:"instance_id,omitempty"`
+	RemovedNodes              []uint32 `protobuf:"varint,111,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// Set only in the answer to a site that is not attached.
+	Detachment    *Detachment `protobuf:"bytes,112,opt,name=detachment,proto3" json:"detachment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SiteSummary) Reset() {
 	*x = SiteSummary{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1322,7 @@ func (x *SiteSummary) String() string {
 func (*SiteSummary) ProtoMessage() {}
 
 func (x *SiteSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[8]
+	mi := &file_internal_base_wire_site_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1335,7 @@ func (x *SiteSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteSummary.ProtoReflect.Descriptor instead.
 func (*SiteSummary) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SiteSummary) GetVersion() uint64 {
@@ -1269,6 +1436,27 @@ func (x *SiteSummary) GetKnownLagLimitAnnouncement() uint64 {
 	return 0
 }
 
+func (x *SiteSummary) GetInstanceId() uint64 {
+	if x != nil {
+		return x.InstanceId
+	}
+	return 0
+}
+
+func (x *SiteSummary) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *SiteSummary) GetDetachment() *Detachment {
+	if x != nil {
+		return x.Detachment
+	}
+	return nil
+}
+
 // MembershipTarget is where a membership procedure ends.
 type MembershipTarget struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1286,7 +1474,7 @@ type MembershipTarget struct {
 
 func (x *MembershipTarget) Reset() {
 	*x = MembershipTarget{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1298,7 +1486,7 @@ func (x *MembershipTarget) String() string {
 func (*MembershipTarget) ProtoMessage() {}
 
 func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[9]
+	mi := &file_internal_base_wire_site_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1311,7 +1499,7 @@ func (x *MembershipTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MembershipTarget.ProtoReflect.Descriptor instead.
 func (*MembershipTarget) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *MembershipTarget) GetShards() []*Placement {
@@ -1388,7 +1576,7 @@ type SiteProgress struct {
 
 func (x *SiteProgress) Reset() {
 	*x = SiteProgress{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1588,7 @@ func (x *SiteProgress) String() string {
 func (*SiteProgress) ProtoMessage() {}
 
 func (x *SiteProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[10]
+	mi := &file_internal_base_wire_site_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1601,7 @@ func (x *SiteProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteProgress.ProtoReflect.Descriptor instead.
 func (*SiteProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SiteProgress) GetTimeline() uint64 {
@@ -1528,7 +1716,7 @@ type RefillPacing struct {
 
 func (x *RefillPacing) Reset() {
 	*x = RefillPacing{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1540,7 +1728,7 @@ func (x *RefillPacing) String() string {
 func (*RefillPacing) ProtoMessage() {}
 
 func (x *RefillPacing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[11]
+	mi := &file_internal_base_wire_site_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1553,7 +1741,7 @@ func (x *RefillPacing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RefillPacing.ProtoReflect.Descriptor instead.
 func (*RefillPacing) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RefillPacing) GetBytesPerSecond() uint64 {
@@ -1590,7 +1778,7 @@ type ShardBacklog struct {
 
 func (x *ShardBacklog) Reset() {
 	*x = ShardBacklog{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1790,7 @@ func (x *ShardBacklog) String() string {
 func (*ShardBacklog) ProtoMessage() {}
 
 func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[12]
+	mi := &file_internal_base_wire_site_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1803,7 @@ func (x *ShardBacklog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardBacklog.ProtoReflect.Descriptor instead.
 func (*ShardBacklog) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardBacklog) GetShard() uint32 {
@@ -1658,7 +1846,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1670,7 +1858,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[13]
+	mi := &file_internal_base_wire_site_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1683,7 +1871,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Liveness) GetDead() []uint32 {
@@ -1739,7 +1927,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1939,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[14]
+	mi := &file_internal_base_wire_site_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1952,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Load) GetPercent() uint32 {
@@ -1812,7 +2000,7 @@ type StateConfirmed struct {
 
 func (x *StateConfirmed) Reset() {
 	*x = StateConfirmed{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1824,7 +2012,7 @@ func (x *StateConfirmed) String() string {
 func (*StateConfirmed) ProtoMessage() {}
 
 func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[15]
+	mi := &file_internal_base_wire_site_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1837,7 +2025,7 @@ func (x *StateConfirmed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateConfirmed.ProtoReflect.Descriptor instead.
 func (*StateConfirmed) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
 }
 
 // ConnectionLost tells the local agent that the transport lost its control
@@ -1851,7 +2039,7 @@ type ConnectionLost struct {
 
 func (x *ConnectionLost) Reset() {
 	*x = ConnectionLost{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2051,7 @@ func (x *ConnectionLost) String() string {
 func (*ConnectionLost) ProtoMessage() {}
 
 func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[16]
+	mi := &file_internal_base_wire_site_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2064,7 @@ func (x *ConnectionLost) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConnectionLost.ProtoReflect.Descriptor instead.
 func (*ConnectionLost) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ConnectionLost) GetNode() uint32 {
@@ -1898,7 +2086,7 @@ type EpochRequest struct {
 
 func (x *EpochRequest) Reset() {
 	*x = EpochRequest{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1910,7 +2098,7 @@ func (x *EpochRequest) String() string {
 func (*EpochRequest) ProtoMessage() {}
 
 func (x *EpochRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[17]
+	mi := &file_internal_base_wire_site_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1923,7 +2111,7 @@ func (x *EpochRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochRequest.ProtoReflect.Descriptor instead.
 func (*EpochRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EpochRequest) GetSequence() uint64 {
@@ -1959,7 +2147,7 @@ type EpochResponse struct {
 
 func (x *EpochResponse) Reset() {
 	*x = EpochResponse{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2159,7 @@ func (x *EpochResponse) String() string {
 func (*EpochResponse) ProtoMessage() {}
 
 func (x *EpochResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[18]
+	mi := &file_internal_base_wire_site_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2172,7 @@ func (x *EpochResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EpochResponse.ProtoReflect.Descriptor instead.
 func (*EpochResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EpochResponse) GetSequence() uint64 {
@@ -2087,7 +2275,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2287,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[19]
+	mi := &file_internal_base_wire_site_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2300,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShardReport) GetShard() uint32 {
@@ -2308,7 +2496,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2508,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[20]
+	mi := &file_internal_base_wire_site_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2521,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -2354,7 +2542,7 @@ type Maintenance_Process struct {
 
 func (x *Maintenance_Process) Reset() {
 	*x = Maintenance_Process{}
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2366,7 +2554,7 @@ func (x *Maintenance_Process) String() string {
 func (*Maintenance_Process) ProtoMessage() {}
 
 func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_site_proto_msgTypes[21]
+	mi := &file_internal_base_wire_site_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2379,7 +2567,7 @@ func (x *Maintenance_Process) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Maintenance_Process.ProtoReflect.Descriptor instead.
 func (*Maintenance_Process) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_base_wire_site_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Maintenance_Process) GetNode() uint32 {
@@ -2425,9 +2613,11 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\fpeer_address\x18\x03 \x01(\tR\vpeerAddress\x12.\n" +
 	"\x13remote_peer_address\x18\x04 \x01(\tR\x11remotePeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12%\n" +
-	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"!\n" +
+	"\x0efailure_domain\x18\x06 \x01(\tR\rfailureDomain\"J\n" +
 	"\tPlacement\x12\x14\n" +
-	"\x05nodes\x18\x01 \x03(\rR\x05nodes\"\xe5\t\n" +
+	"\x05nodes\x18\x01 \x03(\rR\x05nodes\x12'\n" +
+	"\x0fprevious_voters\x18\x02 \x03(\rR\x0epreviousVoters\"\xe6\n" +
+	"\n" +
 	"\tSiteState\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12'\n" +
@@ -2447,7 +2637,8 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\vepoch_floor\x18\v \x01(\x04R\n" +
 	"epochFloor\x12-\n" +
 	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
-	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12*\n" +
+	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12#\n" +
+	"\rremoved_nodes\x18n \x03(\rR\fremovedNodes\x12*\n" +
 	"\x05fence\x18\f \x01(\v2\x14.plimsoll.wire.FenceR\x05fence\x122\n" +
 	"\x06remote\x18\r \x01(\v2\x1a.plimsoll.wire.SiteSummaryR\x06remote\x12'\n" +
 	"\x0fsummary_version\x18\x0e \x01(\x04R\x0esummaryVersion\x12+\n" +
@@ -2458,7 +2649,24 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x11membership_target\x18\x13 \x01(\v2\x1f.plimsoll.wire.MembershipTargetR\x10membershipTarget\x12\x1d\n" +
 	"\n" +
 	"lost_nodes\x18\x15 \x03(\rR\tlostNodes\x12<\n" +
-	"\vmaintenance\x18< \x01(\v2\x1a.plimsoll.wire.MaintenanceR\vmaintenance\"\xa3\x01\n" +
+	"\vmaintenance\x18< \x01(\v2\x1a.plimsoll.wire.MaintenanceR\vmaintenance\x12\x1f\n" +
+	"\vinstance_id\x18o \x01(\x06R\n" +
+	"instanceId\x129\n" +
+	"\n" +
+	"attachment\x18p \x01(\v2\x19.plimsoll.wire.AttachmentR\n" +
+	"attachment\"\xdd\x01\n" +
+	"\n" +
+	"Attachment\x12\x1f\n" +
+	"\vinstance_id\x18\x01 \x01(\x06R\n" +
+	"instanceId\x12.\n" +
+	"\x13former_instance_ids\x18\x02 \x03(\x06R\x11formerInstanceIds\x122\n" +
+	"\x15replaced_instance_ids\x18\x03 \x03(\x06R\x13replacedInstanceIds\x12%\n" +
+	"\x0ereplaced_nodes\x18\x04 \x03(\rR\rreplacedNodes\x12#\n" +
+	"\rremoved_nodes\x18\x05 \x03(\rR\fremovedNodes\"-\n" +
+	"\n" +
+	"Detachment\x12\x1f\n" +
+	"\vinstance_id\x18\x01 \x01(\x06R\n" +
+	"instanceId\"\xa3\x01\n" +
 	"\vMaintenance\x12@\n" +
 	"\tprocesses\x18\x01 \x03(\v2\".plimsoll.wire.Maintenance.ProcessR\tprocesses\x12#\n" +
 	"\rend_timestamp\x18\x02 \x01(\x04R\fendTimestamp\x1a-\n" +
@@ -2490,7 +2698,7 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\n" +
 	"SUPERSEDED\x10\x04\x12\v\n" +
 	"\aSIBLING\x10\x05\x12\x10\n" +
-	"\fLOST_HISTORY\x10\x06\"\x83\x05\n" +
+	"\fLOST_HISTORY\x10\x06\"\x84\x06\n" +
 	"\vSiteSummary\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04role\x18\x02 \x01(\x0e2\x13.plimsoll.wire.RoleR\x04role\x125\n" +
@@ -2507,7 +2715,13 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"\x0fknown_rejoin_id\x18\v \x01(\x04R\rknownRejoinId\x12-\n" +
 	"\x12deployment_version\x18( \x01(\rR\x11deploymentVersion\x124\n" +
 	"\tlag_limit\x18) \x01(\v2\x17.plimsoll.wire.LagLimitR\blagLimit\x12?\n" +
-	"\x1cknown_lag_limit_announcement\x18* \x01(\x04R\x19knownLagLimitAnnouncement\"\xdf\x01\n" +
+	"\x1cknown_lag_limit_announcement\x18* \x01(\x04R\x19knownLagLimitAnnouncement\x12\x1f\n" +
+	"\vinstance_id\x18n \x01(\x06R\n" +
+	"instanceId\x12#\n" +
+	"\rremoved_nodes\x18o \x03(\rR\fremovedNodes\x129\n" +
+	"\n" +
+	"detachment\x18p \x01(\v2\x19.plimsoll.wire.DetachmentR\n" +
+	"detachment\"\xdf\x01\n" +
 	"\x10MembershipTarget\x120\n" +
 	"\x06shards\x18\x01 \x03(\v2\x18.plimsoll.wire.PlacementR\x06shards\x122\n" +
 	"\acontrol\x18\x02 \x01(\v2\x18.plimsoll.wire.PlacementR\acontrol\x12\x18\n" +
@@ -2630,7 +2844,7 @@ func file_internal_base_wire_site_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_site_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_wire_site_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_wire_site_proto_goTypes = []any{
 	(Role)(0),                    // 0: plimsoll.wire.Role
 	(LimitState)(0),              // 1: plimsoll.wire.LimitState
@@ -2642,25 +2856,27 @@ var file_internal_base_wire_site_proto_goTypes = []any{
 	(*Member)(nil),               // 7: plimsoll.wire.Member
 	(*Placement)(nil),            // 8: plimsoll.wire.Placement
 	(*SiteState)(nil),            // 9: plimsoll.wire.SiteState
-	(*Maintenance)(nil),          // 10: plimsoll.wire.Maintenance
-	(*LagLimit)(nil),             // 11: plimsoll.wire.LagLimit
-	(*Fence)(nil),                // 12: plimsoll.wire.Fence
-	(*SiteSummary)(nil),          // 13: plimsoll.wire.SiteSummary
-	(*MembershipTarget)(nil),     // 14: plimsoll.wire.MembershipTarget
-	(*SiteProgress)(nil),         // 15: plimsoll.wire.SiteProgress
-	(*RefillPacing)(nil),         // 16: plimsoll.wire.RefillPacing
-	(*ShardBacklog)(nil),         // 17: plimsoll.wire.ShardBacklog
-	(*Liveness)(nil),             // 18: plimsoll.wire.Liveness
-	(*Load)(nil),                 // 19: plimsoll.wire.Load
-	(*StateConfirmed)(nil),       // 20: plimsoll.wire.StateConfirmed
-	(*ConnectionLost)(nil),       // 21: plimsoll.wire.ConnectionLost
-	(*EpochRequest)(nil),         // 22: plimsoll.wire.EpochRequest
-	(*EpochResponse)(nil),        // 23: plimsoll.wire.EpochResponse
-	(*ShardReport)(nil),          // 24: plimsoll.wire.ShardReport
-	(*ShardReports)(nil),         // 25: plimsoll.wire.ShardReports
-	(*Maintenance_Process)(nil),  // 26: plimsoll.wire.Maintenance.Process
-	(*plimsollv1.Procedure)(nil), // 27: plimsoll.v1.Procedure
-	(HistoryCheck)(0),            // 28: plimsoll.wire.HistoryCheck
+	(*Attachment)(nil),           // 10: plimsoll.wire.Attachment
+	(*Detachment)(nil),           // 11: plimsoll.wire.Detachment
+	(*Maintenance)(nil),          // 12: plimsoll.wire.Maintenance
+	(*LagLimit)(nil),             // 13: plimsoll.wire.LagLimit
+	(*Fence)(nil),                // 14: plimsoll.wire.Fence
+	(*SiteSummary)(nil),          // 15: plimsoll.wire.SiteSummary
+	(*MembershipTarget)(nil),     // 16: plimsoll.wire.MembershipTarget
+	(*SiteProgress)(nil),         // 17: plimsoll.wire.SiteProgress
+	(*RefillPacing)(nil),         // 18: plimsoll.wire.RefillPacing
+	(*ShardBacklog)(nil),         // 19: plimsoll.wire.ShardBacklog
+	(*Liveness)(nil),             // 20: plimsoll.wire.Liveness
+	(*Load)(nil),                 // 21: plimsoll.wire.Load
+	(*StateConfirmed)(nil),       // 22: plimsoll.wire.StateConfirmed
+	(*ConnectionLost)(nil),       // 23: plimsoll.wire.ConnectionLost
+	(*EpochRequest)(nil),         // 24: plimsoll.wire.EpochRequest
+	(*EpochResponse)(nil),        // 25: plimsoll.wire.EpochResponse
+	(*ShardReport)(nil),          // 26: plimsoll.wire.ShardReport
+	(*ShardReports)(nil),         // 27: plimsoll.wire.ShardReports
+	(*Maintenance_Process)(nil),  // 28: plimsoll.wire.Maintenance.Process
+	(*plimsollv1.Procedure)(nil), // 29: plimsoll.v1.Procedure
+	(HistoryCheck)(0),            // 30: plimsoll.wire.HistoryCheck
 }
 var file_internal_base_wire_site_proto_depIdxs = []int32{
 	0,  // 0: plimsoll.wire.Mode.role:type_name -> plimsoll.wire.Role
@@ -2671,33 +2887,35 @@ var file_internal_base_wire_site_proto_depIdxs = []int32{
 	8,  // 5: plimsoll.wire.SiteState.shards:type_name -> plimsoll.wire.Placement
 	8,  // 6: plimsoll.wire.SiteState.control:type_name -> plimsoll.wire.Placement
 	1,  // 7: plimsoll.wire.SiteState.limit_state:type_name -> plimsoll.wire.LimitState
-	11, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
-	12, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
-	13, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
-	27, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
-	27, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
-	14, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
-	10, // 14: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
-	26, // 15: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
-	4,  // 16: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
-	0,  // 17: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
-	6,  // 18: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
-	8,  // 19: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
-	1,  // 20: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
-	12, // 21: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
-	11, // 22: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
-	8,  // 23: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
-	8,  // 24: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
-	17, // 25: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
-	16, // 26: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
-	2,  // 27: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
-	28, // 28: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
-	24, // 29: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	13, // 8: plimsoll.wire.SiteState.lag_limit:type_name -> plimsoll.wire.LagLimit
+	14, // 9: plimsoll.wire.SiteState.fence:type_name -> plimsoll.wire.Fence
+	15, // 10: plimsoll.wire.SiteState.remote:type_name -> plimsoll.wire.SiteSummary
+	29, // 11: plimsoll.wire.SiteState.site_procedure:type_name -> plimsoll.v1.Procedure
+	29, // 12: plimsoll.wire.SiteState.membership_procedure:type_name -> plimsoll.v1.Procedure
+	16, // 13: plimsoll.wire.SiteState.membership_target:type_name -> plimsoll.wire.MembershipTarget
+	12, // 14: plimsoll.wire.SiteState.maintenance:type_name -> plimsoll.wire.Maintenance
+	10, // 15: plimsoll.wire.SiteState.attachment:type_name -> plimsoll.wire.Attachment
+	28, // 16: plimsoll.wire.Maintenance.processes:type_name -> plimsoll.wire.Maintenance.Process
+	4,  // 17: plimsoll.wire.Fence.cause:type_name -> plimsoll.wire.Fence.Cause
+	0,  // 18: plimsoll.wire.SiteSummary.role:type_name -> plimsoll.wire.Role
+	6,  // 19: plimsoll.wire.SiteSummary.timelines:type_name -> plimsoll.wire.Timeline
+	8,  // 20: plimsoll.wire.SiteSummary.control:type_name -> plimsoll.wire.Placement
+	1,  // 21: plimsoll.wire.SiteSummary.limit_state:type_name -> plimsoll.wire.LimitState
+	14, // 22: plimsoll.wire.SiteSummary.fence:type_name -> plimsoll.wire.Fence
+	13, // 23: plimsoll.wire.SiteSummary.lag_limit:type_name -> plimsoll.wire.LagLimit
+	11, // 24: plimsoll.wire.SiteSummary.detachment:type_name -> plimsoll.wire.Detachment
+	8,  // 25: plimsoll.wire.MembershipTarget.shards:type_name -> plimsoll.wire.Placement
+	8,  // 26: plimsoll.wire.MembershipTarget.control:type_name -> plimsoll.wire.Placement
+	19, // 27: plimsoll.wire.SiteProgress.backlogs:type_name -> plimsoll.wire.ShardBacklog
+	18, // 28: plimsoll.wire.SiteProgress.refill_pacing:type_name -> plimsoll.wire.RefillPacing
+	2,  // 29: plimsoll.wire.ShardReport.refill:type_name -> plimsoll.wire.Refill
+	30, // 30: plimsoll.wire.ShardReport.history_check:type_name -> plimsoll.wire.HistoryCheck
+	26, // 31: plimsoll.wire.ShardReports.reports:type_name -> plimsoll.wire.ShardReport
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_site_proto_init() }
@@ -2712,7 +2930,7 @@ func file_internal_base_wire_site_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_site_proto_rawDesc), len(file_internal_base_wire_site_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   22,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
