@@ -985,8 +985,10 @@ type CrossSiteDetails struct {
 	Timeline uint64 `protobuf:"fixed64,60,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The shards that have not reported on that timeline, whose lost batches lost_sources may lack.
 	UnreportedShardCount uint32 `protobuf:"varint,61,opt,name=unreported_shard_count,json=unreportedShardCount,proto3" json:"unreported_shard_count,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Set with members while the link is silent, because the receiver's site may have lost all disks.
+	ReceiverRecord *SiteRecord `protobuf:"bytes,110,opt,name=receiver_record,json=receiverRecord,proto3" json:"receiver_record,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CrossSiteDetails) Reset() {
@@ -1061,6 +1063,75 @@ func (x *CrossSiteDetails) GetUnreportedShardCount() uint32 {
 	return 0
 }
 
+func (x *CrossSiteDetails) GetReceiverRecord() *SiteRecord {
+	if x != nil {
+		return x.ReceiverRecord
+	}
+	return nil
+}
+
+// SiteRecord is what a site has replicated about the membership of the other one.
+type SiteRecord struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Members      []*Member              `protobuf:"bytes,1,rep,name=members,proto3" json:"members,omitempty"`
+	RemovedNodes []uint32               `protobuf:"varint,2,rep,packed,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
+	// Zero if unknown.
+	ReplicaCount  uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SiteRecord) Reset() {
+	*x = SiteRecord{}
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SiteRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SiteRecord) ProtoMessage() {}
+
+func (x *SiteRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SiteRecord.ProtoReflect.Descriptor instead.
+func (*SiteRecord) Descriptor() ([]byte, []int) {
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SiteRecord) GetMembers() []*Member {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
+func (x *SiteRecord) GetRemovedNodes() []uint32 {
+	if x != nil {
+		return x.RemovedNodes
+	}
+	return nil
+}
+
+func (x *SiteRecord) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 // StandbyOutage goes to the primary from a standby node that has no control leader. From deployment version 2.
 type StandbyOutage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1071,7 +1142,7 @@ type StandbyOutage struct {
 
 func (x *StandbyOutage) Reset() {
 	*x = StandbyOutage{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1083,7 +1154,7 @@ func (x *StandbyOutage) String() string {
 func (*StandbyOutage) ProtoMessage() {}
 
 func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[10]
+	mi := &file_internal_base_wire_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1096,7 +1167,7 @@ func (x *StandbyOutage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StandbyOutage.ProtoReflect.Descriptor instead.
 func (*StandbyOutage) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StandbyOutage) GetDeadNodes() []uint32 {
@@ -1118,7 +1189,7 @@ type CutPin struct {
 
 func (x *CutPin) Reset() {
 	*x = CutPin{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1130,7 +1201,7 @@ func (x *CutPin) String() string {
 func (*CutPin) ProtoMessage() {}
 
 func (x *CutPin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[11]
+	mi := &file_internal_base_wire_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1143,7 +1214,7 @@ func (x *CutPin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPin.ProtoReflect.Descriptor instead.
 func (*CutPin) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CutPin) GetShard() uint32 {
@@ -1182,7 +1253,7 @@ type LostSource struct {
 
 func (x *LostSource) Reset() {
 	*x = LostSource{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1265,7 @@ func (x *LostSource) String() string {
 func (*LostSource) ProtoMessage() {}
 
 func (x *LostSource) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[12]
+	mi := &file_internal_base_wire_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1278,7 @@ func (x *LostSource) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSource.ProtoReflect.Descriptor instead.
 func (*LostSource) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *LostSource) GetShard() uint32 {
@@ -1261,7 +1332,7 @@ type LostSources struct {
 
 func (x *LostSources) Reset() {
 	*x = LostSources{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1344,7 @@ func (x *LostSources) String() string {
 func (*LostSources) ProtoMessage() {}
 
 func (x *LostSources) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[13]
+	mi := &file_internal_base_wire_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1357,7 @@ func (x *LostSources) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostSources.ProtoReflect.Descriptor instead.
 func (*LostSources) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *LostSources) GetTimeline() uint64 {
@@ -1333,7 +1404,7 @@ type MergeProgress struct {
 
 func (x *MergeProgress) Reset() {
 	*x = MergeProgress{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1416,7 @@ func (x *MergeProgress) String() string {
 func (*MergeProgress) ProtoMessage() {}
 
 func (x *MergeProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[14]
+	mi := &file_internal_base_wire_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1429,7 @@ func (x *MergeProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeProgress.ProtoReflect.Descriptor instead.
 func (*MergeProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *MergeProgress) GetTimeline() uint64 {
@@ -1411,7 +1482,7 @@ type LostChunk struct {
 
 func (x *LostChunk) Reset() {
 	*x = LostChunk{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1494,7 @@ func (x *LostChunk) String() string {
 func (*LostChunk) ProtoMessage() {}
 
 func (x *LostChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[15]
+	mi := &file_internal_base_wire_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1507,7 @@ func (x *LostChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostChunk.ProtoReflect.Descriptor instead.
 func (*LostChunk) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *LostChunk) GetFormatVersion() uint32 {
@@ -1518,7 +1589,7 @@ type ApplyReceipt struct {
 
 func (x *ApplyReceipt) Reset() {
 	*x = ApplyReceipt{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1601,7 @@ func (x *ApplyReceipt) String() string {
 func (*ApplyReceipt) ProtoMessage() {}
 
 func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[16]
+	mi := &file_internal_base_wire_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1614,7 @@ func (x *ApplyReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyReceipt.ProtoReflect.Descriptor instead.
 func (*ApplyReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ApplyReceipt) GetClientVersion() uint64 {
@@ -1588,7 +1659,7 @@ type ProcedureCall struct {
 
 func (x *ProcedureCall) Reset() {
 	*x = ProcedureCall{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1600,7 +1671,7 @@ func (x *ProcedureCall) String() string {
 func (*ProcedureCall) ProtoMessage() {}
 
 func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[17]
+	mi := &file_internal_base_wire_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1613,7 +1684,7 @@ func (x *ProcedureCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureCall.ProtoReflect.Descriptor instead.
 func (*ProcedureCall) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProcedureCall) GetRequest() *plimsollv1.ProcedureRequest {
@@ -1648,7 +1719,7 @@ type ProcedureReply struct {
 
 func (x *ProcedureReply) Reset() {
 	*x = ProcedureReply{}
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1660,7 +1731,7 @@ func (x *ProcedureReply) String() string {
 func (*ProcedureReply) ProtoMessage() {}
 
 func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_wire_control_proto_msgTypes[18]
+	mi := &file_internal_base_wire_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1673,7 +1744,7 @@ func (x *ProcedureReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcedureReply.ProtoReflect.Descriptor instead.
 func (*ProcedureReply) Descriptor() ([]byte, []int) {
-	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_wire_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProcedureReply) GetRequestId() uint64 {
@@ -1780,14 +1851,20 @@ const file_internal_base_wire_control_proto_rawDesc = "" +
 	"\vlink_silent\x18\a \x01(\bR\n" +
 	"linkSilent\x12\x14\n" +
 	"\x05empty\x18\b \x01(\bR\x05empty\x12-\n" +
-	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06senderJ\x04\b\x14\x10\x15\"\xbb\x02\n" +
+	"\x06sender\x18n \x01(\v2\x15.plimsoll.wire.MemberR\x06senderJ\x04\b\x14\x10\x15\"\xff\x02\n" +
 	"\x10CrossSiteDetails\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12'\n" +
 	"\x03pin\x18\x02 \x01(\v2\x15.plimsoll.wire.CutPinR\x03pin\x12<\n" +
 	"\flost_sources\x18\x03 \x03(\v2\x19.plimsoll.wire.LostSourceR\vlostSources\x127\n" +
 	"\bsettings\x18\x05 \x03(\v2\x1b.plimsoll.wire.NodeSettingsR\bsettings\x12\x1a\n" +
 	"\btimeline\x18< \x01(\x06R\btimeline\x124\n" +
-	"\x16unreported_shard_count\x18= \x01(\rR\x14unreportedShardCountJ\x04\b\x04\x10\x05\".\n" +
+	"\x16unreported_shard_count\x18= \x01(\rR\x14unreportedShardCount\x12B\n" +
+	"\x0freceiver_record\x18n \x01(\v2\x19.plimsoll.wire.SiteRecordR\x0ereceiverRecordJ\x04\b\x04\x10\x05\"\x87\x01\n" +
+	"\n" +
+	"SiteRecord\x12/\n" +
+	"\amembers\x18\x01 \x03(\v2\x15.plimsoll.wire.MemberR\amembers\x12#\n" +
+	"\rremoved_nodes\x18\x02 \x03(\rR\fremovedNodes\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\".\n" +
 	"\rStandbyOutage\x12\x1d\n" +
 	"\n" +
 	"dead_nodes\x18\x01 \x03(\rR\tdeadNodes\"H\n" +
@@ -1858,7 +1935,7 @@ func file_internal_base_wire_control_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_wire_control_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_base_wire_control_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_base_wire_control_proto_goTypes = []any{
 	(PartitionRole)(0),                     // 0: plimsoll.wire.PartitionRole
 	(*ControlRecord)(nil),                  // 1: plimsoll.wire.ControlRecord
@@ -1871,59 +1948,62 @@ var file_internal_base_wire_control_proto_goTypes = []any{
 	(*SiteUpdate)(nil),                     // 8: plimsoll.wire.SiteUpdate
 	(*CrossSiteHeartbeat)(nil),             // 9: plimsoll.wire.CrossSiteHeartbeat
 	(*CrossSiteDetails)(nil),               // 10: plimsoll.wire.CrossSiteDetails
-	(*StandbyOutage)(nil),                  // 11: plimsoll.wire.StandbyOutage
-	(*CutPin)(nil),                         // 12: plimsoll.wire.CutPin
-	(*LostSource)(nil),                     // 13: plimsoll.wire.LostSource
-	(*LostSources)(nil),                    // 14: plimsoll.wire.LostSources
-	(*MergeProgress)(nil),                  // 15: plimsoll.wire.MergeProgress
-	(*LostChunk)(nil),                      // 16: plimsoll.wire.LostChunk
-	(*ApplyReceipt)(nil),                   // 17: plimsoll.wire.ApplyReceipt
-	(*ProcedureCall)(nil),                  // 18: plimsoll.wire.ProcedureCall
-	(*ProcedureReply)(nil),                 // 19: plimsoll.wire.ProcedureReply
-	(*SiteState)(nil),                      // 20: plimsoll.wire.SiteState
-	(*LogPosition)(nil),                    // 21: plimsoll.wire.LogPosition
-	(*Member)(nil),                         // 22: plimsoll.wire.Member
-	(*plimsollv1.AdmissionStatus)(nil),     // 23: plimsoll.v1.AdmissionStatus
-	(*plimsollv1.ExpiringCertificate)(nil), // 24: plimsoll.v1.ExpiringCertificate
-	(*ShardReport)(nil),                    // 25: plimsoll.wire.ShardReport
-	(*SiteProgress)(nil),                   // 26: plimsoll.wire.SiteProgress
-	(*SiteSummary)(nil),                    // 27: plimsoll.wire.SiteSummary
-	(Timeline_TombstoneState)(0),           // 28: plimsoll.wire.Timeline.TombstoneState
-	(*plimsollv1.ProcedureRequest)(nil),    // 29: plimsoll.v1.ProcedureRequest
-	(*plimsollv1.Procedure)(nil),           // 30: plimsoll.v1.Procedure
+	(*SiteRecord)(nil),                     // 11: plimsoll.wire.SiteRecord
+	(*StandbyOutage)(nil),                  // 12: plimsoll.wire.StandbyOutage
+	(*CutPin)(nil),                         // 13: plimsoll.wire.CutPin
+	(*LostSource)(nil),                     // 14: plimsoll.wire.LostSource
+	(*LostSources)(nil),                    // 15: plimsoll.wire.LostSources
+	(*MergeProgress)(nil),                  // 16: plimsoll.wire.MergeProgress
+	(*LostChunk)(nil),                      // 17: plimsoll.wire.LostChunk
+	(*ApplyReceipt)(nil),                   // 18: plimsoll.wire.ApplyReceipt
+	(*ProcedureCall)(nil),                  // 19: plimsoll.wire.ProcedureCall
+	(*ProcedureReply)(nil),                 // 20: plimsoll.wire.ProcedureReply
+	(*SiteState)(nil),                      // 21: plimsoll.wire.SiteState
+	(*LogPosition)(nil),                    // 22: plimsoll.wire.LogPosition
+	(*Member)(nil),                         // 23: plimsoll.wire.Member
+	(*plimsollv1.AdmissionStatus)(nil),     // 24: plimsoll.v1.AdmissionStatus
+	(*plimsollv1.ExpiringCertificate)(nil), // 25: plimsoll.v1.ExpiringCertificate
+	(*ShardReport)(nil),                    // 26: plimsoll.wire.ShardReport
+	(*SiteProgress)(nil),                   // 27: plimsoll.wire.SiteProgress
+	(*SiteSummary)(nil),                    // 28: plimsoll.wire.SiteSummary
+	(Timeline_TombstoneState)(0),           // 29: plimsoll.wire.Timeline.TombstoneState
+	(*plimsollv1.ProcedureRequest)(nil),    // 30: plimsoll.v1.ProcedureRequest
+	(*plimsollv1.Procedure)(nil),           // 31: plimsoll.v1.Procedure
 }
 var file_internal_base_wire_control_proto_depIdxs = []int32{
-	20, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
-	21, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
-	20, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
+	21, // 0: plimsoll.wire.ControlRecord.state:type_name -> plimsoll.wire.SiteState
+	22, // 1: plimsoll.wire.ControlSnapshot.position:type_name -> plimsoll.wire.LogPosition
+	21, // 2: plimsoll.wire.ControlSnapshot.state:type_name -> plimsoll.wire.SiteState
 	0,  // 3: plimsoll.wire.Heartbeat.partition_role:type_name -> plimsoll.wire.PartitionRole
 	6,  // 4: plimsoll.wire.Heartbeat.disk_usage:type_name -> plimsoll.wire.DiskUsage
 	5,  // 5: plimsoll.wire.Heartbeat.settings:type_name -> plimsoll.wire.NodeSettings
-	22, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
-	23, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
-	24, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
-	25, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
-	26, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
-	20, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
-	27, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
-	26, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
+	23, // 6: plimsoll.wire.Heartbeat.changed_member:type_name -> plimsoll.wire.Member
+	24, // 7: plimsoll.wire.Heartbeat.admission:type_name -> plimsoll.v1.AdmissionStatus
+	25, // 8: plimsoll.wire.Heartbeat.expiring_certificates:type_name -> plimsoll.v1.ExpiringCertificate
+	26, // 9: plimsoll.wire.NodeReports.reports:type_name -> plimsoll.wire.ShardReport
+	27, // 10: plimsoll.wire.SiteUpdate.progress:type_name -> plimsoll.wire.SiteProgress
+	21, // 11: plimsoll.wire.SiteUpdate.state:type_name -> plimsoll.wire.SiteState
+	28, // 12: plimsoll.wire.CrossSiteHeartbeat.summary:type_name -> plimsoll.wire.SiteSummary
+	27, // 13: plimsoll.wire.CrossSiteHeartbeat.progress:type_name -> plimsoll.wire.SiteProgress
 	10, // 14: plimsoll.wire.CrossSiteHeartbeat.details:type_name -> plimsoll.wire.CrossSiteDetails
-	22, // 15: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
-	22, // 16: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
-	12, // 17: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
-	13, // 18: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
+	23, // 15: plimsoll.wire.CrossSiteHeartbeat.sender:type_name -> plimsoll.wire.Member
+	23, // 16: plimsoll.wire.CrossSiteDetails.members:type_name -> plimsoll.wire.Member
+	13, // 17: plimsoll.wire.CrossSiteDetails.pin:type_name -> plimsoll.wire.CutPin
+	14, // 18: plimsoll.wire.CrossSiteDetails.lost_sources:type_name -> plimsoll.wire.LostSource
 	5,  // 19: plimsoll.wire.CrossSiteDetails.settings:type_name -> plimsoll.wire.NodeSettings
-	13, // 20: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
-	28, // 21: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	13, // 22: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
-	28, // 23: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
-	29, // 24: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
-	30, // 25: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	11, // 20: plimsoll.wire.CrossSiteDetails.receiver_record:type_name -> plimsoll.wire.SiteRecord
+	23, // 21: plimsoll.wire.SiteRecord.members:type_name -> plimsoll.wire.Member
+	14, // 22: plimsoll.wire.LostSources.sources:type_name -> plimsoll.wire.LostSource
+	29, // 23: plimsoll.wire.LostSources.tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	14, // 24: plimsoll.wire.MergeProgress.sources:type_name -> plimsoll.wire.LostSource
+	29, // 25: plimsoll.wire.MergeProgress.finished_tombstones:type_name -> plimsoll.wire.Timeline.TombstoneState
+	30, // 26: plimsoll.wire.ProcedureCall.request:type_name -> plimsoll.v1.ProcedureRequest
+	31, // 27: plimsoll.wire.ProcedureReply.procedure:type_name -> plimsoll.v1.Procedure
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_wire_control_proto_init() }
@@ -1939,7 +2019,7 @@ func file_internal_base_wire_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_wire_control_proto_rawDesc), len(file_internal_base_wire_control_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
