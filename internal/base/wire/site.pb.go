@@ -2079,7 +2079,9 @@ type EpochRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Sequence uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Selects the lane of the request and its response. The first release ignores it.
-	UsesDataLane  bool `protobuf:"varint,2,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
+	UsesDataLane bool `protobuf:"varint,2,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
+	// The sender's uncorrected wall time, in Unix nanoseconds.
+	SendWallTime  int64 `protobuf:"fixed64,3,opt,name=send_wall_time,json=sendWallTime,proto3" json:"send_wall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2128,6 +2130,13 @@ func (x *EpochRequest) GetUsesDataLane() bool {
 	return false
 }
 
+func (x *EpochRequest) GetSendWallTime() int64 {
+	if x != nil {
+		return x.SendWallTime
+	}
+	return 0
+}
+
 // EpochResponse comes from a control replica that may vote. A fetch is complete
 // once it has a response with an epoch, and a majority of the voters named there
 // (that response included) have reported a term no higher than its term.
@@ -2137,6 +2146,9 @@ type EpochResponse struct {
 	ReplicaId    uint64                 `protobuf:"fixed64,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Term         uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	UsesDataLane bool                   `protobuf:"varint,7,opt,name=uses_data_lane,json=usesDataLane,proto3" json:"uses_data_lane,omitempty"`
+	// The request's send_wall_time, and the responder's uncorrected wall time. Older releases set neither.
+	RequestWallTime int64 `protobuf:"fixed64,8,opt,name=request_wall_time,json=requestWallTime,proto3" json:"request_wall_time,omitempty"`
+	WallTime        int64 `protobuf:"fixed64,9,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	// The remaining fields are set by the leader only.
 	Epoch         uint64   `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	Voters        []uint64 `protobuf:"fixed64,5,rep,packed,name=voters,proto3" json:"voters,omitempty"`
@@ -2201,6 +2213,20 @@ func (x *EpochResponse) GetUsesDataLane() bool {
 		return x.UsesDataLane
 	}
 	return false
+}
+
+func (x *EpochResponse) GetRequestWallTime() int64 {
+	if x != nil {
+		return x.RequestWallTime
+	}
+	return 0
+}
+
+func (x *EpochResponse) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 func (x *EpochResponse) GetEpoch() uint64 {
@@ -2768,16 +2794,19 @@ const file_internal_base_wire_site_proto_rawDesc = "" +
 	"mayBalance\"\x10\n" +
 	"\x0eStateConfirmed\"$\n" +
 	"\x0eConnectionLost\x12\x12\n" +
-	"\x04node\x18\x01 \x01(\rR\x04node\"P\n" +
+	"\x04node\x18\x01 \x01(\rR\x04node\"v\n" +
 	"\fEpochRequest\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12$\n" +
-	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\"\xce\x01\n" +
+	"\x0euses_data_lane\x18\x02 \x01(\bR\fusesDataLane\x12$\n" +
+	"\x0esend_wall_time\x18\x03 \x01(\x10R\fsendWallTime\"\x97\x02\n" +
 	"\rEpochResponse\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x06R\treplicaId\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12$\n" +
-	"\x0euses_data_lane\x18\a \x01(\bR\fusesDataLane\x12\x14\n" +
+	"\x0euses_data_lane\x18\a \x01(\bR\fusesDataLane\x12*\n" +
+	"\x11request_wall_time\x18\b \x01(\x10R\x0frequestWallTime\x12\x1b\n" +
+	"\twall_time\x18\t \x01(\x10R\bwallTime\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12\x16\n" +
 	"\x06voters\x18\x05 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\btimeline\x18\x06 \x01(\x06R\btimeline\"\x9f\b\n" +

@@ -590,6 +590,7 @@ func (m *EpochRequest) CloneVT() *EpochRequest {
 	r := new(EpochRequest)
 	r.Sequence = m.Sequence
 	r.UsesDataLane = m.UsesDataLane
+	r.SendWallTime = m.SendWallTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -610,6 +611,8 @@ func (m *EpochResponse) CloneVT() *EpochResponse {
 	r.ReplicaId = m.ReplicaId
 	r.Term = m.Term
 	r.UsesDataLane = m.UsesDataLane
+	r.RequestWallTime = m.RequestWallTime
+	r.WallTime = m.WallTime
 	r.Epoch = m.Epoch
 	r.Timeline = m.Timeline
 	if rhs := m.Voters; rhs != nil {
@@ -2568,6 +2571,12 @@ func (m *EpochRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendWallTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SendWallTime))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.UsesDataLane {
 		i--
 		if m.UsesDataLane {
@@ -2615,6 +2624,18 @@ func (m *EpochResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WallTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WallTime))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.RequestWallTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RequestWallTime))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.UsesDataLane {
 		i--
@@ -3651,6 +3672,9 @@ func (m *EpochRequest) SizeVT() (n int) {
 	if m.UsesDataLane {
 		n += 2
 	}
+	if m.SendWallTime != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3681,6 +3705,12 @@ func (m *EpochResponse) SizeVT() (n int) {
 	}
 	if m.UsesDataLane {
 		n += 2
+	}
+	if m.RequestWallTime != 0 {
+		n += 9
+	}
+	if m.WallTime != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8517,6 +8547,16 @@ func (m *EpochRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesDataLane = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendWallTime", wireType)
+			}
+			m.SendWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8717,6 +8757,26 @@ func (m *EpochResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.UsesDataLane = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestWallTime", wireType)
+			}
+			m.RequestWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14272,6 +14332,16 @@ func (m *EpochRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsesDataLane = bool(v != 0)
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendWallTime", wireType)
+			}
+			m.SendWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SendWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14472,6 +14542,26 @@ func (m *EpochResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.UsesDataLane = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestWallTime", wireType)
+			}
+			m.RequestWallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RequestWallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WallTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -560,6 +560,7 @@ func (m *FreshEpoch) CloneVT() *FreshEpoch {
 	r.Epoch = m.Epoch
 	r.Timeline = m.Timeline
 	r.FetchWallTime = m.FetchWallTime
+	r.ClockCorrection = m.ClockCorrection
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2087,6 +2088,11 @@ func (m *FreshEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClockCorrection != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(m.ClockCorrection)<<1)^uint64((m.ClockCorrection>>63))))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.FetchWallTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FetchWallTime))
 		i--
@@ -2765,6 +2771,9 @@ func (m *FreshEpoch) SizeVT() (n int) {
 	}
 	if m.FetchWallTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.FetchWallTime))
+	}
+	if m.ClockCorrection != 0 {
+		n += 1 + protohelpers.SizeOfZigzag(uint64(m.ClockCorrection))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6427,6 +6436,27 @@ func (m *FreshEpoch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockCorrection = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10066,6 +10096,27 @@ func (m *FreshEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockCorrection", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
+			m.ClockCorrection = int64(v)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
