@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"iter"
+	"net/http"
 	"net/url"
 	"os"
 	"strings"
@@ -20,8 +21,8 @@ import (
 
 const (
 	defaultEndpoint = "https://s3.amazonaws.com"
-	// requestTimeout bounds one call, with the library's retries.
-	requestTimeout = 2 * time.Minute
+	// defaultIdleTimeout ends a call that transfers nothing for so long, also across the library's retries.
+	defaultIdleTimeout = 2 * time.Minute
 	// maxReadAttempts covers responses that break off, which the library does not retry.
 	maxReadAttempts = 3
 )
@@ -31,34 +32,58 @@ type bucket struct {
 	client *minio.Client
 	name   string
 	// prefix is empty or ends with a slash.
-	prefix string
+	prefix      string
+	idleTimeout time.Duration
 }
 
 func openBucket(location *url.URL) (Store, error) {
 	if location.User != nil || location.Host == "" {
 		return nil, errors.New("expected s3://BUCKET/PREFIX; credentials belong in AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY")
 	}
-	parameters := location.Query()
-	for name := range parameters {
-		if name != "endpoint" && name != "region" {
-			return nil, fmt.Errorf("the URL of the backup has the unknown parameter %q, expected endpoint or region", name)
-		}
+	parameters, err := parseParameters(location)
+	if err != nil {
+		return nil, err
 	}
 	endpointText := cmp.Or(parameters.Get("endpoint"), os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), defaultEndpoint)
 	endpoint, err := url.Parse(endpointText)
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, fmt.Errorf("the S3 endpoint %q is not http://HOST:PORT or https://HOST:PORT", endpointText)
 	}
+	transport, err := newTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, err
+	}
 	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds:  findCredentials(),
-		Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
+		Transport: transport,
+		Creds:     findCredentials(),
+		Secure:    endpoint.Scheme == "https",
+		Region:    cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
 	})
-	root := bucket{client: client, name: location.Host}
+	root := bucket{client: client, name: location.Host, idleTimeout: defaultIdleTimeout}
 	if prefix := strings.Trim(location.Path, "/"); prefix != "" {
 		return root.Join(prefix), err
 	}
 	return root, err
+}
+
+// parseParameters refuses a query of which any part would be ignored, because the default endpoint would then get the backup.
+func parseParameters(location *url.URL) (url.Values, error) {
+	parameters, err := url.ParseQuery(location.RawQuery)
+	if err != nil {
+		return nil, fmt.Errorf("the parameters in the URL of the backup are malformed: %w", err)
+	}
+	if location.Fragment != "" {
+		return nil, errors.New("the URL of the backup has a fragment: write # as %23")
+	}
+	for name, values := range parameters {
+		if name != "endpoint" && name != "region" {
+			return nil, fmt.Errorf("the URL of the backup has the unknown parameter %q, expected endpoint or region", name)
+		}
+		if len(values) != 1 || values[0] == "" {
+			return nil, fmt.Errorf("the parameter %q in the URL of the backup must have exactly one value", name)
+		}
+	}
+	return parameters, nil
 }
 
 // findCredentials tries the sources in the order of the AWS tools.
@@ -91,8 +116,8 @@ func (b bucket) convertError(operation, name string, err error) error {
 }
 
 func (b bucket) Create(ctx context.Context, name string, data []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(ctx, b.idleTimeout)
+	defer timer.close()
 	// The server checks the MD5 before it stores the object.
 	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
 	options.SetMatchETagExcept("*")
@@ -101,21 +126,20 @@ func (b bucket) Create(ctx context.Context, name string, data []byte) error {
 }
 
 func (b bucket) Read(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(ctx, b.idleTimeout)
+	defer timer.close()
 	var options minio.GetObjectOptions
 	if err := options.SetRange(offset, offset+length-1); err != nil {
 		return nil, err
 	}
 	for attempt := 1; ; attempt++ {
-		body, info, _, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
+		body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+name, options)
 		if minio.ToErrorResponse(err).Code == minio.InvalidRange {
 			return nil, nil
 		} else if err != nil {
 			return nil, b.convertError("read", name, err)
 		}
-		data := make([]byte, max(0, min(length, info.Size)))
-		_, err = io.ReadFull(body, data)
+		data, err := readBody(body, info.Size, header, length)
 		body.Close()
 		if err == nil || attempt == maxReadAttempts {
 			return data, b.convertError("read", name, err)
@@ -123,8 +147,24 @@ func (b bucket) Read(ctx context.Context, name string, offset, length int64) ([]
 	}
 }
 
+// readBody returns at most maxLength bytes of a response. size is negative if it has no Content-Length.
+func readBody(body io.Reader, size int64, header http.Header, maxLength int64) ([]byte, error) {
+	var first, last int64
+	if _, err := fmt.Sscanf(header.Get("Content-Range"), "bytes %d-%d/", &first, &last); size < 0 && err == nil {
+		size = last - first + 1
+	}
+	if size < 0 {
+		return io.ReadAll(io.LimitReader(body, maxLength))
+	}
+	data := make([]byte, min(maxLength, size))
+	_, err := io.ReadFull(body, data)
+	return data, err
+}
+
 func (b bucket) List(ctx context.Context, after string) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
+		ctx, timer := startIdleTimer(ctx, b.idleTimeout)
+		defer timer.close()
 		options := minio.ListObjectsOptions{Prefix: b.prefix}
 		if after != "" {
 			options.StartAfter = b.prefix + after
@@ -134,20 +174,22 @@ func (b bucket) List(ctx context.Context, after string) iter.Seq2[Entry, error] 
 				yield(Entry{}, b.convertError("list", "", object.Err))
 				return
 			}
+			timer.pause()
 			// Some tools create an object for the directory itself, whose name is empty here.
 			if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, b.prefix), "/"); name > after && !yield(Entry{name, object.Size}, nil) {
 				return
 			}
+			timer.restart()
 		}
 		// The library ends a cancelled listing without an error.
-		if err := ctx.Err(); err != nil {
-			yield(Entry{}, err)
+		if err := context.Cause(ctx); err != nil {
+			yield(Entry{}, b.convertError("list", "", err))
 		}
 	}
 }
 
 func (b bucket) Delete(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(ctx, b.idleTimeout)
+	defer timer.close()
 	return b.convertError("delete", name, b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }

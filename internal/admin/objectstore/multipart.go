@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"encoding/base64"
 	"slices"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,7 @@ func (b bucket) Stage(ctx context.Context, name string, data []byte) (create fun
 	if len(data) <= partBytes {
 		return func() error { return b.Create(ctx, name, data) }
 	}
-	upload := &multipartUpload{core: minio.Core{Client: b.client}, bucket: b.name, key: b.prefix + name}
+	upload := &multipartUpload{core: minio.Core{Client: b.client}, bucket: b.name, key: b.prefix + name, idleTimeout: b.idleTimeout}
 	err := upload.sendParts(ctx, data)
 	cancelAbort := context.AfterFunc(ctx, func() { upload.abort(ctx) })
 	return func() error {
@@ -43,11 +44,12 @@ type multipartUpload struct {
 	core            minio.Core
 	bucket, key, id string
 	parts           []minio.CompletePart
+	idleTimeout     time.Duration
 }
 
 func (u *multipartUpload) sendParts(ctx context.Context, data []byte) (err error) {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(ctx, u.idleTimeout)
+	defer timer.close()
 	if u.id, err = u.core.NewMultipartUpload(ctx, u.bucket, u.key, minio.PutObjectOptions{}); err != nil {
 		return err
 	}
@@ -68,8 +70,8 @@ func (u *multipartUpload) sendParts(ctx context.Context, data []byte) (err error
 }
 
 func (u *multipartUpload) complete(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(ctx, u.idleTimeout)
+	defer timer.close()
 	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
 	_, err := u.core.CompleteMultipartUpload(ctx, u.bucket, u.key, u.id, u.parts, options)
@@ -78,8 +80,8 @@ func (u *multipartUpload) complete(ctx context.Context) error {
 
 // abort frees the parts, even if ctx has ended. If it fails, they only take space.
 func (u *multipartUpload) abort(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout)
-	defer cancel()
+	ctx, timer := startIdleTimer(context.WithoutCancel(ctx), u.idleTimeout)
+	defer timer.close()
 	if u.id != "" {
 		_ = u.core.AbortMultipartUpload(ctx, u.bucket, u.key, u.id)
 	}

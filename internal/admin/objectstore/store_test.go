@@ -77,13 +77,18 @@ func checkStagedObjects(t *testing.T, store Store) {
 
 func TestInvalidLocationIsRefused(t *testing.T) {
 	for location, expected := range map[string]string{
-		"":                                 "is empty",
-		"ftp://127.0.0.1/backups":          "is not a path",
-		"file://backups":                   "is not a path",
-		"s3://key:hidden@bucket":           "credentials belong in",
-		"s3://key:hidden@bucket/%":         "is malformed",
-		"s3://bucket?endpoints=x":          `unknown parameter "endpoints"`,
-		"s3://bucket?endpoint=127.0.0.1:1": "is not http://HOST:PORT",
+		"":                         "is empty",
+		"ftp://127.0.0.1/backups":  "is not a path",
+		"file://backups":           "is not a path",
+		"s3://key:hidden@bucket":   "credentials belong in",
+		"s3://key:hidden@bucket/%": "is malformed",
+		"s3://bucket?endpoint=http://127.0.0.1:1;region=x":                    "are malformed",
+		"s3://bucket?endpoint=http://127.0.0.1:1%":                            "are malformed",
+		"s3://bucket/a#b?endpoint=http://127.0.0.1:1":                         "has a fragment",
+		"s3://bucket?endpoint=":                                               "exactly one value",
+		"s3://bucket?endpoint=http://127.0.0.1:1&endpoint=http://127.0.0.1:2": "exactly one value",
+		"s3://bucket?endpoints=x":                                             `unknown parameter "endpoints"`,
+		"s3://bucket?endpoint=127.0.0.1:1":                                    "is not http://HOST:PORT",
 	} {
 		if _, err := Open(location); err == nil || !strings.Contains(err.Error(), expected) || strings.Contains(err.Error(), "hidden") {
 			t.Errorf("Open(%q) returned %v, expected an error with %q and no secret", location, err, expected)
