@@ -53,10 +53,16 @@ const expectedTimeMessage = "expected a time with its zone, such as 2027-01-08T0
 
 // parseAbsoluteTime accepts RFC 3339, also in lower case, with spaces or without seconds.
 func parseAbsoluteTime(text string) (time.Time, bool) {
-	compact := strings.NewReplacer("UTC", "Z", "T", "", " ", "").Replace(strings.ToUpper(text))
+	// The date is cut off first, or a day of one digit would take the first digit of the hour.
+	text = strings.ToUpper(strings.TrimSpace(text))
+	dateLength := strings.IndexAny(text, "T ")
+	if dateLength < 0 {
+		return time.Time{}, false
+	}
+	compact := text[:dateLength] + " " + strings.NewReplacer("UTC", "Z", "T", "", " ", "").Replace(text[dateLength:])
 	for _, clock := range []string{"15:04:05", "15:04"} {
 		for _, zone := range []string{"Z07:00", "Z0700", "Z07"} {
-			if instant, err := time.Parse(time.DateOnly+clock+zone, compact); err == nil {
+			if instant, err := time.Parse(time.DateOnly+" "+clock+zone, compact); err == nil {
 				return instant, !instant.IsZero()
 			}
 		}

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +17,7 @@ import (
 func newUndoCommand(a *app) *cobra.Command {
 	var options undo.Options
 	var prefix string
+	var hasAllKeys bool
 	memory := config.GiB
 	command := &cobra.Command{
 		Use:   "undo LOCATION",
@@ -29,20 +31,34 @@ With --output json, each listed row is one line, and the totals are the last.` +
 		Args:    cobra.ExactArgs(1),
 		RunE: runWithStore(func(command *cobra.Command, store objectstore.Store) error {
 			options.Prefix, options.PageBytes = []byte(prefix), int(memory)
+			if err := checkUndoPrefix(options.Prefix, hasAllKeys); err != nil {
+				return err
+			}
 			return a.withJobTarget(command.Context(), func(ctx context.Context, target job.Target) error {
 				return a.runUndo(ctx, target, store, options)
 			})
 		}),
 	}
 	command.Flags().StringVar(&prefix, "prefix", "", "revert only keys with this prefix")
+	command.Flags().BoolVar(&hasAllKeys, "all-keys", false, "revert all keys, in place of --prefix")
 	command.Flags().Var(pointFlag{&options.From}, "from", "start of the window: an RFC 3339 time or timestamp:N")
 	command.Flags().Var(pointFlag{&options.To}, "to", "end of the window, inclusive")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "write nothing, and also list the rows that would be reverted")
 	command.Flags().Var(&memory, "memory", "size of the rows that one pass over the backup reverts")
-	for _, name := range []string{"prefix", "from", "to"} {
+	for _, name := range []string{"from", "to"} {
 		cobra.CheckErr(command.MarkFlagRequired(name))
 	}
+	command.MarkFlagsOneRequired("prefix", "all-keys")
+	command.MarkFlagsMutuallyExclusive("prefix", "all-keys")
 	return command
+}
+
+// checkUndoPrefix refuses an empty prefix, which is most likely a shell variable that is not set.
+func checkUndoPrefix(prefix []byte, hasAllKeys bool) error {
+	if len(prefix) == 0 && !hasAllKeys {
+		return errors.New("--prefix is empty: pass --all-keys to revert all keys")
+	}
+	return nil
 }
 
 func (a *app) runUndo(ctx context.Context, target job.Target, store objectstore.Store, options undo.Options) error {
