@@ -128,6 +128,9 @@ func (i *importer) startCatchUp(c *catchUp, source kv.NodeID, done func(error)) 
 				c.sourceHistory = response.History
 				c.target.LimitCommonTimestamp(i.site.findProvenTimestamp(history, response.History))
 			}
+			if c.refill != nil {
+				c.refill.rowsTimestamp = c.target.Timestamp()
+			}
 			c.receivedBytes += uint64(len(response.Body))
 			c.expectedBytes = uint64(max(int64(response.BaseBytes)-c.target.EstimateBaseBytes(), 0))
 			i.stats.CatchUpBytes.Add(uint64(response.SizeVT()))

@@ -17,7 +17,9 @@ type refill struct {
 	timeline uint64
 	// timestamp is that of the site's round of refills, or zero if there is no cut to preserve.
 	timestamp kv.Timestamp
-	phase     refillPhase
+	// rowsTimestamp is that of the fetched rows, or zero until it is known. It is later if the primary has no pin at timestamp.
+	rowsTimestamp kv.Timestamp
+	phase         refillPhase
 	// lostRows, if not nil, must be exported before the fetch begins.
 	lostRows *lostRows
 }
@@ -30,7 +32,10 @@ const (
 	refillProposed
 )
 
-var errRefillAbandoned = errors.New("the replica no longer leads the standby shard, or needs no refill")
+var (
+	errRefillAbandoned  = errors.New("the replica no longer leads the standby shard, or needs no refill")
+	errRefillSuperseded = errors.New("a round of refills with a later timestamp has begun")
+)
 
 // getRefillTimestamp returns the timestamp of the site's round of refills, or zero if the shard has passed it.
 func (l *standbyLeader) getRefillTimestamp() kv.Timestamp {
@@ -72,6 +77,12 @@ func (l *standbyLeader) isStagedDiffUseful(staged kv.Timestamp) bool {
 	return staged > l.receiver.GetAccepted() && staged >= l.getRefillTimestamp() && (l.receiver.IsTruncated() || l.getRefillTimestamp() != 0)
 }
 
+// mayInstallRefill is false for a shard that has passed the round's timestamp. Its diff would put it above the round's cut.
+func (l *standbyLeader) mayInstallRefill() bool {
+	progress := l.getProgress()
+	return l.state.IsStale() || progress.GetRefillsStaged() && (progress.RefillTimestamp == 0 || l.getRefillTimestamp() != 0)
+}
+
 func (l *standbyLeader) getRefillProgress(c *catchUp) wire.Refill {
 	switch {
 	case c != nil && c.refill != nil && c.refill.phase >= refillStaged:
@@ -108,7 +119,7 @@ func (i *importer) startRefill(l *standbyLeader) {
 			i.cancelCatchUp(err)
 			return
 		}
-		c.refill.phase = refillStaged
+		c.refill.phase, c.refill.rowsTimestamp = refillStaged, c.target.Timestamp()
 	})
 }
 
@@ -123,6 +134,9 @@ func (l *standbyLeader) describeRefill(report *wire.ShardReport, c *catchUp) {
 	if c != nil && c.refill != nil && report.Refill == wire.Refill_REFILL_FETCHING {
 		report.RefillReceivedBytes, report.RefillExpectedBytes = c.receivedBytes, c.expectedBytes
 	}
+	if c != nil && c.refill != nil {
+		report.RefillTimestamp = uint64(c.refill.rowsTimestamp)
+	}
 	report.IsStreaming = report.Refill == wire.Refill_REFILL_NONE && l.isReceiving() && l.getFreeBacklogBytes() > 0 && !l.budgets.isDiskSpaceLow
 }
 
@@ -136,9 +150,12 @@ func (i *importer) tickRefill(c *catchUp) {
 			i.jobs.runInfallible(rows.close, func() { i.catchUp = nil })
 		}
 	case c.refill.phase == refillFetching:
+		if rows := c.refill.rowsTimestamp; rows != 0 && l.isCurrent() && !i.state.IsStale() && rows < l.getRefillTimestamp() {
+			c.fetcher.MaybeCancel(errRefillSuperseded)
+		}
 	case !l.isCurrent() || c.refill.phase == refillStaged && !l.isStagedDiffUseful(c.target.Timestamp()):
 		i.cancelCatchUp(errRefillAbandoned)
-	case c.refill.phase == refillStaged && (i.state.IsStale() || i.getProgress().GetRefillsStaged()):
+	case c.refill.phase == refillStaged && l.mayInstallRefill():
 		c.refill.phase = refillProposed
 		l.appendRecords().AddRefill(c.target.Timestamp())
 	}

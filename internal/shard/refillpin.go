@@ -32,9 +32,13 @@ func (e *exporter) updateRefillPin(ack *wire.StreamAck) {
 	if !e.state.Mode().Role.IsPrimary() || !e.isOnTimeline(ack.Timeline) {
 		return
 	}
+	// A standby node that has just started does not know the round yet, and still needs the pin.
+	if held := e.refillPin.snapshot; at == 0 && held != nil && kv.Timestamp(ack.Received) < held.Timestamp() {
+		return
+	}
 	if !e.refillPin.isAt(at) {
 		if e.refillPin.release(); at != 0 && at <= e.state.Applied() {
-			// If that fails, offerRefill falls back to the checkpoint.
+			// If that fails, offerRefill falls back to the checkpoint, and the standby starts a new round.
 			e.refillPin.snapshot = e.store.Pin(at, "")
 		}
 	}

@@ -1,6 +1,8 @@
 package control
 
 import (
+	"slices"
+
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -11,6 +13,7 @@ import (
 // row diff as of one timestamp, and none installs it until all have staged theirs
 // or have received that timestamp by their streams. The old cut is promotable until
 // then, and the round's timestamp right after, without further help from the primary.
+// If the primary no longer has a shard's rows as of that timestamp, a new round begins.
 //
 // Safety does not depend on rounds: promotion checks the shards' own reports.
 
@@ -18,14 +21,18 @@ import (
 func (m *shardMonitor) chooseRefillTimestamp(hasCut bool) kv.Timestamp {
 	current, shards := kv.Timestamp(m.progress.RefillTimestamp), &m.shards
 	isNeeded := shards.FetchingCount+shards.StagedCount > 0
-	if current > shards.ResolvedTimestamp && (isNeeded || !hasCut) {
+	if current > shards.ResolvedTimestamp && (!hasCut || isNeeded && !m.table.hasLaterRefill(current)) {
 		return current
+	}
+	// The primary pins the timestamp of a round only for the shards whose leaders ask for it in time.
+	if !isNeeded || !hasCut || len(shards.Leaderless) > 0 {
+		return 0
 	}
 	primary := m.link.heartbeat.GetProgress()
 	isPrimaryKnown := m.link.getSilence(m.env.Now()) < timing.LinkTimeout &&
 		m.link.heartbeat.Summary.Role.IsPrimary() && primary.GetTimeline() == m.state.Mode.Timeline
 	// No checkpoint of the primary passes its present watermark within the next seconds (S1).
-	if watermark := kv.Timestamp(primary.GetWatermark()); isNeeded && hasCut && isPrimaryKnown && watermark > shards.ResolvedTimestamp {
+	if watermark := kv.Timestamp(primary.GetWatermark()); isPrimaryKnown && watermark > shards.ResolvedTimestamp {
 		return watermark
 	}
 	return 0
@@ -43,5 +50,21 @@ func (l *leader) planRefills(progress *wire.SiteProgress) {
 	// A promotion would cancel the diffs that are not installed yet, and leave neither cut.
 	isPromoting := l.isProposingState || isRunning(l.state.SiteProcedure) && l.state.SiteProcedure.Kind == pb.ProcedureKind_PROMOTE
 	mayBegin := !isPromoting && len(l.monitor.shards.Leaderless) == 0
-	progress.RefillsStaged = timestamp != 0 && l.monitor.shards.ResolvedUnlessStaged >= timestamp && (mayBegin || l.progress.RefillsStaged)
+	progress.RefillsStaged = timestamp != 0 && l.monitor.table.canReach(timestamp) && (mayBegin || l.progress.RefillsStaged)
+}
+
+// hasLaterRefill reports whether a shard that needs the rows as of timestamp is getting later ones.
+func (table shardTable) hasLaterRefill(timestamp kv.Timestamp) bool {
+	return slices.ContainsFunc(table, func(entry shardEntry) bool {
+		return entry.GetResolvedTimestamp() < uint64(timestamp) && entry.GetRefillTimestamp() > uint64(timestamp)
+	})
+}
+
+// canReach reports whether every shard has received timestamp, or has staged the rows as of exactly that timestamp.
+func (table shardTable) canReach(timestamp kv.Timestamp) bool {
+	return !slices.ContainsFunc(table, func(entry shardEntry) bool {
+		// A release before deployment version 3 reports no timestamp.
+		isStaged := entry.GetRefill() == wire.Refill_REFILL_STAGED && (entry.RefillTimestamp == uint64(timestamp) || entry.RefillTimestamp == 0)
+		return !isStaged && entry.GetResolvedTimestamp() < uint64(timestamp)
+	})
 }

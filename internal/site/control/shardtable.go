@@ -82,7 +82,7 @@ func (entry *shardEntry) hasApplied(mode *wire.Mode) bool {
 // aggregate summarizes the reports under the Mode of state.
 func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.Duration) failover.Shards {
 	mode := state.Mode
-	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp, ResolvedUnlessStaged: kv.MaxTimestamp}
+	shards := failover.Shards{ResolvedTimestamp: kv.MaxTimestamp, Applied: kv.MaxTimestamp}
 	for index := range table {
 		entry, shard := &table[index], kv.ShardID(index)
 		if entry.getLeader(d, now) == 0 {
@@ -114,8 +114,6 @@ func (table shardTable) aggregate(state *wire.SiteState, d *detector, now time.D
 		}
 		if entry.Refill == wire.Refill_REFILL_STAGED {
 			shards.StagedCount++
-		} else {
-			shards.ResolvedUnlessStaged = min(shards.ResolvedUnlessStaged, resolved)
 		}
 		if resolved < shards.ResolvedTimestamp {
 			shards.ResolvedTimestamp, shards.SlowestShard = resolved, shard

@@ -54,8 +54,6 @@ type Shards struct {
 	Histories HistoryChecks
 	// FetchingCount standby shards need or are fetching a row diff, and StagedCount have one.
 	FetchingCount, StagedCount int
-	// ResolvedUnlessStaged is ResolvedTimestamp among the shards without a staged diff.
-	ResolvedUnlessStaged kv.Timestamp
 	// Floor is the lowest timestamp at which all of a standby's shards can be read or promoted.
 	Floor kv.Timestamp
 	// ResolvedTimestamp is the lowest resolved or received timestamp, which SlowestShard

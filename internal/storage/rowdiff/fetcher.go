@@ -236,6 +236,13 @@ func (f *Fetcher) Stop() {
 	}
 }
 
+// MaybeCancel fails the transfer with reason if it is waiting for a response. The caller must repeat the call until OnDone.
+func (f *Fetcher) MaybeCancel(reason error) {
+	if f.transmissionCount > 0 {
+		f.finish(reason)
+	}
+}
+
 func (f *Fetcher) finish(err error) {
 	f.Stop()
 	if err == nil {

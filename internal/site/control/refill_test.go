@@ -1,0 +1,64 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/jinhai-freight/plimsoll/internal/base/wire"
+	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/site/failover"
+)
+
+func (s *testSite) sendPrimaryWatermark(watermark uint64) {
+	summary := failover.Summarize(s.initial)
+	summary.Role = wire.Role_ROLE_PRIMARY
+	s.route(100, s.getLeader().id, &wire.CrossSiteHeartbeat{
+		Site: "remote", Summary: summary, Progress: &wire.SiteProgress{Timeline: s.initial.Mode.Timeline, Watermark: watermark},
+	})
+}
+
+// reportRefills keeps the cut at 10. The first shards have refills with rows as of timestamps, and the others have received 1000.
+func (s *testSite) reportRefills(refill wire.Refill, timestamps ...uint64) {
+	s.report(1000, 10, func(shards []*wire.ShardReport) {
+		for index, timestamp := range timestamps {
+			shards[index].Refill, shards[index].RefillTimestamp, shards[index].ResolvedTimestamp = refill, timestamp, 10
+		}
+	})
+}
+
+func (s *testSite) requireRound(expectedTimestamp uint64, isInstallable bool) {
+	s.t.Helper()
+	if progress := getLast[*wire.SiteProgress](s.nodes[2]); progress.RefillTimestamp != expectedTimestamp || progress.RefillsStaged != isInstallable {
+		s.t.Fatalf("the progress is {%v}, expected refill timestamp %d and refills_staged %t", progress, expectedTimestamp, isInstallable)
+	}
+}
+
+func TestRefillWithLaterRowsStartsNewRound(t *testing.T) {
+	for _, refill := range []wire.Refill{wire.Refill_REFILL_FETCHING, wire.Refill_REFILL_STAGED} {
+		s := newSite(t, config.Standby, 3)
+		s.sendPrimaryWatermark(50)
+		s.reportRefills(wire.Refill_REFILL_FETCHING, 0, 0)
+		s.requireRound(50, false)
+		s.sendPrimaryWatermark(90)
+		s.reportRefills(refill, 50, 70)
+		s.requireRound(90, false)
+		// The diffs of the previous round do not count.
+		s.reportRefills(wire.Refill_REFILL_STAGED, 50, 90)
+		s.requireRound(90, false)
+		s.reportRefills(wire.Refill_REFILL_STAGED, 90, 90)
+		s.requireRound(90, true)
+	}
+}
+
+func TestRoundOfRefillsWaitsForLeadersOfAllShards(t *testing.T) {
+	s := newSite(t, config.Standby, 3)
+	s.report(10, 10, nil)
+	fetching := &wire.ShardReport{Term: 1, ModeVersion: 1, Timeline: s.initial.Mode.Timeline, ResolvedTimestamp: 10, Refill: wire.Refill_REFILL_FETCHING}
+	s.advance(10 * time.Second)
+	s.sendPrimaryWatermark(50)
+	s.route(3, 3, &wire.ShardReports{Reports: []*wire.ShardReport{fetching}})
+	s.advance(100 * time.Millisecond)
+	s.requireRound(0, false)
+	s.reportRefills(wire.Refill_REFILL_FETCHING, 0)
+	s.requireRound(50, false)
+}
