@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/base64"
+	"slices"
 	"strings"
 	"time"
 
@@ -103,7 +104,10 @@ func convertWatchResponse(response *pb.WatchResponse, minWallTime int64) *Change
 	for index, transaction := range response.Transactions {
 		first := len(mutations)
 		for _, mutation := range transaction.Mutations {
-			mutations = append(mutations, Mutation{Kind: MutationKind(mutation.Kind), Key: mutation.Key, Value: mutation.Value, Amount: mutation.Amount})
+			// The slices share one buffer. Clipping keeps an append from overwriting what follows.
+			mutations = append(mutations, Mutation{
+				Kind: MutationKind(mutation.Kind), Key: slices.Clip(mutation.Key), Value: slices.Clip(mutation.Value), Amount: mutation.Amount,
+			})
 		}
 		converted := &batch.Transactions[index]
 		converted.Timestamp, converted.Time = Timestamp(transaction.Timestamp), time.Unix(0, max(transaction.WallTime, minWallTime))

@@ -13,7 +13,8 @@ import (
 // one round trip.
 //
 // The zero value is empty. The methods copy their arguments. Commit reports the
-// first invalid argument or exceeded limit.
+// first invalid argument or exceeded limit. A copy of a OneShot is independent of
+// the original, but fails with ErrInvalidArgument if that is Reset before the copy is modified.
 type OneShot struct {
 	conditions []*pb.Condition
 	mutations  []*pb.Mutation
@@ -21,11 +22,51 @@ type OneShot struct {
 	// byteCount is the total length of the keys and values.
 	byteCount int
 	failure   *Error
+	// memory is nil until the first element is added. The elements are intact while generation equals its own.
+	memory     *memoryOwnership
+	generation uint64
+}
+
+// memoryOwnership names the OneShot that may write to the lists and the arena, which an assignment shares with a copy.
+type memoryOwnership struct {
+	owner *OneShot
+	// generation counts the owner's calls of Reset.
+	generation uint64
 }
 
 // Reset empties the transaction and keeps its memory for reuse.
 func (o *OneShot) Reset() {
-	*o = OneShot{conditions: o.conditions[:0], mutations: o.mutations[:0], arena: o.arena[:0]}
+	if o.memory == nil || o.memory.owner != o {
+		*o = OneShot{}
+		return
+	}
+	o.memory.generation++
+	*o = OneShot{conditions: o.conditions[:0], mutations: o.mutations[:0], arena: o.arena[:0], memory: o.memory, generation: o.memory.generation}
+}
+
+// getFailure returns the reason why o cannot be committed, or nil.
+func (o *OneShot) getFailure() *Error {
+	if o.failure == nil && o.memory != nil && o.generation != o.memory.generation {
+		return newError(ErrInvalidArgument, "the OneShot is a copy of one that has since been Reset")
+	}
+	return o.failure
+}
+
+// unshareMemory moves the elements of a copy into memory of its own.
+func (o *OneShot) unshareMemory() {
+	if o.memory == nil || o.memory.owner == o && o.generation == o.memory.generation {
+		return
+	}
+	shared := *o
+	if *o = (OneShot{byteCount: shared.byteCount, failure: shared.getFailure(), memory: &memoryOwnership{owner: o}}); o.failure != nil {
+		return
+	}
+	for _, condition := range shared.conditions {
+		o.conditions = append(o.conditions, condition.CloneVT())
+	}
+	for _, mutation := range shared.mutations {
+		o.mutations = append(o.mutations, mutation.CloneVT())
+	}
 }
 
 func (o *OneShot) isEmpty() bool { return len(o.conditions) == 0 && len(o.mutations) == 0 }
@@ -97,8 +138,11 @@ func (o *OneShot) addMutation(kind pb.Mutation_Kind, key, value []byte) *pb.Muta
 // admit accounts for one more element of a list that has listLength elements,
 // and reports whether the transaction is still valid.
 func (o *OneShot) admit(key, value []byte, listLength int) bool {
-	if o.failure != nil {
+	if o.unshareMemory(); o.failure != nil {
 		return false
+	}
+	if o.memory == nil {
+		o.memory = &memoryOwnership{owner: o}
 	}
 	o.byteCount += len(key) + len(value)
 	if o.failure = checkKeyAndValue(key, value); o.failure == nil {
@@ -110,8 +154,8 @@ func (o *OneShot) admit(key, value []byte, listLength int) bool {
 // Commit runs a one-shot transaction, and retries it after conflicts and node
 // failures. It does not modify transaction.
 func (c *Client) Commit(ctx context.Context, transaction *OneShot) (Result, error) {
-	if transaction.failure != nil {
-		return Result{}, transaction.failure
+	if failure := transaction.getFailure(); failure != nil {
+		return Result{}, failure
 	}
 	if transaction.isEmpty() {
 		return Result{}, nil

@@ -85,9 +85,22 @@ func (floor *standbyFloor) raise(point ReadPoint, current TimelineID) {
 // It uses only CommitTimestamp and Timeline. Without the first it does not wait,
 // and without the second it assumes the current timeline.
 func (c *Client) WaitForStandby(ctx context.Context, commit Result) (ReadPoint, error) {
-	source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
-	failure := source.begin(ctx)
-	return source.point, failure.asError()
+	for {
+		source := reader{client: c, standby: true, minimum: ReadPoint{Timestamp: commit.CommitTimestamp, Timeline: commit.Timeline}}
+		if failure := source.begin(ctx); failure != nil || commit.Timeline == 0 || source.point.Timeline == commit.Timeline {
+			return source.point, failure.asError()
+		}
+		// A request for a commit of an earlier timeline cannot name the standbyFloor too. That includes the commit now.
+		current := reader{client: c, standby: true}
+		failure := current.begin(ctx)
+		if failure != nil {
+			return ReadPoint{}, failure
+		}
+		if current.point.Timeline == source.point.Timeline {
+			current.point.Timestamp = max(current.point.Timestamp, source.point.Timestamp)
+			return current.point, nil
+		}
+	}
 }
 
 // begin fixes the read point without reading a key.

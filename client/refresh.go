@@ -100,7 +100,7 @@ func (t *Txn) lockAndRead(keys [][]byte) ([]Value, error) {
 
 // recordRead adds key to the read set.
 func (a *attempt) recordRead(key []byte, value Value) {
-	a.readKeys = append(a.readKeys, a.writes.arena.copy(key))
+	a.readKeys = append(a.readKeys, a.readArena.copy(key))
 	observed := &a.observed
 	if observed.isIncomplete = observed.isIncomplete || len(a.readKeys) > maxRefreshedKeyCount; observed.isIncomplete {
 		return

@@ -82,7 +82,7 @@ func (u *update) handleRead() {
 func (u *update) buildAndCommit(value Value) {
 	u.exchange.onComplete = u.onCommit
 	switch {
-	case u.runFunction(func(txn *Txn) error { return u.handler.Build(value, &txn.writes) }):
+	case u.runFunction(func(txn *Txn) error { return u.buildWrites(value, txn) }):
 		if !u.tryStartCommit(&u.exchange) {
 			go u.continueBlocking(u.runCommit)
 		}
@@ -91,6 +91,13 @@ func (u *update) buildAndCommit(value Value) {
 	default:
 		u.finishSubmission()
 	}
+}
+
+// buildWrites lets the handler fill the writes of txn, which it may do by assigning another OneShot.
+func (u *update) buildWrites(value Value, txn *Txn) error {
+	err := u.handler.Build(value, &txn.writes)
+	txn.writes.unshareMemory()
+	return err
 }
 
 func (u *update) handleCommit() {
@@ -120,7 +127,7 @@ func (u *update) restartBlocking() {
 				return err
 			}
 		}
-		return u.handler.Build(value, &txn.writes)
+		return u.buildWrites(value, txn)
 	})
 	u.finishSubmission()
 }

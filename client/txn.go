@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"iter"
@@ -35,6 +34,8 @@ type attempt struct {
 	writes     OneShot
 	writeIndex writeIndex
 	readKeys   [][]byte
+	// readArena stores readKeys. That of writes would not do, because a Handler can reset it.
+	readArena  arena
 	readRanges []*scannedRange
 	// failure is the first failed read.
 	failure *Error
@@ -78,13 +79,13 @@ var finishedAttempt = &attempt{locks: &advisoryLocks{}, failure: errTxnFinished,
 // reset empties a. It keeps the memory, unless that is large or a scan's iterator may refer to it.
 func (a *attempt) reset() {
 	const maxKeptBytes = 16 << 10
-	if a.observed.isIncomplete || cap(a.writes.arena) > maxKeptBytes {
+	if a.observed.isIncomplete || max(cap(a.writes.arena), cap(a.readArena), a.writes.byteCount) > maxKeptBytes {
 		*a = attempt{}
 		return
 	}
 	a.writes.Reset()
 	clear(a.observed.values)
-	*a = attempt{writes: a.writes, readKeys: a.readKeys[:0], observed: observations{values: a.observed.values[:0]}}
+	*a = attempt{writes: a.writes, readKeys: a.readKeys[:0], readArena: a.readArena[:0], observed: observations{values: a.observed.values[:0]}}
 }
 
 func (t *Txn) getFailure() *Error {
@@ -259,8 +260,8 @@ func (t *Txn) prepareScan() error {
 func (t *Txn) trackScan(keyRange Range) *scannedRange {
 	scanned := &scannedRange{}
 	if t.locks != nil && !keyRange.isEmpty() {
-		keyRange.Start, keyRange.End = bytes.Clone(keyRange.Start), bytes.Clone(keyRange.End)
-		scanned.bounds, scanned.requestedEnd = keyRange.toProto(), keyRange.End
+		scanned.bounds = keyRange.toProto()
+		scanned.requestedEnd = scanned.bounds.End
 		t.readRanges = append(t.readRanges, scanned)
 	}
 	return scanned

@@ -48,7 +48,7 @@ type Range struct {
 
 // PrefixRange returns the range of all keys that start with prefix.
 func PrefixRange(prefix []byte) Range {
-	bounds := kv.PrefixRange(prefix)
+	bounds := kv.PrefixRange(bytes.Clone(prefix))
 	return Range{Start: bounds.Start, End: bounds.End}
 }
 
@@ -60,8 +60,9 @@ func (r Range) InShard(shard int) Range {
 
 func (r Range) isEmpty() bool { return len(r.End) > 0 && bytes.Equal(r.Start, r.End) }
 
+// toProto copies the bounds, because the caller may reuse them during a scan.
 func (r Range) toProto() *pb.KeyRange {
-	return &pb.KeyRange{Start: r.Start, End: r.End, Shard: r.shard}
+	return &pb.KeyRange{Start: bytes.Clone(r.Start), End: bytes.Clone(r.End), Shard: r.shard}
 }
 
 // ReadPoint identifies the snapshot that a read observed.

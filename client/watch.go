@@ -55,9 +55,9 @@ func (options WatchOptions) toProto() (*pb.WatchRequest, *Error) {
 		return nil, newError(ErrInvalidArgument, "WatchOptions.StreamCount is %d, but must be from 0 to %d", options.StreamCount, maxStreamCount)
 	}
 	return &pb.WatchRequest{
-		ResumeToken: options.Resume, Timeline: uint64(options.After.Timeline), AfterTimestamp: uint64(options.After.Timestamp),
+		ResumeToken: bytes.Clone(options.Resume), Timeline: uint64(options.After.Timeline), AfterTimestamp: uint64(options.After.Timestamp),
 		StartWallTime: toWallTime(options.StartTime), EndTimestamp: uint64(options.EndTimestamp), EndWallTime: toWallTime(options.EndTime),
-		Prefix: options.Prefix, Partition: uint32(options.Partition), PartitionCount: uint32(options.PartitionCount),
+		Prefix: bytes.Clone(options.Prefix), Partition: uint32(options.Partition), PartitionCount: uint32(options.PartitionCount),
 		IncludeSystemKeys: options.IncludeSystemKeys, Unconfirmed: options.Unconfirmed, AcceptsCompression: true,
 	}, nil
 }
