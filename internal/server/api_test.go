@@ -151,6 +151,8 @@ func testJSON(t *testing.T, node *endpoint) {
 	node.expectHTTP(t, "POST /v1/KeyValue/Commit", insert, http.StatusBadRequest, "CONDITION_FAILED")
 	node.expectHTTP(t, "POST /v1/KeyValue/Get", `{"keys": ["Yg=="]}`, http.StatusOK, "Ym9va2Vk")
 	node.expectHTTP(t, "POST /v1/Admin/GetStatus", "", http.StatusOK, "PRIMARY")
+	node.expectHTTP(t, "POST /v1/Admin/PurgeLostTransactions?dry_run=true", "", http.StatusBadRequest, "query")
+	node.expectHTTP(t, "POST /v1/KeyValue/Get?standby=true", `{"keys": ["Yg=="]}`, http.StatusBadRequest, "query")
 	node.expectHTTP(t, "GET /v1/KeyValue/Commit", "", http.StatusMethodNotAllowed, "")
 }
 
@@ -166,6 +168,9 @@ func testRawKeys(t *testing.T, node *endpoint) {
 	node.expectHTTP(t, "DELETE"+path+"?rest", "", http.StatusBadRequest, "%3F")
 	for _, key := range []string{"https://host/a", "/a", "a//", "a/./b", "a/../b"} {
 		node.expectHTTP(t, "PUT /v1/keys/"+key, value, http.StatusBadRequest, "%2F")
+	}
+	for _, base := range []string{"/", "/.", "/base/.."} {
+		node.expectHTTP(t, "PUT "+base+"/v1/keys/raw/%7B42%7D", value, http.StatusBadRequest, "base URL")
 	}
 	node.expectHTTP(t, "PUT /v1/keys/a/.b/", value, http.StatusNoContent, "")
 	node.expectHTTP(t, "PUT /v1/keys/%2E", value, http.StatusNoContent, "")

@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/netip"
+	"slices"
 	"strings"
 
 	"google.golang.org/grpc"
@@ -26,7 +27,7 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) {
 		for _, method := range service.description.Methods {
 			path := "/v1/" + strings.TrimPrefix(name, "plimsoll.v1.") + "/" + method.MethodName
 			role := getMethodRole("/" + name + "/" + method.MethodName)
-			mux.Handle("POST "+path, s.requireRole(role, rejectUnsupportedConditions(service.newJSONHandler(method.Handler))))
+			mux.Handle("POST "+path, s.requireRole(role, rejectUnsupportedConditions(service.newJSONHandler(method))))
 		}
 	}
 	mux.Handle("GET "+keyPattern, s.requireRole(security.RoleRead, rejectUnsupportedConditions(s.frontend.serveKeyGet, ifMatchHeader, ifNoneMatchHeader)))
@@ -34,9 +35,34 @@ func (s *server) addAPIRoutes(mux *http.ServeMux) {
 	mux.Handle("DELETE "+keyPattern, s.requireRole(security.RoleWrite, rejectUnsupportedConditions(s.frontend.serveKeyDelete, ifMatchHeader, ifNoneMatchHeader)))
 }
 
+// readOnlyMethods have no effect that a caller would have to know of before it repeats them.
+var readOnlyMethods = []string{
+	pb.KeyValue_Begin_FullMethodName, pb.KeyValue_Get_FullMethodName, pb.KeyValue_Scan_FullMethodName,
+	pb.KeyValue_PinSnapshot_FullMethodName, pb.KeyValue_GetTopology_FullMethodName,
+	pb.Admin_GetStatus_FullMethodName, pb.Admin_CollectDigests_FullMethodName, pb.Admin_ListSnapshots_FullMethodName,
+	pb.Admin_ListLostTransactions_FullMethodName, pb.Admin_SummarizeLostTransactions_FullMethodName, pb.Admin_ListAuditRecords_FullMethodName,
+}
+
+// convertInterruption gives an Error detail with code to the error of a call that ended without a result, as when
+// the node stops. Such a call may have taken effect, whereas the HTTP status of UNAVAILABLE says that it has not.
+func convertInterruption(err error, code pb.Error_Code) error {
+	failure := status.Convert(err)
+	if len(failure.Details()) > 0 || !slices.Contains([]codes.Code{codes.Unavailable, codes.DeadlineExceeded, codes.Canceled}, failure.Code()) {
+		return err
+	}
+	return convertError(&pb.Error{Code: code, Message: failure.Message()})
+}
+
 // newJSONHandler ignores the Content-Type, because curl -d declares a form by default.
-func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.HandlerFunc {
+func (service grpcService) newJSONHandler(method grpc.MethodDesc) http.HandlerFunc {
+	interruptionCode := pb.Error_OUTCOME_UNKNOWN
+	if slices.Contains(readOnlyMethods, "/"+service.description.ServiceName+"/"+method.MethodName) {
+		interruptionCode = pb.Error_UNAVAILABLE
+	}
 	return func(writer http.ResponseWriter, request *http.Request) {
+		if !checkQueryIsEmpty(writer, request, "this route takes no query; send the request's fields as JSON in the body") {
+			return
+		}
 		decode := func(message any) error {
 			body, err := readJSONBody(writer, request)
 			if err != nil || len(body) == 0 {
@@ -50,9 +76,9 @@ func (service grpcService) newJSONHandler(method grpc.MethodHandler) http.Handle
 		}
 		address, _ := netip.ParseAddrPort(request.RemoteAddr) // The server has set it from a TCP connection.
 		ctx := peer.NewContext(request.Context(), &peer.Peer{Addr: net.TCPAddrFromAddrPort(address)})
-		response, err := method(service.implementation, ctx, decode, nil)
+		response, err := method.Handler(service.implementation, ctx, decode, nil)
 		if err != nil {
-			writeHTTPError(writer, err)
+			writeHTTPError(writer, convertInterruption(err, interruptionCode))
 			return
 		}
 		writeJSON(writer, http.StatusOK, response.(proto.Message))

@@ -23,13 +23,15 @@ const (
 	versionHeader = "Plimsoll-Version"
 	// maxConditionalAttempts bounds the attempts of a write whose preconditions need a read.
 	maxConditionalAttempts = 10
+	// keyQueryMessage explains the refusal of a key that an unescaped "?" has cut short.
+	keyQueryMessage = `the only query is standby=true, for GET; write "?" in a key as %3F`
 )
 
 func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request) {
 	get := &pb.GetRequest{Keys: [][]byte{[]byte(request.PathValue("key"))}}
 	if request.URL.RawQuery == "standby=true" {
 		get.ReadPoint = &pb.ReadPoint{Standby: true}
-	} else if !checkQueryIsEmpty(writer, request) {
+	} else if !checkQueryIsEmpty(writer, request, keyQueryMessage) {
 		return
 	}
 	required, err := parsePreconditions(request.Header)
@@ -42,7 +44,7 @@ func (f *frontend) serveKeyGet(writer http.ResponseWriter, request *http.Request
 		err = status.Error(codes.NotFound, "the key does not exist")
 	}
 	if err != nil {
-		writeHTTPError(writer, err)
+		writeHTTPError(writer, convertInterruption(err, pb.Error_UNAVAILABLE))
 		return
 	}
 	value := response.Get.Values[0]
@@ -79,7 +81,7 @@ func (f *frontend) serveKeyDelete(writer http.ResponseWriter, request *http.Requ
 }
 
 func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Request, kind pb.Mutation_Kind, value []byte) {
-	if !checkQueryIsEmpty(writer, request) {
+	if !checkQueryIsEmpty(writer, request, keyQueryMessage) {
 		return
 	}
 	required, err := parsePreconditions(request.Header)
@@ -90,7 +92,7 @@ func (f *frontend) commitMutation(writer http.ResponseWriter, request *http.Requ
 	mutation := &pb.Mutation{Kind: kind, Key: []byte(request.PathValue("key")), Value: value}
 	switch version, err := f.commitConditionally(request.Context(), mutation, required); {
 	case err != nil:
-		writeHTTPError(writer, err)
+		writeHTTPError(writer, convertInterruption(err, pb.Error_OUTCOME_UNKNOWN))
 	case version == 0:
 		writePreconditionFailure(writer, mutation.Key)
 	default:
@@ -131,24 +133,24 @@ func (f *frontend) tryCommit(ctx context.Context, mutation *pb.Mutation, conditi
 	return response.GetCommit().GetCommitTimestamp(), err
 }
 
-// checkQueryIsEmpty keeps a key with an unescaped "?" from being cut short without notice.
-func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request) bool {
+// checkQueryIsEmpty refuses a request with message if it has a query, which would otherwise be ignored.
+func checkQueryIsEmpty(writer http.ResponseWriter, request *http.Request, message string) bool {
 	if request.URL.RawQuery == "" && !request.URL.ForceQuery {
 		return true
 	}
-	writeHTTPError(writer, convertError(&pb.Error{
-		Code: pb.Error_INVALID_ARGUMENT, Message: `the only query is standby=true, for GET; write "?" in a key as %3F`,
-	}))
+	writeHTTPError(writer, convertError(&pb.Error{Code: pb.Error_INVALID_ARGUMENT, Message: message}))
 	return false
 }
 
 // rejectUncleanKeyPaths keeps http.ServeMux from redirecting a key such as "a//b" to the key "a/b".
+// A redirect that only cleans the part before the key changes the key too, because it escapes the path a second time.
 func rejectUncleanKeyPaths(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		escaped := request.URL.EscapedPath()
-		if strings.HasPrefix(escaped, keyPathPrefix) && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
+		if strings.Contains(request.URL.Path, "/keys/") && path.Clean(escaped) != strings.TrimSuffix(escaped, "/") {
 			writeHTTPError(writer, convertError(&pb.Error{
-				Code: pb.Error_INVALID_ARGUMENT, Message: `the path has an empty, "." or ".." segment; write "/" in a key as %2F, and "." as %2E`,
+				Code:    pb.Error_INVALID_ARGUMENT,
+				Message: `the path has an empty, "." or ".." segment; end the base URL without "/", write "/" in a key as %2F, and "." as %2E`,
 			}))
 			return
 		}
