@@ -26,6 +26,9 @@ func TestFreightExample(t *testing.T) {
 	expensive := Shipment{ID: "expensive", Customer: cheap.Customer, Status: statusBooked, PriceCents: creditLimitCents}
 	checkError(t, errors.Join(bookShipment(ctx, db, cheap), bookShipment(ctx, db, expensive)), nil)
 	checkError(t, bookShipment(ctx, db, cheap), errAlreadyBooked)
+	for _, invalid := range []Shipment{{ID: "1", Customer: "M\xfcller"}, {ID: "\xfc", Customer: "acme"}, {ID: "2", Customer: "acme", Status: "\xfc"}} {
+		checkError(t, bookShipment(ctx, db, invalid), errNotUTF8)
+	}
 
 	invoices := make([]Invoice, 8)
 	var repeats errgroup.Group

@@ -147,13 +147,20 @@ func newPutCommand(a *app) *cobra.Command {
 	}
 	command.Flags().StringVar(&valuePath, "file", "", "read the value from `file`, or from standard input for -")
 	command.Flags().BoolVar(&ifAbsent, "if-absent", false, "fail if the key exists")
+	// The input is read before --timeout starts.
+	var fileValue []byte
+	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if valuePath == "" {
+			return nil
+		}
+		if fileValue, err = a.readInput(valuePath, client.MaxValueBytes); err != nil {
+			return fmt.Errorf("--file: %w", err)
+		}
+		return nil
+	}
 	return new(dataFlags).bind(a, command, func(ctx context.Context, db *client.Client, arguments [][]byte) error {
 		if valuePath != "" {
-			value, err := a.readInput(valuePath, client.MaxValueBytes)
-			if err != nil {
-				return fmt.Errorf("--file: %w", err)
-			}
-			arguments = append(arguments, value)
+			arguments = append(arguments, fileValue)
 		}
 		var transaction client.OneShot
 		if ifAbsent {

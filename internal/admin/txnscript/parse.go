@@ -9,6 +9,7 @@ import (
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf8"
 )
 
 // Syntax lists the statements, for help texts.
@@ -20,6 +21,9 @@ const Syntax = `  get KEY
   if-present KEY
   if-value KEY VALUE
   if-version KEY VERSION`
+
+// separators is the white space between tokens.
+const separators = " \t\n\v\f\r"
 
 type verb string
 
@@ -53,9 +57,10 @@ type Script []statement
 func Parse(lines []string) (Script, error) {
 	var script Script
 	for index, line := range lines {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+		if trimmed := strings.TrimSpace(line); trimmed == "" || trimmed[0] == '#' {
 			continue
 		}
+		line = strings.TrimRight(strings.TrimLeftFunc(line, unicode.IsSpace), separators)
 		parsed, err := parseStatement(line)
 		if err != nil {
 			return nil, fmt.Errorf("statement %d (%.60q): %w", index+1, line, err)
@@ -121,15 +126,19 @@ func parseInteger(text string) (int64, error) {
 	return integer, nil
 }
 
-// splitTokens splits line at white space. A token that starts with a double
-// quote is a Go string literal.
+// splitTokens splits line at separators. A token that starts with a double
+// quote is a Go string literal. It refuses a token whose bytes are ambiguous.
 func splitTokens(line string) ([]string, error) {
 	var tokens []string
-	for ; line != ""; line = strings.TrimSpace(line) {
+	for ; line != ""; line = strings.TrimLeft(line, separators) {
 		if line[0] != '"' {
-			length := strings.IndexFunc(line, unicode.IsSpace)
+			length := strings.IndexAny(line, separators)
 			if length < 0 {
 				length = len(line)
+			}
+			if index := strings.IndexFunc(line[:length], unicode.IsSpace); index >= 0 {
+				space, _ := utf8.DecodeRuneInString(line[index:])
+				return nil, fmt.Errorf("the white space %U is outside double quotes: quote the operand, or separate operands with a plain space", space)
 			}
 			tokens, line = append(tokens, line[:length]), line[length:]
 			continue
@@ -137,6 +146,10 @@ func splitTokens(line string) ([]string, error) {
 		quoted, err := strconv.QuotedPrefix(line)
 		if err != nil {
 			return nil, errors.New("unterminated string or invalid escape sequence")
+		}
+		// Unquote would replace such bytes. In some encodings, a byte of a character also equals a backslash.
+		if !utf8.ValidString(quoted) {
+			return nil, errors.New(`a quoted operand has bytes that are not UTF-8: write each as an escape sequence, such as \xfc`)
 		}
 		token, _ := strconv.Unquote(quoted) // QuotedPrefix has validated it.
 		tokens, line = append(tokens, token), line[len(quoted):]

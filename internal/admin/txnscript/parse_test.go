@@ -29,10 +29,22 @@ func TestParseNamesStatementAndCause(t *testing.T) {
 		"add k 1.5":       `"1.5" is not a 64-bit integer`,
 		"add k 1 min":     `unexpected "min"`,
 		"if-version k -1": "not an unsigned",
+
+		"put \"M\xfcller GmbH\" v": "not UTF-8",
+		"put k v\u00a0":            "U+00A0",
+		"put k \u3000v":            "U+3000",
 	} {
 		_, err := Parse([]string{"get k", line})
 		if err == nil || !strings.HasPrefix(err.Error(), "statement 2 ") || !strings.Contains(err.Error(), expectedMessage) {
 			t.Errorf("%q: got error %v, expected %q for statement 2", line, err, expectedMessage)
 		}
+	}
+}
+
+func TestParseKeepsExactBytes(t *testing.T) {
+	script, err := Parse([]string{"put M\xfcller \"\\xfc\ufffd\u00a0\""})
+	expected := Script{{verb: verbPut, key: []byte("M\xfcller"), value: []byte("\xfc\ufffd\u00a0")}}
+	if err != nil || !reflect.DeepEqual(script, expected) {
+		t.Fatalf("got %v and error %v, expected %v", script, err, expected)
 	}
 }
