@@ -36,6 +36,7 @@ linters:
           list-mode: lax
           files: ["**/internal/config/**", "!$test"]
           allow:
+            - github.com/jinhai-freight/plimsoll/internal/sys
             - github.com/jinhai-freight/plimsoll/internal/base
             - github.com/jinhai-freight/plimsoll/internal/config
           deny: *other-layers

@@ -93,8 +93,5 @@ func runDeletionJob(ctx context.Context, target job.Target, prefix []byte, progr
 	if err = bulk.DeleteRange(ctx, running, client.PrefixRange(prefix), progress); err == nil {
 		err = running.Finish(ctx, nil)
 	}
-	if err != nil {
-		return fmt.Errorf("the deletion is incomplete, run it again to resume it: %w", err)
-	}
-	return nil
+	return job.DescribeFailure("deletion", err)
 }

@@ -2,19 +2,23 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 	"github.com/jinhai-freight/plimsoll/internal/admin/jsonl"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 func formatCounts(counts bulk.Counts) string {
@@ -89,8 +93,9 @@ func (a *app) exportRows(ctx context.Context, output io.Writer, keyRange client.
 }
 
 func exportToNewFile(path string, export func(io.Writer) (bulk.Counts, error)) (bulk.Counts, error) {
+	existsErr := fmt.Errorf("%s exists: remove it or choose another name", path)
 	if _, err := os.Lstat(path); err == nil {
-		return bulk.Counts{}, fmt.Errorf("%s exists: remove it or choose another name", path)
+		return bulk.Counts{}, existsErr
 	}
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)))
 	if err != nil {
@@ -98,8 +103,16 @@ func exportToNewFile(path string, export func(io.Writer) (bulk.Counts, error)) (
 	}
 	defer func() { _ = file.Cleanup() }()
 	counts, err := export(file)
+	if err == nil {
+		err = file.Sync()
+	}
 	if err != nil {
 		return bulk.Counts{}, err
 	}
-	return counts, file.CloseAtomicallyReplace()
+	if err := fsutil.PublishFile(file.Name(), path); errors.Is(err, fs.ErrExist) {
+		return bulk.Counts{}, existsErr
+	} else if err != nil {
+		return bulk.Counts{}, err
+	}
+	return counts, fsutil.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

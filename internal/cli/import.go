@@ -30,7 +30,8 @@ func newImportCommand(a *app) *cobra.Command {
 Each line is {"key":"...","value":"..."}, with key_base64 or value_base64 for binary
 data. Existing keys are overwritten, and the last line of a key wins. The import is
 not one transaction, and succeeds only once both sites have every row. After an
-interruption or a failover, run it again: with the same input, it resumes.`,
+interruption or a failover, run it again: with the same input, it resumes, and
+writes again any earlier rows that have changed since.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			input, err := a.openInput(arguments[0])
@@ -93,7 +94,7 @@ func importRows(ctx context.Context, target job.Target, path string, input *bufi
 	case errors.Is(err, bulk.ErrInputChanged):
 		return cmp.Or(job.Discard(ctx, target.DB, definition.Name), fmt.Errorf("the import is incomplete, run it again to start from the first line: %w", err))
 	case err != nil:
-		return fmt.Errorf("the import is incomplete, run it again to resume it: %w", err)
+		return job.DescribeFailure("import", err)
 	case isLineError:
 		return fmt.Errorf("%w; rows imported before that line: %d", lineErr, progress.GetCounts().RowCount)
 	default:

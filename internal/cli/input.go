@@ -1,17 +1,29 @@
 package cli
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 )
 
-// openInput opens a file, or standard input for "-".
-func (a *app) openInput(path string) (io.ReadCloser, error) {
-	if path == "-" {
-		return io.NopCloser(a.stdin), nil
+// openInput opens a file, or standard input for "-". A read fails once the command is interrupted, even if the input is silent.
+func (a *app) openInput(path string) (_ io.ReadCloser, err error) {
+	source := io.NopCloser(a.stdin)
+	if path != "-" {
+		if source, err = os.Open(path); err != nil {
+			return nil, err
+		}
 	}
-	return os.Open(path)
+	reader, writer := io.Pipe()
+	ctx := a.command.Context()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })
+	go func() {
+		defer source.Close()
+		_, err := io.Copy(writer, source)
+		writer.CloseWithError(err)
+	}()
+	return reader, nil
 }
 
 // readInput reads a file, or standard input for "-", of at most maxBytes bytes.

@@ -8,7 +8,7 @@ import (
 	"strings"
 	"text/template"
 
-	"github.com/google/renameio/v2"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 // A template is used in place of the TOML encoder so that the file keeps its comments.
@@ -56,5 +56,5 @@ func (c *Config) Save(path string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return saved, renameio.WriteFile(path, text, 0o644)
+	return saved, fsutil.ReplaceFile(path, text, 0o644)
 }

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 	"github.com/jinhai-freight/plimsoll/internal/base/timing"
@@ -176,10 +175,10 @@ func (d *dataDirectory) writeIdentity(value identity) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(d.joinPath(identityFileName), append(text, '\n'), 0o600, renameio.WithTempDir(d.path)); err != nil {
+	if err := fsutil.ReplaceFile(d.joinPath(identityFileName), append(text, '\n'), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(fsutil.SyncDirectory(vfs.Default, d.path), fsutil.SyncDirectory(vfs.Default, filepath.Dir(d.path)))
+	return fsutil.SyncDirectory(vfs.Default, filepath.Dir(d.path))
 }
 
 // openLog opens the write-ahead log. A damaged log is replaced by an empty one,

@@ -68,7 +68,7 @@ type Source struct {
 // write stores the rows of source, and completes the manifest.
 func (s *Snapshot) write(ctx context.Context, source Source, progress *bulk.Progress) error {
 	readKeys := func(keys [][]byte) ([]client.Value, error) { return source.GetMany(ctx, keys) }
-	if restore, err := job.Find(readKeys, restoreJobName); err != nil {
+	if restore, err := job.Find(readKeys, job.RestoreName); err != nil {
 		return err
 	} else if restore != nil {
 		return fmt.Errorf("the deployment holds an unfinished restore of %s: run `plimsoll restore` again", restore.Description)

@@ -1,8 +1,8 @@
 package backup
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	pb "github.com/jinhai-freight/plimsoll/api/plimsollv1"
@@ -12,9 +12,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/admin/job"
 	"github.com/jinhai-freight/plimsoll/internal/admin/objectstore"
 )
-
-// restoreJobName is the same for every backup, so that a deployment has at most one unfinished restore.
-const restoreJobName = "restore-in-progress"
 
 // RestoreOptions configures Restore.
 type RestoreOptions struct {
@@ -29,33 +26,26 @@ type RestoreOptions struct {
 // Restore loads a backup into target, which may have any shard count. The deployment must be
 // empty, or hold an unfinished restore of the same state, which is resumed. The rows get new versions.
 func Restore(ctx context.Context, target job.Target, store objectstore.Store, options RestoreOptions, progress *bulk.Progress) (Result, error) {
-	unfinished, err := job.Find(func(keys [][]byte) ([]client.Value, error) { return target.DB.GetMany(ctx, keys) }, restoreJobName)
+	unfinished, err := job.Find(func(keys [][]byte) ([]client.Value, error) { return target.DB.GetMany(ctx, keys) }, job.RestoreName)
 	if err != nil {
 		return Result{}, err
 	}
-	state, err := findState(ctx, store, options.To, cmp.Or(unfinished, new(job.Definition)).Description)
+	state, err := findRestoredState(ctx, store, options.To, unfinished)
 	if err != nil {
 		return Result{}, err
 	}
 	if options.Part != (Part{}) && options.To.IsZero() && state.hasLog() {
 		return Result{}, fmt.Errorf("the parts of a restore must agree on its end: pass --to, at most %s", changelog.Point{Time: state.Position.Time})
 	}
-	// The early check avoids the verification of a large backup.
-	if err := target.DB.View(ctx, func(txn *client.Txn) error {
-		unfinished, err := job.Find(txn.GetMany, restoreJobName)
-		return cmp.Or(err, state.checkTarget(txn, unfinished))
-	}); err != nil {
-		return Result{}, err
-	}
-	if err := state.Base.checkBeforeRestore(ctx); err != nil {
-		return Result{}, err
-	}
-	restore, err := job.Start(ctx, target, job.Definition{Name: restoreJobName, Description: state.describe()}, state.checkTarget)
-	if err != nil {
+	restore, err := state.startJob(ctx, target)
+	if errors.Is(err, errOtherRestore) && unfinished == nil {
+		// Another part has started meanwhile, and may have chosen another base or timestamp for the same options.To.
+		return Restore(ctx, target, store, options, progress)
+	} else if err != nil {
 		return Result{}, err
 	}
 	if err := state.runRestore(ctx, restore, target.Config, options, progress); err != nil {
-		return Result{}, fmt.Errorf("the restore is incomplete, run it again to resume it: %w", err)
+		return Result{}, job.DescribeFailure("restore", err)
 	}
 	return state.summarize(), nil
 }
@@ -66,18 +56,6 @@ func (s *Snapshot) checkBeforeRestore(ctx context.Context) error {
 		return s.verifyFiles(ctx, new(bulk.Progress))
 	}
 	return s.checkFileSizes(ctx)
-}
-
-// checkTarget is the job.Precondition of a restore.
-func (s *State) checkTarget(txn *client.Txn, unfinished *job.Definition) error {
-	if unfinished == nil {
-		for row, err := range txn.Scan(client.Range{Limit: 1}) {
-			return cmp.Or(err, fmt.Errorf("the deployment is not empty (it has the key %.80q): restore into a new deployment", row.Key))
-		}
-	} else if unfinished.Description != s.describe() {
-		return fmt.Errorf("the deployment holds an unfinished restore of %s: restore into a new deployment", unfinished.Description)
-	}
-	return nil
 }
 
 func (s *State) runRestore(ctx context.Context, restore *job.Job, config client.Config, options RestoreOptions, progress *bulk.Progress) error {

@@ -18,15 +18,12 @@ const (
 	maxScansInFlight = 16
 )
 
-// DeleteRange deletes the rows of keyRange, each shard's in key order. A shard's position in owner is
-// its last deleted key, so neither this run nor a resumed one deletes a row that is written behind it.
+// DeleteRange deletes the rows of keyRange, each shard's in key order. A resumed run scans
+// the whole range again, because rows may have been written behind the interrupted one.
 func DeleteRange(ctx context.Context, owner *job.Job, keyRange client.Range, progress *Progress) error {
 	return forEachShard(ctx, owner.DB(), func(ctx context.Context, shard int) error {
-		cursor, remaining := owner.OpenCursor(shard, 0), keyRange.InShard(shard)
-		if lastKey := cursor.Position(); lastKey != nil {
-			remaining.Start = kv.GetSuccessor(lastKey)
-		}
-		return visitPages(ctx, owner.DB(), remaining, progress, func(keys [][]byte) error {
+		cursor := owner.OpenCursor(shard, 0)
+		return visitPages(ctx, owner.DB(), keyRange.InShard(shard), progress, func(keys [][]byte) error {
 			var deletion client.OneShot
 			for _, key := range keys {
 				deletion.Delete(key)

@@ -1,12 +1,13 @@
 // Package bulk writes large numbers of rows through the public client.
 //
-// Rows are grouped into one-shard transactions, which need no two-phase commit.
+// Rows are grouped into transactions that write to one shard.
 // Each shard has at most one transaction in flight, so the rows of one key are
 // applied in the order in which they were added. Memory does not depend on the
 // number of rows.
 //
 // A shard's position in the job is the count and the hash of its rows so far. A resumed
-// run is given all rows again, skips that many, and checks that they are the same.
+// run is given all rows again, and checks that that many are the same. It writes
+// a batch of those only if the database no longer has all of the batch's values.
 package bulk
 
 import (
@@ -54,9 +55,13 @@ type shardBuffer struct {
 	// rowCount and rowHash cover the rows so far. The first skipCount of them were committed by an earlier run.
 	rowCount, skipCount uint64
 	rowHash             *xxhash.Digest
+	// skipPosition is where that run has left the cursor.
+	skipPosition []byte
 
 	filling, sent *client.OneShot
-	counts        Counts
+	// check requires the values of filling. It is nil unless an earlier run has committed those rows.
+	check  *client.OneShot
+	counts Counts
 	// sentDone is nil before the first commit, and closed when the last one has succeeded.
 	sentDone chan struct{}
 }
@@ -91,16 +96,20 @@ func NewLoader(ctx context.Context, owner *job.Job, cursorIndex int, progress *P
 // behind. It returns the error of any earlier commit.
 func (l *Loader) Put(key, value []byte) error {
 	shard := l.openShard(l.job.DB().ShardOfKey(key))
-	if shard.hashRow(key, value); shard.rowCount <= shard.skipCount {
-		if shard.rowCount == shard.skipCount && !bytes.Equal(shard.encodePosition(), shard.cursor.Position()) {
-			return ErrInputChanged
+	shard.hashRow(key, value)
+	isLastSkipped := shard.rowCount == shard.skipCount
+	if isLastSkipped && !bytes.Equal(shard.encodePosition(), shard.skipPosition) {
+		return ErrInputChanged
+	}
+	if shard.rowCount <= shard.skipCount {
+		if shard.check == nil {
+			shard.check = new(client.OneShot)
 		}
-		l.progress.AddSkipped(CountRow(key, value))
-		return context.Cause(l.ctx)
+		shard.check.RequireValue(key, value)
 	}
 	shard.filling.Put(key, value)
 	shard.counts = shard.counts.Add(CountRow(key, value))
-	if shard.counts.fills(l.batchBytes) {
+	if isLastSkipped || shard.counts.fills(l.batchBytes) {
 		l.commitBatch(shard)
 	}
 	return context.Cause(l.ctx)
@@ -110,7 +119,8 @@ func (l *Loader) openShard(index int) *shardBuffer {
 	shard := &l.shards[index]
 	if shard.cursor == nil {
 		*shard = shardBuffer{cursor: l.job.OpenCursor(index, l.cursorIndex), rowHash: xxhash.New(), filling: new(client.OneShot), sent: new(client.OneShot)}
-		shard.skipCount, _ = binary.Uvarint(shard.cursor.Position())
+		shard.skipPosition = shard.cursor.Position()
+		shard.skipCount, _ = binary.Uvarint(shard.skipPosition)
 	}
 	return shard
 }
@@ -124,17 +134,37 @@ func (l *Loader) commitBatch(shard *shardBuffer) {
 			return
 		}
 	}
-	batch, counts, position, done := shard.filling, shard.counts, shard.encodePosition(), make(chan struct{})
-	shard.filling, shard.sent, shard.counts, shard.sentDone = shard.sent, batch, Counts{}, done
+	batch, check, counts, position, done := shard.filling, shard.check, shard.counts, shard.encodePosition(), make(chan struct{})
+	if check != nil {
+		position = shard.skipPosition
+	}
+	shard.filling, shard.sent, shard.check, shard.counts, shard.sentDone = shard.sent, batch, nil, Counts{}, done
 	l.commits.Go(func() error {
-		if err := shard.cursor.Commit(l.ctx, batch, position); err != nil {
+		if err := l.commitUnlessPresent(shard.cursor, batch, check, position, counts); err != nil {
 			return err
 		}
-		l.progress.Add(counts)
 		recycleBatch(batch, counts, l.batchBytes)
 		close(done)
 		return nil
 	})
+}
+
+// commitUnlessPresent commits batch unless check, which may be nil, shows that its rows are present.
+// Either transaction rewrites the cursor, so the job notices if a failover loses it.
+func (l *Loader) commitUnlessPresent(cursor *job.Cursor, batch, check *client.OneShot, position []byte, counts Counts) error {
+	if check != nil {
+		if err := cursor.Commit(l.ctx, check, position); err == nil {
+			l.progress.AddSkipped(counts)
+			return nil
+		} else if !errors.Is(err, client.ErrConditionFailed) {
+			return err
+		}
+	}
+	if err := cursor.Commit(l.ctx, batch, position); err != nil {
+		return err
+	}
+	l.progress.Add(counts)
+	return nil
 }
 
 // fills reports whether a batch with counts has reached batchBytes.
@@ -155,10 +185,10 @@ func recycleBatch(batch *client.OneShot, counts Counts, batchBytes int64) {
 func (l *Loader) Flush() error {
 	var inputErr error
 	for index := range l.shards {
-		if shard := &l.shards[index]; shard.counts.RowCount > 0 {
-			l.commitBatch(shard)
-		} else if shard.rowCount < shard.skipCount {
+		if shard := &l.shards[index]; shard.rowCount < shard.skipCount {
 			inputErr = ErrInputChanged
+		} else if shard.counts.RowCount > 0 {
+			l.commitBatch(shard)
 		}
 	}
 	// Wait itself cancels the context.

@@ -19,24 +19,35 @@ const maxThrottledAttempts = 10
 
 // Cursor is the position of one sequence of transactions. It is not safe for concurrent use.
 type Cursor struct {
-	db  *client.Client
-	key []byte
+	db     *client.Client
+	header jobRow
+	jobRow
 	// value is nil before the first commit.
 	value []byte
 }
 
+// jobRow is a row of a job as this run knows it. Its version is zero while the row is absent.
+type jobRow struct {
+	key     []byte
+	version client.Timestamp
+}
+
+func (row jobRow) requireUnchanged(transaction *client.OneShot) {
+	transaction.RequireVersion(row.key, row.version)
+}
+
 // OpenCursor returns the job's cursor number index on shard. Its row is on
-// that shard, so a transaction on the shard's keys needs no two-phase commit.
+// that shard, so it survives a recovery of the shard exactly if the transaction's keys there do.
 func (j *Job) OpenCursor(shard, index int) *Cursor {
 	tag := []byte("0")
 	for candidate := int64(1); j.DB().ShardOfKey(tag) != shard; candidate++ {
 		tag = strconv.AppendInt(tag[:0], candidate, 10)
 	}
-	key := fmt.Sprintf("%s/{%s}%d", j.headerKey, tag, index)
+	key := fmt.Sprintf("%s/{%s}%d", j.header.key, tag, index)
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	if j.cursors[key] == nil {
-		j.cursors[key] = &Cursor{db: j.DB(), key: []byte(key)}
+		j.cursors[key] = &Cursor{db: j.DB(), header: j.header, jobRow: jobRow{key: []byte(key)}}
 	}
 	return j.cursors[key]
 }
@@ -52,28 +63,22 @@ func (c *Cursor) Position() []byte {
 	return c.value[1:]
 }
 
-// Commit adds a move of the cursor to transaction, and commits that. position must differ from all earlier ones.
+// Commit adds a move of the cursor to transaction, and commits that. It returns ErrProgressLost,
+// and writes nothing, if the job has ended or the cursor has changed since this run last wrote it.
 func (c *Cursor) Commit(ctx context.Context, transaction *client.OneShot, position []byte) error {
 	value := append([]byte{formatVersion}, position...)
-	c.requireUnmoved(transaction)
+	c.header.requireUnchanged(transaction)
+	c.requireUnchanged(transaction)
 	transaction.Put(c.key, value)
-	_, err := c.db.Commit(ctx, transaction)
+	result, err := c.db.Commit(ctx, transaction)
 	for attempt := 1; attempt < maxThrottledAttempts && errors.Is(err, client.ErrThrottled) && ctx.Err() == nil; attempt++ {
-		_, err = c.db.Commit(ctx, transaction)
+		result, err = c.db.Commit(ctx, transaction)
 	}
-	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && bytes.Equal(failure.Key, c.key) {
+	if failure, isFailure := errors.AsType[*client.Error](err); isFailure && (bytes.Equal(failure.Key, c.key) || bytes.Equal(failure.Key, c.header.key)) {
 		return convertConditionFailure(err)
 	}
 	if err == nil {
-		c.value = value
+		c.value, c.version = value, result.CommitTimestamp
 	}
 	return err
-}
-
-func (c *Cursor) requireUnmoved(transaction *client.OneShot) {
-	if c.value == nil {
-		transaction.RequireAbsent(c.key)
-	} else {
-		transaction.RequireValue(c.key, c.value)
-	}
 }

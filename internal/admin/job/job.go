@@ -6,13 +6,16 @@
 // Invariants:
 //   - A transaction moves its cursor, on the condition that the cursor is where the previous
 //     one left it. So the stored position is exact, whatever a failover or a recovery has lost.
+//   - The version of a job's header identifies its instance, and every transaction requires
+//     that version. So a run writes nothing once its job has finished, or was discarded or lost.
 //   - A job finishes only after the standby has all of its commits, and in a transaction
-//     that checks every cursor.
+//     that checks every cursor. It succeeds only once the standby has that transaction too.
 //   - A job's rows are system keys, and none remains after it has finished.
 package job
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +23,13 @@ import (
 
 	"github.com/jinhai-freight/plimsoll/client"
 )
+
+// RestoreName is the name of every restore. No other job starts while that one is unfinished,
+// because a resumed restore cannot check the rows that it has loaded.
+const RestoreName = "restore-in-progress"
+
+// errRemovalUnconfirmed reports a failure after the standby has confirmed all of a job's work.
+var errRemovalUnconfirmed = errors.New("the removal of its job is not confirmed")
 
 // ErrProgressLost reports that the stored progress is not what this run has committed.
 var ErrProgressLost = errors.New("a failover has lost some of its commits, or another command has changed its progress")
@@ -38,8 +48,8 @@ type Precondition func(txn *client.Txn, unfinished *Definition) error
 // Job is one run of a job. It is safe for concurrent use.
 type Job struct {
 	target Target
-	// headerKey holds the description. The keys of the cursors start with it and a slash.
-	headerKey []byte
+	// header holds the description. The keys of the cursors start with its key and a slash.
+	header jobRow
 
 	mutex   sync.Mutex
 	cursors map[string]*Cursor
@@ -47,37 +57,55 @@ type Job struct {
 
 // Start creates a job, or resumes the unfinished one of the same name. precondition may be nil.
 func Start(ctx context.Context, target Target, definition Definition, precondition Precondition) (*Job, error) {
+	newKeyPrefix, err := target.chooseKeyPrefix(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var job *Job
-	newHeaderKey := []byte(target.chooseKeyPrefix(ctx) + definition.Name)
-	err := target.DB.Update(ctx, func(txn *client.Txn) error {
-		headerKey, unfinished, err := findHeader(txn.GetMany, definition.Name)
+	result, err := target.DB.UpdateWithResult(ctx, func(txn *client.Txn) error {
+		header, unfinished, err := findHeader(txn.GetMany, definition.Name)
+		if err == nil && definition.Name != RestoreName {
+			err = requireNoRestore(txn)
+		}
 		if err == nil && precondition != nil {
 			err = precondition(txn, unfinished)
 		}
 		if err != nil {
 			return err
 		}
-		job = &Job{target: target, headerKey: headerKey, cursors: map[string]*Cursor{}}
+		job = &Job{target: target, header: header, cursors: map[string]*Cursor{}}
 		if unfinished != nil {
 			return job.loadCursors(txn)
 		}
-		job.headerKey = newHeaderKey
-		txn.Put(newHeaderKey, []byte(definition.Description))
-		// A run whose job was discarded may have created cursors afterwards.
-		return deleteCursors(txn, newHeaderKey)
+		job.header.key = []byte(newKeyPrefix + definition.Name)
+		txn.Put(job.header.key, []byte(definition.Description))
+		// A run of release 148423d may have created cursors after its job had ended.
+		return deleteCursors(txn, job.header.key)
 	})
-	return job, err
+	if err != nil {
+		return nil, err
+	}
+	job.header.version = cmp.Or(job.header.version, result.CommitTimestamp)
+	return job, nil
+}
+
+func requireNoRestore(txn *client.Txn) error {
+	restore, err := Find(txn.GetMany, RestoreName)
+	if restore != nil {
+		return fmt.Errorf("the deployment holds an unfinished restore of %s: finish it, or run `plimsoll job discard %s`", restore.Description, RestoreName)
+	}
+	return err
 }
 
 func (j *Job) loadCursors(txn *client.Txn) error {
-	for row, err := range txn.Scan(getCursorRange(j.headerKey)) {
+	for row, err := range txn.Scan(getCursorRange(j.header.key)) {
 		if err != nil {
 			return err
 		}
 		if !bytes.HasPrefix(row.Value, []byte{formatVersion}) {
 			return fmt.Errorf("the job progress in key %q does not have format version %d; a newer binary has written it", row.Key, formatVersion)
 		}
-		j.cursors[string(row.Key)] = &Cursor{db: j.target.DB, key: row.Key, value: row.Value}
+		j.cursors[string(row.Key)] = &Cursor{db: j.target.DB, header: j.header, jobRow: jobRow{row.Key, row.Version}, value: row.Value}
 	}
 	return nil
 }
@@ -90,9 +118,9 @@ func (j *Job) DB() *client.Client { return j.target.DB }
 func (j *Job) Finish(ctx context.Context, verify func() error) error {
 	var check, removal client.OneShot
 	for _, transaction := range []*client.OneShot{&check, &removal} {
-		transaction.RequirePresent(j.headerKey)
+		j.header.requireUnchanged(transaction)
 		for _, cursor := range j.cursors {
-			cursor.requireUnmoved(transaction)
+			cursor.requireUnchanged(transaction)
 		}
 	}
 	result, err := j.target.DB.Commit(ctx, &check)
@@ -107,12 +135,31 @@ func (j *Job) Finish(ctx context.Context, verify func() error) error {
 			return err
 		}
 	}
-	removal.Delete(j.headerKey)
+	removal.Delete(j.header.key)
 	for _, cursor := range j.cursors {
 		removal.Delete(cursor.key)
 	}
-	_, err = j.target.DB.Commit(ctx, &removal)
-	return convertConditionFailure(err)
+	if result, err = j.target.DB.Commit(ctx, &removal); errors.Is(err, client.ErrConditionFailed) {
+		return ErrProgressLost
+	} else if err == nil {
+		err = j.target.waitForStandby(ctx, result)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errRemovalUnconfirmed, err)
+	}
+	return nil
+}
+
+// DescribeFailure adds what to do next to the error of a started job, such as an "import". It returns nil for nil.
+func DescribeFailure(jobKind string, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errRemovalUnconfirmed):
+		return fmt.Errorf("the %s has written everything, run it again only if `plimsoll job list` shows it: %w", jobKind, err)
+	default:
+		return fmt.Errorf("the %s is incomplete, run it again to resume it: %w", jobKind, err)
+	}
 }
 
 func convertConditionFailure(err error) error {

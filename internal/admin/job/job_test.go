@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster"
 	"github.com/jinhai-freight/plimsoll/internal/harness/localcluster/localclustertest"
@@ -48,4 +50,35 @@ func TestJobNoticesEveryChangeOfItsProgress(t *testing.T) {
 	if _, cursor = startJob(); cursor.Position() != nil {
 		t.Fatalf("a discarded job resumes at %q", cursor.Position())
 	}
+}
+
+func TestRunWritesNothingOnceItsJobHasEnded(t *testing.T) {
+	cluster := localclustertest.Start(t, localcluster.Options{PrimaryNodeCount: 1, OmitStandby: true})
+	clientConfig, err := cluster.LoadClientConfig()
+	require.NoError(t, err)
+	ctx, db := t.Context(), localclustertest.OpenClient(t, cluster)
+	startJob := func() *Job {
+		job, err := Start(ctx, Target{db, clientConfig}, Definition{Name: RestoreName}, nil)
+		require.NoError(t, err)
+		return job
+	}
+	stalled := startJob()
+	requireFenced := func() {
+		t.Helper()
+		var transaction client.OneShot
+		transaction.Put([]byte("row"), nil)
+		require.ErrorIs(t, stalled.OpenCursor(0, 0).Commit(ctx, &transaction, []byte("a")), ErrProgressLost)
+		value, err := db.Get(ctx, []byte("row"))
+		require.NoError(t, err)
+		require.False(t, value.Found)
+	}
+	require.NoError(t, startJob().Finish(ctx, nil))
+	requireFenced()
+	// The header exists again, but belongs to another instance.
+	startJob()
+	requireFenced()
+	require.ErrorIs(t, stalled.Finish(ctx, nil), ErrProgressLost)
+
+	_, err = Start(ctx, Target{db, clientConfig}, Definition{Name: "delete"}, nil)
+	require.ErrorContains(t, err, "unfinished restore")
 }

@@ -10,10 +10,6 @@ import (
 	"github.com/jinhai-freight/plimsoll/internal/base/kv"
 )
 
-// firstReleaseKeyPrefix is where the first release keeps the header of its restore. Its nodes
-// refuse writes to kv.JobKeyPrefix, so a job that starts while any of them runs uses this too.
-const firstReleaseKeyPrefix = "\x00plimsoll/"
-
 // ReadKeys reads keys at one timestamp.
 type ReadKeys func(keys [][]byte) ([]client.Value, error)
 
@@ -27,21 +23,21 @@ func Find(read ReadKeys, name string) (*Definition, error) {
 	return definition, err
 }
 
-func findHeader(read ReadKeys, name string) (key []byte, definition *Definition, err error) {
-	keys := [][]byte{[]byte(kv.JobKeyPrefix + name), []byte(firstReleaseKeyPrefix + name)}
+func findHeader(read ReadKeys, name string) (header jobRow, definition *Definition, err error) {
+	keys := [][]byte{[]byte(kv.JobKeyPrefix + name), []byte(kv.FirstReleaseJobKeyPrefix + name)}
 	values, err := read(keys)
 	for index, value := range values {
 		if value.Found {
-			return keys[index], &Definition{name, string(value.Data)}, err
+			return jobRow{keys[index], value.Version}, &Definition{name, string(value.Data)}, err
 		}
 	}
-	return nil, nil, err
+	return jobRow{}, nil, err
 }
 
 // List returns the unfinished jobs, which may be running.
 func List(ctx context.Context, db *client.Client) ([]Definition, error) {
 	definitions := []Definition{}
-	for _, prefix := range []string{kv.JobKeyPrefix, firstReleaseKeyPrefix} {
+	for _, prefix := range []string{kv.JobKeyPrefix, kv.FirstReleaseJobKeyPrefix} {
 		for row, err := range db.Scan(ctx, client.PrefixRange([]byte(prefix))) {
 			if err != nil {
 				return nil, err
@@ -57,15 +53,15 @@ func List(ctx context.Context, db *client.Client) ([]Definition, error) {
 // Discard removes the progress of a job, and leaves what the job has written. A run in progress fails.
 func Discard(ctx context.Context, db *client.Client, name string) error {
 	return db.Update(ctx, func(txn *client.Txn) error {
-		headerKey, definition, err := findHeader(txn.GetMany, name)
+		header, definition, err := findHeader(txn.GetMany, name)
 		if err != nil {
 			return err
 		}
 		if definition == nil {
 			return fmt.Errorf("there is no unfinished job %q", name)
 		}
-		txn.Delete(headerKey)
-		return deleteCursors(txn, headerKey)
+		txn.Delete(header.key)
+		return deleteCursors(txn, header.key)
 	})
 }
 

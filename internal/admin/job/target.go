@@ -27,15 +27,21 @@ type Target struct {
 	Config client.Config
 }
 
-func (t Target) chooseKeyPrefix(ctx context.Context) string {
-	// A node of the first release reports no versions, and a newer one reports those of its peers.
-	isFirstRelease := func(node *pb.NodeStatus) bool { return version.Deployment(node.BinaryVersion) == version.V1 }
+// chooseKeyPrefix returns a prefix that every binary to which the deployment can roll back accepts.
+func (t Target) chooseKeyPrefix(ctx context.Context) (string, error) {
+	// A new deployment chooses its version before it serves a read.
+	if _, err := t.DB.Get(ctx, []byte(kv.JobKeyPrefix)); err != nil {
+		return "", err
+	}
+	prefix := kv.JobKeyPrefix
 	for _, reply := range adminclient.FetchAllStatuses(ctx, t.Config) {
-		if reply.Err == nil && (reply.Status.DeploymentVersion == 0 || slices.ContainsFunc(reply.Status.Nodes, isFirstRelease)) {
-			return firstReleaseKeyPrefix
+		if version.Deployment(reply.Status.GetDeploymentVersion()) >= version.V2 {
+			return kv.JobKeyPrefix, nil
+		} else if reply.Err == nil {
+			prefix = kv.FirstReleaseJobKeyPrefix
 		}
 	}
-	return kv.JobKeyPrefix
+	return prefix, nil
 }
 
 // waitForStandby returns nil once the standby has commit, or if the primary runs without a standby.

@@ -67,6 +67,10 @@ func TestInvalidLineIsReportedByNumber(t *testing.T) {
 		`{"key":"a","value":"\ud800"}`:              "unpaired surrogate",
 		`{"key":"a","value":"caf` + "\xe9" + `"}`:   "not valid UTF-8",
 		`{"key_base64":"//8=","value":"1"}`:         "reserved",
+		`{"key":"\u0000plimsoll/x","value":"1"}`:    "reserved",
+
+		`{"key":"a","value_base64":"MQ==","value_base64":"Mg=="}`:                 "occurs twice",
+		`{"key_base64":"YQ==","value":1,"key_base64":"Yg=="}`:                     "occurs twice",
 		`{"value":1,"key":"` + strings.Repeat("k", client.MaxKeyBytes+1) + `"}`:   "limit is 4096",
 		`{"key":1,"value":"` + strings.Repeat("v", client.MaxValueBytes+1) + `"}`: "limit is 4194304",
 		strings.Repeat("x", maxLineBytes+1):                                       "longer than the limit",

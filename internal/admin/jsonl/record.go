@@ -48,9 +48,9 @@ func SplitField(data []byte) (text *string, binary []byte) {
 // inputRecord accepts any JSON value as a field, and ignores the version that `get` prints.
 type inputRecord struct {
 	Key         rawField        `json:"key"`
-	KeyBase64   []byte          `json:"key_base64"`
+	KeyBase64   rawField        `json:"key_base64"`
 	Value       rawField        `json:"value"`
-	ValueBase64 []byte          `json:"value_base64"`
+	ValueBase64 rawField        `json:"value_base64"`
 	Version     json.RawMessage `json:"version"`
 }
 
@@ -80,7 +80,7 @@ func explainDecodingError(line []byte, err error) error {
 // parseLine decodes and validates one non-empty line.
 func parseLine(line []byte) (key, value []byte, err error) {
 	if !utf8.Valid(line) {
-		return nil, nil, errors.New("not valid UTF-8: save the file as UTF-8, or use key_base64 and value_base64 for binary data")
+		return nil, nil, errors.New("not valid UTF-8, or UTF-16 with an unpaired surrogate: save the file as UTF-8, or use key_base64 and value_base64 for binary data")
 	}
 	if line[0] == '[' {
 		return nil, nil, errors.New("expected an object on each line, found a JSON array: `jq -c '.[]' FILE` converts it")
@@ -107,7 +107,13 @@ func parseLine(line []byte) (key, value []byte, err error) {
 }
 
 // decodeField returns the contents of a string, or the text of any other JSON value.
-func decodeField(name string, text rawField, binary []byte) ([]byte, error) {
+func decodeField(name string, text, encoded rawField) ([]byte, error) {
+	var binary []byte
+	if encoded != nil {
+		if err := json.Unmarshal(encoded, &binary); err != nil {
+			return nil, fmt.Errorf("%s_base64: %w", name, err)
+		}
+	}
 	switch {
 	case text != nil && binary != nil:
 		return nil, fmt.Errorf("both %s and %s_base64 are present", name, name)
@@ -145,6 +151,8 @@ func validateRow(key, value []byte) error {
 		return fmt.Errorf("the value has %d bytes, the limit is %d", len(value), client.MaxValueBytes)
 	case kv.IsSystemKey(key):
 		return fmt.Errorf("the key prefix %q is reserved", kv.SystemKeyPrefix)
+	case kv.IsJobKeyOfAnyRelease(key):
+		return fmt.Errorf("the key prefix %q is reserved", kv.FirstReleaseJobKeyPrefix)
 	}
 	return nil
 }

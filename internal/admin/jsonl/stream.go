@@ -11,9 +11,6 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
-
 	"github.com/jinhai-freight/plimsoll/client"
 	"github.com/jinhai-freight/plimsoll/internal/admin/bulk"
 )
@@ -42,7 +39,7 @@ func (e *LineError) Unwrap() error { return e.Err }
 // Read calls consume for each row of input, and stops at the first error. It
 // skips blank lines and honors a byte order mark. An invalid line is a *LineError.
 func Read(input io.Reader, consume func(key, value []byte) error) error {
-	lines := bufio.NewScanner(transform.NewReader(input, unicode.BOMOverride(transform.Nop)))
+	lines := bufio.NewScanner(decodeText(input))
 	lines.Buffer(make([]byte, bufferBytes), maxLineBytes)
 	lines.Split(new(lineSplitter).splitLine)
 	var pending chunk

@@ -41,20 +41,10 @@ func (d directory) Create(ctx context.Context, name string, data []byte) error {
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}
-	if err := acceptRepeatedCreate(ctx, d, name, data, publishFile(file.Name(), d.getPath(name))); err != nil {
+	if err := acceptRepeatedCreate(ctx, d, name, data, fsutil.PublishFile(file.Name(), d.getPath(name))); err != nil {
 		return err
 	}
 	return fsutil.SyncDirectory(vfs.Default, string(d))
-}
-
-// publishFile gives the file at source the path target, which must not exist.
-func publishFile(source, target string) error {
-	err := os.Link(source, target)
-	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, fs.ErrPermission) {
-		// The file system has no hard links. link(2) would have reported an existing target first.
-		return os.Rename(source, target)
-	}
-	return err
 }
 
 func (d directory) Stage(ctx context.Context, name string, data []byte) (create func() error) {

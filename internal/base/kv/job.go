@@ -6,8 +6,17 @@ import "bytes"
 // a command such as restore, which it commits together with the rows.
 const JobKeyPrefix = SystemKeyPrefix + "job/"
 
+// FirstReleaseJobKeyPrefix is where the first release keeps the header of its restore. Its nodes refuse
+// writes to JobKeyPrefix, so every job that starts at deployment version 1 uses this prefix.
+const FirstReleaseJobKeyPrefix = "\x00plimsoll/"
+
 // maxJobValueBytes is enough for a cursor, or for a description that quotes a binary key.
 const maxJobValueBytes = 5 * MaxKeyBytes
 
 // IsJobKey reports whether key starts with JobKeyPrefix.
 func IsJobKey(key []byte) bool { return bytes.HasPrefix(key, []byte(JobKeyPrefix)) }
+
+// IsJobKeyOfAnyRelease reports whether key starts with JobKeyPrefix or FirstReleaseJobKeyPrefix.
+func IsJobKeyOfAnyRelease(key []byte) bool {
+	return IsJobKey(key) || bytes.HasPrefix(key, []byte(FirstReleaseJobKeyPrefix))
+}

@@ -19,9 +19,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/google/renameio/v2"
-
 	"github.com/jinhai-freight/plimsoll/internal/config"
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 const (
@@ -144,7 +143,7 @@ func (a *Authority) RetirePrevious() error {
 			return fmt.Errorf("%s is signed by a previous authority; renew or delete it first", certificate.Path)
 		}
 	}
-	return renameio.WriteFile(a.directory.CABundlePath(), encodeCertificate(a.signer.Leaf.Raw), 0o644)
+	return fsutil.ReplaceFile(a.directory.CABundlePath(), encodeCertificate(a.signer.Leaf.Raw), 0o644)
 }
 
 // replaceSigner writes the bundle before the key, so that after a crash the signer is still trusted.
@@ -161,10 +160,10 @@ func (a *Authority) replaceSigner(previousBundle []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(a.directory.CABundlePath(), slices.Concat(certificate, previousBundle), 0o644); err != nil {
+	if err := fsutil.ReplaceFile(a.directory.CABundlePath(), slices.Concat(certificate, previousBundle), 0o644); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(a.directory.AuthorityPath(), slices.Concat(certificate, crossCertificate, key), 0o600); err != nil {
+	if err := fsutil.ReplaceFile(a.directory.AuthorityPath(), slices.Concat(certificate, crossCertificate, key), 0o600); err != nil {
 		return err
 	}
 	a.signer, err = readKeyPair(a.directory.AuthorityPath())
@@ -194,7 +193,7 @@ func (a *Authority) issue(template *x509.Certificate, path string) error {
 	for _, intermediate := range a.signer.Certificate[1:] {
 		certificate = append(certificate, encodeCertificate(intermediate)...)
 	}
-	return renameio.WriteFile(path, slices.Concat(certificate, key), 0o600)
+	return fsutil.ReplaceFile(path, slices.Concat(certificate, key), 0o600)
 }
 
 func (a *Authority) newLeafTemplate(identity Identity, validity time.Duration) *x509.Certificate {

@@ -12,7 +12,8 @@ import (
 	"slices"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
+
+	"github.com/jinhai-freight/plimsoll/internal/sys/fsutil"
 )
 
 const (
@@ -90,7 +91,7 @@ func (d Directory) updateTokens(update func([]Token) ([]Token, error)) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(d.TokensPath(), append(text, '\n'), 0o644)
+	return fsutil.ReplaceFile(d.TokensPath(), append(text, '\n'), 0o644)
 }
 
 func findToken(tokens []Token, name string) int {

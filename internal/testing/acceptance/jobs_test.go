@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -142,5 +143,21 @@ func TestRestoreFailsAfterFailoverAndResumes(t *testing.T) {
 	}
 	o.changeLink("--heal")
 	o.runJob(nil, true, "resumed", "restore", directory)
+	o.requireFinishedJob(input)
+}
+
+func TestResumedImportWritesRowsThatHaveChanged(t *testing.T) {
+	t.Parallel()
+	o, input := startJobTarget(t, 2), generateJobInput()
+	process, pipe, wait := o.startHalfImport(input)
+	// The pipe stays open and silent, so only the signal ends the command.
+	o.requireNoError(process.Signal(syscall.SIGTERM))
+	deadline := time.AfterFunc(time.Minute, func() { _ = process.Kill() })
+	o.requireJobResult(wait, false, "the import is incomplete")
+	deadline.Stop()
+	o.requireNoError(pipe.Close())
+	o.runJob(nil, true, "", "delete", "row/000001")
+	o.runJob(nil, true, "", "put", "row/002000", "other")
+	o.runJob(input, true, "resumed", "import", "-")
 	o.requireFinishedJob(input)
 }

@@ -54,13 +54,13 @@ func TestPrefixDeletionThatAFailoverLosesFailsAndIsRepeatable(t *testing.T) {
 	c.expectOutput("No unfinished jobs", "job", "list")
 }
 
-func TestResumedPrefixDeletionKeepsRowsBehindItsPosition(t *testing.T) {
+func TestResumedPrefixDeletionDeletesRowsBehindItsPosition(t *testing.T) {
 	t.Parallel()
 	cluster, c := startWithRowsToDelete(t)
 	config, err := cluster.LoadClientConfig()
 	require.NoError(t, err)
 	target := job.Target{DB: localclustertest.OpenClient(t, cluster), Config: config}
-	for _, expectedCount := range []int64{10_000, 1} {
+	for _, expectedCount := range []int64{10_000, 2} {
 		running, err := job.Start(t.Context(), target, job.Definition{Name: "delete"}, nil)
 		require.NoError(t, err)
 		var progress bulk.Progress

@@ -78,10 +78,7 @@ func Run(ctx context.Context, target job.Target, store objectstore.Store, option
 	if err = window.revertPages(ctx, writer, options); err == nil {
 		err = writer.job.Finish(ctx, nil)
 	}
-	if err != nil {
-		return fmt.Errorf("the undo is incomplete, run it again to resume it: %w", err)
-	}
-	return nil
+	return job.DescribeFailure("undo", err)
 }
 
 // window is the commits to undo, and the state before them.
